@@ -37,6 +37,13 @@ public interface ContractContext {
   Optional<StateEntry> get(String key);
 
   /**
+   * Returns whether the key has an {@linkplain IntegerValues integer value} of at least {@code
+   * threshold}. A concurrent change of an integer conflicts only if it changes the answer, unless
+   * this invocation has already changed the key.
+   */
+  boolean isAtLeast(String key, long threshold);
+
+  /**
    * Returns the first {@code rowLimit} entries from {@code startKey} up to but excluding {@code
    * endKey}. An empty {@code endKey} is the end of the contract's keys.
    */

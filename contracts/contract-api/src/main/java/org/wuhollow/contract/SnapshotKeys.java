@@ -6,6 +6,8 @@ import java.util.Optional;
 public interface SnapshotKeys {
   boolean containsKey(String key);
 
+  Optional<StateEntry> findEntry(String key);
+
   /** Returns whether both keys exist, and one transaction or the initial state last wrote both. */
   boolean areWrittenTogether(String firstKey, String secondKey);
 

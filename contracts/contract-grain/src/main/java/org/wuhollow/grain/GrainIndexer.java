@@ -27,6 +27,7 @@ import org.wuhollow.grain.model.Weights;
  * offer/BUYER/                                   a receipt with an offer
  * collateral/BANK/HOLDER/                        a receipt or bill of lading that a bank controls
  * balance/WAREHOUSE/SITE/COMMODITY/MOVEMENT      a total
+ * balance/WAREHOUSE/SITE/COMMODITY/UNKNOWN       the number of changes by an unknown amount
  * </pre>
  */
 final class GrainIndexer implements Indexer {
@@ -69,7 +70,7 @@ final class GrainIndexer implements Indexer {
 
   @Override
   public int getVersion() {
-    return 2;
+    return 3;
   }
 
   @Override
@@ -136,21 +137,36 @@ final class GrainIndexer implements Indexer {
           case "approve_correction" -> Movement.CORRECTED;
           default -> Movement.ADJUSTED;
         };
+    findStockChange(effect)
+        .ifPresentOrElse(
+            amount -> totals.accept(buildTotalName(effect.key(), movement), amount),
+            () -> totals.accept(buildUnknownCountName(effect.key()), 1));
+  }
+
+  private OptionalLong findStockChange(KeyEffect effect) {
     byte[] value = effect.value();
-    // Apart from an adjustment, only a commodity's first delivery writes the balance.
-    long amount =
-        value == null
-            ? effect.deltaSum()
-            : movement == Movement.ADJUSTED
-                ? parseDifference(effect.returnValue())
-                : IntegerValues.decode(value);
-    totals.accept(buildTotalName(effect.key(), movement), amount);
+    if (value == null) {
+      return effect.isReplacement() ? OptionalLong.empty() : OptionalLong.of(effect.deltaSum());
+    }
+    try {
+      OptionalLong replaced =
+          effect.isReplacement() ? findReplacedInteger(effect) : OptionalLong.of(0);
+      return replaced.stream()
+          .map(stock -> Math.subtractExact(IntegerValues.decode(value), stock))
+          .findFirst();
+    } catch (RuntimeException _) {
+      // The balance's guards can endorse a result that the contract would not produce.
+      return OptionalLong.empty();
+    }
   }
 
   @Override
   public OptionalLong findReplacedInteger(KeyEffect write) {
     byte[] value = write.value();
-    // The difference applies to the balance and to the sum of its adjustments alike.
+    if (write.replacedInteger().isPresent() || write.contractVersion() > 2) {
+      return write.replacedInteger();
+    }
+    // Earlier versions recorded only the difference, of the balance and of its adjustments alike.
     return value != null && write.function().equals("adjust_stock")
         ? OptionalLong.of(IntegerValues.decode(value) - parseDifference(write.returnValue()))
         : OptionalLong.empty();
@@ -176,6 +192,10 @@ final class GrainIndexer implements Indexer {
 
   static String buildTotalName(String balanceKey, Movement movement) {
     return balanceKey + "/" + movement.name();
+  }
+
+  static String buildUnknownCountName(String balanceKey) {
+    return balanceKey + "/UNKNOWN";
   }
 
   static int parseIssuerId(String key) {

@@ -63,7 +63,10 @@ final class GrainState implements OrganizationNames {
 
   /** Treats a malformed value, which the key's guards can write, as an absent one. */
   <T> Optional<T> findRecord(String key, Function<byte[], T> decoder) {
-    Optional<StateEntry> entry = context.get(key);
+    return decodeRecord(context.get(key), decoder);
+  }
+
+  static <T> Optional<T> decodeRecord(Optional<StateEntry> entry, Function<byte[], T> decoder) {
     try {
       return entry.map(StateEntry::value).map(decoder);
     } catch (IllegalArgumentException _) {

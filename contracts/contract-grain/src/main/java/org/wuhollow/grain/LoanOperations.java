@@ -21,6 +21,11 @@ import org.wuhollow.grain.model.TermsStatus;
 final class LoanOperations {
   private static final int OVERFLOW_ACCOUNT_ID_BYTES = 8;
 
+  /**
+   * Limits repayments and amendments after the grace period, since each invalidates an enforcement.
+   */
+  private static final int MAX_OVERDUE_CHANGE_COUNT = 100;
+
   private LoanOperations() {}
 
   static void requestLoan(Request request) {
@@ -124,6 +129,15 @@ final class LoanOperations {
               + " of "
               + id.describeLoan(state));
     }
+    var minimum =
+        new Money(
+            outstanding.currency(),
+            Math.ceilDiv(terms.computeRepayment().minorUnits(), MAX_OVERDUE_CHANGE_COUNT));
+    if (amount.minorUnits() < Math.min(minimum.minorUnits(), outstanding.minorUnits())) {
+      request.requireBefore(
+          terms.computeGraceEndMs(),
+          () -> "a partial repayment must be at least " + minimum + " since ");
+    }
     payLoan(request, id, terms, parsePayingAccount(arguments, terms), amount);
   }
 
@@ -205,6 +219,15 @@ final class LoanOperations {
     LoanTerms terms = getOpenTerms(state, id);
     List<LoanTerms.Collateral> proposed = List.of();
     if (request.arguments().isPresent("receipts") || terms.amendment().collateral().isEmpty()) {
+      if (terms.amendment().number() >= MAX_OVERDUE_CHANGE_COUNT) {
+        request.requireBefore(
+            terms.computeGraceEndMs(),
+            () ->
+                id.describeLoan(state)
+                    + " is limited to "
+                    + MAX_OVERDUE_CHANGE_COUNT
+                    + " amendments since ");
+      }
       proposed =
           new LoanCollateral(state, id).parseReceipts(request.arguments(), terms.collateral());
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.LoanTerms;
@@ -15,15 +16,23 @@ import org.wuhollow.grain.model.TermsStatus;
 /**
  * A borrower's standing offers to repay loans, which it records without the bank. Each account has
  * a queue of the loans that it is tendered for, so that the same cash covers only one.
+ *
+ * <p>A tender is final at the end of the grace period. A later change is the borrower's forgery,
+ * and must not invalidate an enforcement.
  */
 record LoanTenders(Request request, LoanId id, LoanTerms terms) {
-  private static final long GRACE_PERIOD_MS = Duration.ofDays(14).toMillis();
+  /** Far exceeds the lag of an endorser, whose snapshot must hold the final tender. */
+  private static final long FINALITY_MARGIN_MS = Duration.ofDays(1).toMillis();
+
   private static final int MAX_QUEUE_LENGTH = 32;
 
   /**
    * An enforcement conflicts with each change of a tender, so one changes only to become covered.
    */
   void putTender(String account) {
+    request.requireBefore(
+        terms.computeGraceEndMs(),
+        () -> "the period for a tender of " + id.describeLoan(request.state()) + " ended at ");
     Optional<String> earlierAccount =
         findAccount(id).filter(name -> readQueue(name).contains(id.name()));
     boolean wasCovered = earlierAccount.filter(this::isCoveredBy).isPresent();
@@ -70,31 +79,44 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
           message + " in full, so it cannot be enforced; use collect_repayment");
     }
     // Contract version 2 kept no queue, and granted this period to any tender with enough cash.
-    long endMs = Math.addExact(terms.maturityMs(), GRACE_PERIOD_MS);
+    long endMs = terms.computeGraceEndMs();
     if (findAccount(id)
         .filter(
             account ->
                 request.hasPassed(endMs)
-                    || getBalance(account) >= terms.computeOutstanding().minorUnits())
+                    || hasBalance(account, terms.computeOutstanding().minorUnits()))
         .isPresent()) {
       request.requirePassed(endMs, () -> message + ", so it cannot be enforced before ");
     }
   }
 
   private boolean isCoveredBy(String account) {
-    long remaining = getBalance(account);
-    if (remaining < terms.computeOutstanding().minorUnits()) {
-      // Reading the other loans would let their changes invalidate an enforcement.
-      return false;
-    }
     List<String> queue = readQueue(account);
     if (!queue.contains(id.name())) {
       return false;
     }
+    long required = terms.computeOutstanding().minorUnits();
     for (String earlierName : queue.subList(0, queue.indexOf(id.name()))) {
-      remaining = Math.max(0, remaining - getTenderedAmount(earlierName, account));
+      // Each needless read or bound would let the borrower invalidate an enforcement.
+      if (!isOverdue(earlierName) && !hasBalance(account, required)) {
+        return false;
+      }
+      long amount = getTenderedAmount(earlierName, account);
+      if (amount > Long.MAX_VALUE - required) {
+        return false;
+      }
+      required += amount;
     }
-    return remaining >= terms.computeOutstanding().minorUnits();
+    return hasBalance(account, required);
+  }
+
+  /** Records no read, since the answer only selects the reads of {@link #isCoveredBy}. */
+  private boolean isOverdue(String name) {
+    String key = new LoanId(id.bankId(), id.borrowerId(), name).buildTermsKey();
+    return GrainState.decodeRecord(
+            request.context().getSnapshotKeys().findEntry(key), LoanTerms::decode)
+        .filter(loanTerms -> request.hasPassed(loanTerms.computeGraceEndMs()))
+        .isPresent();
   }
 
   /** Returns 0 for a loan that has ended, or whose tender now names another account. */
@@ -119,12 +141,11 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
         .toList();
   }
 
-  private long getBalance(String account) {
-    return request
-        .state()
-        .getIntegerOrZero(
-            GrainKeys.buildAccountKey(
-                id.bankId(), id.borrowerId(), terms.principal().currency(), account));
+  private boolean hasBalance(String account, long minorUnits) {
+    String key =
+        GrainKeys.buildAccountKey(
+            id.bankId(), id.borrowerId(), terms.principal().currency(), account);
+    return request.context().isAtLeast(key, minorUnits);
   }
 
   private String buildQueueKey(String account) {
@@ -137,6 +158,10 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
   }
 
   private Optional<String> findText(String key) {
-    return request.state().findRecord(key, value -> new String(value, UTF_8));
+    ContractContext context = request.context();
+    boolean isFinal = context.getTimestampMs() - FINALITY_MARGIN_MS >= terms.computeGraceEndMs();
+    return GrainState.decodeRecord(
+        isFinal ? context.getSnapshotKeys().findEntry(key) : context.get(key),
+        value -> new String(value, UTF_8));
   }
 }

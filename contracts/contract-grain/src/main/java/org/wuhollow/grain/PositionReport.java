@@ -48,6 +48,8 @@ final class PositionReport {
         balances,
         (balance, row) -> {
           String[] parts = balance.key().split("/", -1);
+          requireKnownMovements(dayTotals, balance.key());
+          requireKnownMovements(laterTotals, balance.key());
           row.putText("warehouse", request.state().getName(warehouseId));
           row.putText("site", parts[2]);
           row.putText("commodity", parts[3]);
@@ -70,6 +72,18 @@ final class PositionReport {
           row.putWeight("receipted", closing.add(excess));
           row.putWeight("shortfall", excess.max(BigInteger.ZERO));
         });
+  }
+
+  private static void requireKnownMovements(Map<String, BigInteger> totals, String balanceKey) {
+    if (totals
+            .getOrDefault(GrainIndexer.buildUnknownCountName(balanceKey), BigInteger.ZERO)
+            .signum()
+        != 0) {
+      throw new ContractRejection(
+          "key "
+              + balanceKey
+              + " was replaced on or after that date without a validated earlier value, so its position is unknown; run wuhollow audit");
+    }
   }
 
   private static Day parseDay(Request request) {

@@ -1,13 +1,16 @@
 package org.wuhollow.grain;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.report.Indexer;
-import org.wuhollow.testsupport.ExpectedFailure;
+import org.wuhollow.contract.spi.Change;
+import org.wuhollow.contract.spi.SimulationResult;
 
 /** Reports about the opening balances, and about the time of contract version 1. */
 class EarlierHistoryTest extends GrainTestBase {
@@ -32,7 +35,19 @@ class EarlierHistoryTest extends GrainTestBase {
   }
 
   @Test
-  @ExpectedFailure("an adjustment with a forged difference falsifies the stock at earlier heights")
+  void positionIsRefusedAfterAWriteThatHidesTheReplacedStock() {
+    var write = new Change.Write(IntegerValues.encode(5), null);
+    var access = new SimulationResult.KeyAccess("balance/1/ames/corn".getBytes(UTF_8), 1, write);
+    byte[] returnValue = "{\"difference\":\"1\"}".getBytes(UTF_8);
+    reportSource.recordTransaction(
+        "adjust_stock",
+        new SimulationResult(List.of(access), List.of(), List.of(), List.of(1), returnValue));
+
+    assertThatThrownBy(() -> runReport(elevator, "daily_position date=2029-12-31"))
+        .hasMessageContaining("its position is unknown");
+  }
+
+  @Test
   void forgedDifferenceDoesNotChangeTheEarlierStock() {
     byte[] returnValue =
         commit(elevator, "adjust_stock site=ames commodity=corn measured=279999 reason=count")
@@ -40,7 +55,14 @@ class EarlierHistoryTest extends GrainTestBase {
             .returnValue();
     var forged =
         new Indexer.KeyEffect(
-            "adjust_stock", "balance/1/ames/corn", IntegerValues.encode(5), 0, returnValue);
+            "adjust_stock",
+            "balance/1/ames/corn",
+            IntegerValues.encode(5),
+            0,
+            returnValue,
+            3,
+            true,
+            OptionalLong.empty());
 
     assertThat(new GrainIndexer().findReplacedInteger(forged))
         .isIn(OptionalLong.empty(), OptionalLong.of(280_000_000));

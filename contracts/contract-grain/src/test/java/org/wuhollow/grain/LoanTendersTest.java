@@ -2,6 +2,7 @@ package org.wuhollow.grain;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.wuhollow.testsupport.ExpectedFailure;
+import org.wuhollow.contract.spi.SimulationResult;
 
 /** The seller has the open loans L1 and L2 of 100 each, and their principals in its account. */
 class LoanTendersTest extends GrainTestBase {
@@ -147,8 +148,6 @@ class LoanTendersTest extends GrainTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      "a borrower and two others can rewrite a tender in every block, and so invalidate each enforcement")
   void rewriteOfAnUnfundedTenderDoesNotInvalidateTheEnforcement() {
     invoke(seller, "tender_repayment bank=bank loan=L1");
     invoke(seller, "withdraw_cash bank=bank account=main amount=200");
@@ -157,6 +156,38 @@ class LoanTendersTest extends GrainTestBase {
     assertThat(commit(bank, "enforce_loan loan=L1").result().keys())
         .extracting(access -> new String(access.key(), UTF_8))
         .doesNotContain("tender/2/4/L1");
+  }
+
+  @Test
+  void enforcementDependsOnlyOnTheCashBeingBelowAllTenders() {
+    invoke(seller, "tender_repayment bank=bank loan=L2");
+    invoke(seller, "tender_repayment bank=bank loan=L1");
+    invoke(seller, "withdraw_cash bank=bank account=main amount=50");
+    harness.setTime(YEAR_LATER);
+
+    assertThat(commit(bank, "enforce_loan loan=L1").result().keys())
+        .filteredOn(access -> new String(access.key(), UTF_8).startsWith("account/"))
+        .extracting(SimulationResult.KeyAccess::readVersion, SimulationResult.KeyAccess::readBounds)
+        .containsExactly(
+            tuple(
+                SimulationResult.NOT_READ,
+                new SimulationResult.ReadBounds(Long.MIN_VALUE, 19_999)));
+  }
+
+  @Test
+  void borrowerHasFewChangesAfterTheGracePeriod() {
+    harness.setTime(MATURITY.plus(Duration.ofDays(14)));
+
+    assertRejected(seller, "tender_repayment bank=bank loan=L1", "ended at 2030-06-15");
+    assertRejected(seller, "repay_loan bank=bank loan=L1 amount=0.99", "at least 1.00");
+    invoke(seller, "repay_loan bank=bank loan=L1 amount=99.99");
+    invoke(seller, "repay_loan bank=bank loan=L1 amount=0.01");
+    String amendment = "request_collateral_change bank=bank loan=L2";
+    for (int index = 0; index < 100; index++) {
+      invoke(seller, amendment + " receipts=elevator/1");
+    }
+    assertRejected(seller, amendment + " receipts=elevator/1", "100 amendments");
+    invoke(seller, amendment);
   }
 
   @Test

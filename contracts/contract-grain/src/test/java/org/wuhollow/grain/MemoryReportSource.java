@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.wuhollow.contract.StateEntry;
@@ -55,7 +56,17 @@ final class MemoryReportSource implements ReportSource {
       }
       if (access.change() != null && key.startsWith("balance/")) {
         indexer.addTotals(
-            new Indexer.KeyEffect(function, key, value, delta, result.returnValue()),
+            new Indexer.KeyEffect(
+                function,
+                key,
+                value,
+                delta,
+                result.returnValue(),
+                3,
+                !(access.change() instanceof Change.Add) && access.readVersion() != 0,
+                access.readBounds() == null
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(access.readBounds().minimum())),
             (name, amount) -> totals.merge(name, BigInteger.valueOf(amount), BigInteger::add));
       }
     }

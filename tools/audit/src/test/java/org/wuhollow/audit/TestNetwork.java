@@ -78,6 +78,7 @@ final class TestNetwork {
     List<String> arguments;
     List<SimulationResult.KeyAccess> keys;
     List<SimulationResult.Event> events;
+    byte[] returnValue = new byte[0];
     List<Integer> requiredIds;
 
     void writeValue(String key, byte[] value, List<Integer> guards) {
@@ -160,6 +161,7 @@ final class TestNetwork {
     SimulationResult result = Simulation.run(function, invocation, new PointReader(state));
     draft.keys = new ArrayList<>(result.keys());
     draft.events = result.events();
+    draft.returnValue = result.returnValue();
     return draft;
   }
 
@@ -299,7 +301,7 @@ final class TestNetwork {
           result.writeBytes(event.name().getBytes(UTF_8));
           result.writeBytes(event.payload());
         });
-    result.writeNumbers(0);
+    result.writeBytes(draft.returnValue);
     return result.toByteString();
   }
 

@@ -9,11 +9,17 @@ import org.wuhollow.core.codec.ByteWriter;
  *
  * @param readVersion the version read, or {@link #NOT_READ}
  * @param change null if the key is only read
+ * @param readBounds null if the transaction states none
  */
-public record KeyEntry(ByteString stateKey, long readVersion, @Nullable Change change) {
+public record KeyEntry(
+    ByteString stateKey,
+    long readVersion,
+    @Nullable Change change,
+    @Nullable ReadBounds readBounds) {
   public static final long NOT_READ = -1;
 
   static final int READ_BIT = 0x08;
+  static final int BOUNDS_BIT = 0x10;
   static final int NONE = 0;
   static final int WRITE = 1;
   static final int WRITE_WITH_GUARDS = 2;
@@ -22,6 +28,11 @@ public record KeyEntry(ByteString stateKey, long readVersion, @Nullable Change c
 
   /** Added to the kind of a write whose value points to an argument. */
   static final int POINTER = 4;
+
+  /** Creates an entry without read bounds. */
+  public KeyEntry(ByteString stateKey, long readVersion, @Nullable Change change) {
+    this(stateKey, readVersion, change, null);
+  }
 
   public boolean isRead() {
     return readVersion != NOT_READ;
@@ -39,9 +50,15 @@ public record KeyEntry(ByteString stateKey, long readVersion, @Nullable Change c
         };
     writer
         .writeBytes(StateKeys.getContractKey(stateKey))
-        .writeByte((pointerValue == null ? kind : kind + POINTER) | (isRead() ? READ_BIT : 0));
+        .writeByte(
+            (pointerValue == null ? kind : kind + POINTER)
+                | (isRead() ? READ_BIT : 0)
+                | (readBounds == null ? 0 : BOUNDS_BIT));
     if (isRead()) {
       writer.writeUvarint(readVersion);
+    }
+    if (readBounds != null) {
+      readBounds.encode(writer);
     }
     if (change instanceof Change.Write write) {
       if (write.guards() != null) {

@@ -15,6 +15,7 @@ public final class KeyView {
   private int keyLength;
   private int changeKind;
   private long readVersion;
+  private @Nullable ReadBounds readBounds;
   private byte[] valueBytes;
   private int valueOffset;
   private int valueLength;
@@ -26,7 +27,7 @@ public final class KeyView {
   }
 
   /** Replaces this row by the next one of {@code reader}. */
-  void readRow(ByteReader reader, ResultView result) {
+  void readRow(ByteReader reader, ResultView result, int rulesVersion) {
     keyLength = reader.readInt("key length", 1, StateKeys.MAX_KEY_BYTES);
     keyOffset = reader.skipRaw(keyLength);
     int operation = reader.readByte();
@@ -34,7 +35,9 @@ public final class KeyView {
       throw new MalformedDataException("a key entry has neither a read nor a change");
     }
     readVersion = (operation & KeyEntry.READ_BIT) != 0 ? reader.readUvarint() : KeyEntry.NOT_READ;
-    changeKind = operation & ~KeyEntry.READ_BIT;
+    int boundsBit = rulesVersion < 3 ? 0 : KeyEntry.BOUNDS_BIT;
+    readBounds = (operation & boundsBit) == 0 ? null : ReadBounds.decode(reader);
+    changeKind = operation & ~(KeyEntry.READ_BIT | boundsBit);
     valueBytes = reader.getArray();
     valueOffset = 0;
     valueLength = 0;
@@ -55,6 +58,10 @@ public final class KeyView {
   /** Returns {@link KeyEntry#NOT_READ} for a key that is only changed. */
   public long getReadVersion() {
     return readVersion;
+  }
+
+  public @Nullable ReadBounds getReadBounds() {
+    return readBounds;
   }
 
   public boolean isChanged() {
@@ -112,7 +119,7 @@ public final class KeyView {
                   ByteString.copyFrom(valueBytes, valueOffset, valueLength), newGuards);
         };
     ByteString key = UnsafeByteOperations.unsafeWrap(bytes, keyOffset, keyLength);
-    return new KeyEntry(StateKeys.create(contractId, key), readVersion, change);
+    return new KeyEntry(StateKeys.create(contractId, key), readVersion, change, readBounds);
   }
 
   private void readChange(ByteReader reader, ResultView result) {

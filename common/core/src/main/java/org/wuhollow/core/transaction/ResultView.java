@@ -121,7 +121,7 @@ public final class ResultView {
     contractVersion = reader.readInt();
     identityVersion = reader.readUvarint();
     requiredOrganizations = OrganizationSet.decode(reader);
-    readKeys(reader);
+    readKeys(reader, rulesVersion);
     ranges = reader.readList(RangeRead::decode);
     eventsOffset = reader.getArrayOffset();
     int eventCount = reader.readCount();
@@ -179,13 +179,13 @@ public final class ResultView {
         membersVersion);
   }
 
-  private void readKeys(ByteReader reader) {
+  private void readKeys(ByteReader reader, int rulesVersion) {
     keyCount = reader.readCount();
     for (int i = 0; i < keyCount; i++) {
       if (i == keys.size()) {
         keys.add(new KeyView(bytes));
       }
-      keys.get(i).readRow(reader, this);
+      keys.get(i).readRow(reader, this, rulesVersion);
       if (i > 0 && keys.get(i - 1).compareKeys(bytes, keys.get(i)) >= 0) {
         throw new MalformedDataException("key " + i + " of the key table is out of order");
       }

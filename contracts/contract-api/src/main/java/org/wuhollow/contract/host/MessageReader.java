@@ -82,12 +82,21 @@ public final class MessageReader {
   /** The rows of the result's ranges have no guards or values. */
   public SimulationResult readResult() throws IOException {
     return new SimulationResult(
-        readList(() -> new SimulationResult.KeyAccess(readBytes(), input.readLong(), readChange())),
+        readList(
+            () ->
+                new SimulationResult.KeyAccess(
+                    readBytes(), input.readLong(), readChange(), readBounds())),
         readList(this::readRange),
         readList(() -> new SimulationResult.Event(readText(), readBytes())),
         readList(this::readInt),
         readBytes(),
         readTimeBounds());
+  }
+
+  private SimulationResult.@Nullable ReadBounds readBounds() throws IOException {
+    return input.readBoolean()
+        ? new SimulationResult.ReadBounds(input.readLong(), input.readLong())
+        : null;
   }
 
   private BlockTimeBounds readTimeBounds() throws IOException {

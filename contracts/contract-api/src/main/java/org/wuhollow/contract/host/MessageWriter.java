@@ -127,6 +127,7 @@ public final class MessageWriter {
           writeBytes(access.key());
           output.writeLong(access.readVersion());
           writeChange(access.change());
+          writeBounds(access.readBounds());
         });
     writeList(
         result.ranges(),
@@ -148,6 +149,14 @@ public final class MessageWriter {
     output.writeLong(result.timeBounds().notBeforeMs());
     output.writeLong(result.timeBounds().notAfterMs());
     output.flush();
+  }
+
+  private void writeBounds(SimulationResult.@Nullable ReadBounds bounds) throws IOException {
+    output.writeBoolean(bounds != null);
+    if (bounds != null) {
+      output.writeLong(bounds.minimum());
+      output.writeLong(bounds.maximum());
+    }
   }
 
   private void writeChange(@Nullable Change change) throws IOException {

@@ -15,10 +15,23 @@ public interface Indexer {
   /** Indexes nothing. */
   Indexer NONE = new Indexer() {};
 
-  /** The effects of a valid transaction on one key. {@code value} is null unless it was written. */
+  /**
+   * The effects of a valid transaction on one key.
+   *
+   * @param value null unless the key was written
+   * @param isReplacement whether a write or deletion can have replaced a value
+   * @param replacedInteger the earlier integer, if validators checked it
+   */
   @SuppressWarnings("ArrayRecordComponent")
   record KeyEffect(
-      String function, String key, byte @Nullable [] value, long deltaSum, byte[] returnValue) {}
+      String function,
+      String key,
+      byte @Nullable [] value,
+      long deltaSum,
+      byte[] returnValue,
+      int contractVersion,
+      boolean isReplacement,
+      OptionalLong replacedInteger) {}
 
   /** Must change with the output of the other methods, so that peers rebuild their indexes. */
   default int getVersion() {
@@ -59,6 +72,6 @@ public interface Indexer {
    * cannot be read below its last write.
    */
   default OptionalLong findReplacedInteger(KeyEffect write) {
-    return OptionalLong.empty();
+    return write.replacedInteger();
   }
 }

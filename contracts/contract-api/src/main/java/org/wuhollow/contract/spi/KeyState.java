@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.DeltaRejection;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.spi.SimulationResult.ReadBounds;
 
 /** One key within a simulation: its row in the snapshot and the transaction's change so far. */
 final class KeyState {
@@ -23,6 +24,7 @@ final class KeyState {
   /** Null until a delta leaves its bounds; then all deltas so far, the failed ones inverted. */
   private @Nullable List<Change.Delta> deltaConditions;
 
+  private @Nullable ReadBounds readBounds;
   private @Nullable Change change;
   private byte @Nullable [] value;
   private List<Integer> guards;
@@ -42,6 +44,21 @@ final class KeyState {
   Optional<StateEntry> readEntry() {
     recordRead(!isIndependentOfSnapshot());
     return peekEntry();
+  }
+
+  boolean isAtLeast(long threshold) {
+    boolean isAtLeast =
+        value != null && isInteger(value) && IntegerValues.decode(value) >= threshold;
+    if (change == null && value != null && isInteger(value)) {
+      var bounds =
+          isAtLeast
+              ? new ReadBounds(threshold, Long.MAX_VALUE)
+              : new ReadBounds(Long.MIN_VALUE, threshold - 1);
+      readBounds = bounds.intersect(readBounds);
+    } else {
+      recordRead(!isIndependentOfSnapshot());
+    }
+    return isAtLeast;
   }
 
   boolean hasKey(String other) {
@@ -99,7 +116,22 @@ final class KeyState {
   SimulationResult.KeyAccess toAccess(byte[] encodedKey) {
     long version = row == null ? 0 : row.version();
     return new SimulationResult.KeyAccess(
-        encodedKey, isRead ? version : SimulationResult.NOT_READ, change);
+        encodedKey, isRead ? version : SimulationResult.NOT_READ, change, selectReadBounds());
+  }
+
+  /**
+   * A version does not show the sum of earlier deltas, so a write states the integer it replaces.
+   */
+  private @Nullable ReadBounds selectReadBounds() {
+    if (isRead && change instanceof Change.Write && row != null && isInteger(row.value())) {
+      long replaced = IntegerValues.decode(row.value());
+      return new ReadBounds(replaced, replaced);
+    }
+    return readBounds;
+  }
+
+  private static boolean isInteger(byte[] bytes) {
+    return bytes.length == Long.BYTES;
   }
 
   /** Returns what a rejection needs of this key: its version, bounds on its value, or nothing. */
@@ -109,7 +141,10 @@ final class KeyState {
     }
     List<Change.Delta> deltas = deltaConditions != null ? deltaConditions : copyDeltas();
     return new SimulationResult.KeyAccess(
-        encodedKey, SimulationResult.NOT_READ, deltas.isEmpty() ? null : new Change.Add(deltas));
+        encodedKey,
+        SimulationResult.NOT_READ,
+        deltas.isEmpty() ? null : new Change.Add(deltas),
+        readBounds);
   }
 
   private List<Change.Delta> copyDeltas() {

@@ -138,6 +138,11 @@ public final class Simulation implements ContractContext {
   }
 
   @Override
+  public boolean isAtLeast(String key, long threshold) {
+    return loadKeyState(key).isAtLeast(threshold);
+  }
+
+  @Override
   public List<StateEntry> scan(String startKey, String endKey, int rowLimit) {
     if (rowLimit < 1) {
       throw new IllegalArgumentException("rowLimit must be at least 1, but is " + rowLimit);
@@ -175,6 +180,11 @@ public final class Simulation implements ContractContext {
       @Override
       public boolean containsKey(String key) {
         return lookUpRow(key) != null;
+      }
+
+      @Override
+      public Optional<StateEntry> findEntry(String key) {
+        return Optional.ofNullable(lookUpRow(key)).map(Simulation::toEntry);
       }
 
       @Override

@@ -37,8 +37,24 @@ public record SimulationResult(
    *
    * @param readVersion 0 for an absent key, or {@link #NOT_READ}
    * @param change null for a key that is only read
+   * @param readBounds null if the function relies on no range of the key's integer
    */
-  public record KeyAccess(byte[] key, long readVersion, @Nullable Change change) {}
+  public record KeyAccess(
+      byte[] key, long readVersion, @Nullable Change change, @Nullable ReadBounds readBounds) {
+    /** Creates an access without read bounds. */
+    public KeyAccess(byte[] key, long readVersion, @Nullable Change change) {
+      this(key, readVersion, change, null);
+    }
+  }
+
+  /** The inclusive range in which a key's integer must be before the transaction. */
+  public record ReadBounds(long minimum, long maximum) {
+    ReadBounds intersect(@Nullable ReadBounds other) {
+      return other == null
+          ? this
+          : new ReadBounds(Math.max(minimum, other.minimum), Math.min(maximum, other.maximum));
+    }
+  }
 
   /** A scan, with the snapshot's rows, which exclude the transaction's own changes. */
   public record RangeRead(

@@ -21,6 +21,7 @@ public record LoanTerms(
     Servicing servicing,
     Amendment amendment,
     long requestTimeMs) {
+  private static final long GRACE_PERIOD_MS = Duration.ofDays(14).toMillis();
   private static final long MAX_OPENING_MARGIN_MS = Duration.ofDays(14).toMillis();
 
   /** A receipt and its quantity at the time of the request. */
@@ -65,6 +66,10 @@ public record LoanTerms(
   /** Leaves the borrower half of the term, or 14 days, to repay or tender before the maturity. */
   public long computeOpeningDeadlineMs() {
     return maturityMs - Math.clamp((maturityMs - requestTimeMs) / 2, 0, MAX_OPENING_MARGIN_MS);
+  }
+
+  public long computeGraceEndMs() {
+    return Math.min(maturityMs, Long.MAX_VALUE - GRACE_PERIOD_MS) + GRACE_PERIOD_MS;
   }
 
   /** Returns the request as contract version 1 stored it. */

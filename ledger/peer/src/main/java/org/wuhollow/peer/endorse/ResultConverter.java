@@ -16,6 +16,7 @@ import org.wuhollow.core.transaction.Event;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.RangeHasher;
 import org.wuhollow.core.transaction.RangeRead;
+import org.wuhollow.core.transaction.ReadBounds;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TimeBounds;
@@ -74,12 +75,14 @@ final class ResultConverter {
   static List<KeyEntry> convertKeys(SimulationResult simulation, int contractId) {
     List<KeyEntry> keys = new ArrayList<>(simulation.keys().size());
     for (SimulationResult.KeyAccess access : simulation.keys()) {
+      SimulationResult.ReadBounds bounds = access.readBounds();
       KeyEntry entry =
           new KeyEntry(
               StateKeys.create(contractId, unsafeWrap(access.key())),
               access.readVersion(),
-              convertChange(access.change()));
-      if (entry.change() != null || entry.isRead()) {
+              convertChange(access.change()),
+              bounds == null ? null : new ReadBounds(bounds.minimum(), bounds.maximum()));
+      if (entry.change() != null || entry.isRead() || bounds != null) {
         keys.add(entry);
       }
     }

@@ -3,6 +3,7 @@ package org.wuhollow.peer.index;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.core.block.StoredTransaction;
@@ -11,14 +12,16 @@ import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ReadBounds;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.StoredBlock;
 
 /** The change of one key by a valid transaction. */
 public record KeyChange(
-    int transactionIndex, String function, KeyEntry entry, ByteString returnValue) {
+    int transactionIndex, String function, KeyEntry entry, TransactionResult result) {
   /** Returns, in order, the block's changes of the contract's keys with {@code keyPrefix}. */
   public static List<KeyChange> listChanges(
       StoredBlock block, ContractDefinition contract, byte[] keyPrefix) {
@@ -44,10 +47,7 @@ public record KeyChange(
                 if (entry.change() != null && entry.stateKey().startsWith(stateKeyPrefix)) {
                   changes.accept(
                       new KeyChange(
-                          stored.index(),
-                          getFunctionName(contract, proposal),
-                          entry,
-                          result.returnValue()));
+                          stored.index(), getFunctionName(contract, proposal), entry, result));
                 }
               }
             });
@@ -61,16 +61,22 @@ public record KeyChange(
   }
 
   public Indexer.KeyEffect toEffect() {
-    return createEffect(function, entry, returnValue);
+    return createEffect(function, entry, result);
   }
 
-  static Indexer.KeyEffect createEffect(String function, KeyEntry entry, ByteString returnValue) {
+  static Indexer.KeyEffect createEffect(String function, KeyEntry entry, TransactionResult result) {
+    ReadBounds bounds = entry.readBounds();
     return new Indexer.KeyEffect(
         function,
         StateKeys.getContractKey(entry.stateKey()).toStringUtf8(),
         entry.change() instanceof Change.Write write ? write.value().toByteArray() : null,
         sumDeltas(entry),
-        returnValue.toByteArray());
+        result.returnValue().toByteArray(),
+        result.contractVersion(),
+        !(entry.change() instanceof Change.Add) && entry.readVersion() != Versions.ABSENT,
+        bounds != null && bounds.minimum() == bounds.maximum()
+            ? OptionalLong.of(bounds.minimum())
+            : OptionalLong.empty());
   }
 
   public long sumDeltas() {

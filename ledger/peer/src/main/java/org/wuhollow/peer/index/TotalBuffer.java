@@ -71,7 +71,7 @@ final class TotalBuffer implements IndexBuffer {
     long intervalStartMs = blockTimeMs - blockTimeMs % ReportSource.TOTAL_INTERVAL_MS;
     for (KeyEntry entry : result.keys()) {
       if (entry.change() != null && IndexBuffer.hasAnyPrefix(entry.stateKey(), keyPrefixes)) {
-        var effect = KeyChange.createEffect(function, entry, result.returnValue());
+        var effect = KeyChange.createEffect(function, entry, result);
         try {
           indexer.addTotals(
               effect,

@@ -1,12 +1,14 @@
 package org.wuhollow.peer.validate;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.OrganizationSetArray;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.KeyView;
+import org.wuhollow.core.transaction.ReadBounds;
 import org.wuhollow.peer.state.ByteArrays;
 
 /**
@@ -18,9 +20,10 @@ final class KeyOperations {
   private static final int IS_DELETED = 2;
   private static final int HAS_DELTAS = 4;
   private static final int HAS_NEW_GUARDS = 8;
+  private static final int HAS_READ_BOUNDS = 16;
   private static final int DELTA_BYTES = 3 * Long.BYTES;
 
-  /** The written values and the deltas. */
+  /** The written values and the deltas. A key's read bounds directly precede its offset. */
   private final ByteWriter payloads = new ByteWriter();
 
   private byte[] flags = new byte[0];
@@ -37,11 +40,16 @@ final class KeyOperations {
     if (guards != null) {
       newGuards.set(index, guards);
     }
+    ReadBounds bounds = key.getReadBounds();
+    if (bounds != null) {
+      payloads.writeLong(bounds.minimum()).writeLong(bounds.maximum());
+    }
     flags[index] =
         (byte)
             ((key.isChanged() ? IS_CHANGED : 0)
                 | (key.isDeleted() ? IS_DELETED : 0)
                 | (key.hasDeltas() ? HAS_DELTAS : 0)
+                | (bounds != null ? HAS_READ_BOUNDS : 0)
                 | (guards != null ? HAS_NEW_GUARDS : 0));
     readVersions[index] = key.getReadVersion();
     payloadOffsets[index] = payloads.size();
@@ -57,6 +65,14 @@ final class KeyOperations {
 
   boolean conflictsWith(int index, long currentVersion) {
     return readVersions[index] != KeyEntry.NOT_READ && readVersions[index] != currentVersion;
+  }
+
+  @Nullable ReadBounds findReadBounds(int index) {
+    return (flags[index] & HAS_READ_BOUNDS) == 0
+        ? null
+        : new ReadBounds(
+            ByteArrays.readLong(payloads.getArray(), payloadOffsets[index] - 2 * Long.BYTES),
+            ByteArrays.readLong(payloads.getArray(), payloadOffsets[index] - Long.BYTES));
   }
 
   boolean isChanged(int index) {

@@ -8,6 +8,7 @@ import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.RangeRead;
+import org.wuhollow.core.transaction.ReadBounds;
 import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
@@ -159,9 +160,15 @@ final class StatefulValidator {
   }
 
   private static @Nullable Verdict checkReads(Candidate candidate, Slice slice) {
+    ProbeBatch keys = slice.getKeys();
     for (int i = 0; i < candidate.keyCount; i++) {
       int keyIndex = candidate.firstKeyIndex + i;
-      if (slice.getOperations().conflictsWith(keyIndex, slice.getKeys().getVersion(keyIndex))) {
+      ReadBounds bounds = slice.getOperations().findReadBounds(keyIndex);
+      boolean isWithinBounds =
+          bounds == null
+              || (keys.isInteger(keyIndex) && bounds.contains(keys.getInteger(keyIndex)));
+      if (!isWithinBounds
+          || slice.getOperations().conflictsWith(keyIndex, keys.getVersion(keyIndex))) {
         return new Verdict(ValidityFlag.READ_CONFLICT, i);
       }
     }

@@ -26,6 +26,7 @@ public record Result(
 
   private static final int MAX_KEY_BYTES = 512;
   private static final int READ_BIT = 0x08;
+  private static final int BOUNDS_BIT = 0x10;
   private static final int MIN_POINTED_ARGUMENT_BYTES = 16;
 
   /** What the result records. */
@@ -51,7 +52,11 @@ public record Result(
   public record Delta(long amount, long minimum, long maximum) {}
 
   /** A row of the key table; {@code change} is null for a key that is only read. */
-  public record KeyEntry(byte[] key, long readVersion, @Nullable Change change) {}
+  public record KeyEntry(
+      byte[] key, long readVersion, @Nullable ReadBounds readBounds, @Nullable Change change) {}
+
+  /** The inclusive range of a key's integer before the transaction. */
+  public record ReadBounds(long minimum, long maximum) {}
 
   /** A range with the digest of the keys and versions that were read. */
   public record RangeRead(byte[] startKey, byte[] endKey, int rowLimit, ByteString digest) {}
@@ -68,7 +73,8 @@ public record Result(
     int contractVersion = decoder.readInt();
     long identityVersion = decoder.readUvarint();
     List<Integer> required = decoder.readIds();
-    List<KeyEntry> keys = decoder.readList(item -> readKeyEntry(item, unusedArguments));
+    List<KeyEntry> keys =
+        decoder.readList(item -> readKeyEntry(item, unusedArguments, rulesVersion));
     List<RangeRead> ranges = decoder.readList(Result::readRange);
     Events events = readEvents(decoder);
     byte[] returnValue = decoder.readBytes();
@@ -146,11 +152,17 @@ public record Result(
     return new Events(count, firstPayload);
   }
 
-  private static KeyEntry readKeyEntry(Decoder decoder, List<ByteString> unusedArguments) {
+  private static KeyEntry readKeyEntry(
+      Decoder decoder, List<ByteString> unusedArguments, int rulesVersion) {
     byte[] key = decoder.readBytes(1, MAX_KEY_BYTES);
     int operation = decoder.readByte();
     require(operation != 0, "a key is neither read nor changed");
     long readVersion = (operation & READ_BIT) == 0 ? NOT_READ : decoder.readUvarint();
+    ReadBounds readBounds = null;
+    if (rulesVersion > 2 && (operation & BOUNDS_BIT) != 0) {
+      readBounds = new ReadBounds(decoder.readSvarint(), decoder.readSvarint());
+      operation -= BOUNDS_BIT;
+    }
     Change change =
         switch (operation & ~READ_BIT) {
           case 0 -> null;
@@ -162,7 +174,7 @@ public record Result(
           case 6 -> new Write(decoder.readIds(), readPointerValue(decoder, unusedArguments));
           default -> throw new BadDataException("a key has the unknown operation " + operation);
         };
-    return new KeyEntry(key, readVersion, change);
+    return new KeyEntry(key, readVersion, readBounds, change);
   }
 
   private static byte[] readPointerValue(Decoder decoder, List<ByteString> unusedArguments) {

@@ -5,6 +5,7 @@ import static org.wuhollow.audit.format.BadDataException.require;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -104,6 +105,10 @@ final class StockInvariant {
     try {
       String difference =
           MAPPER.readTree(result.events().firstPayload()).path("difference").asText();
+      require(
+          Arrays.equals(
+              result.returnValue(), MAPPER.writeValueAsBytes(Map.of("difference", difference))),
+          "it returns another difference than it records");
       return new BigDecimal(difference).scaleByPowerOfTen(WEIGHT_SCALE).longValueExact();
     } catch (IOException e) {
       throw new BadDataException("its event is not JSON");

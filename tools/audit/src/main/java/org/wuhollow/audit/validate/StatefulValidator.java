@@ -322,10 +322,23 @@ public final class StatefulValidator {
         : takenReferences.getHeight(key) > proposal.checkedHeight();
   }
 
+  private static boolean isWithinBounds(
+      Result.@Nullable ReadBounds bounds, @Nullable StateValue value) {
+    if (bounds == null) {
+      return true;
+    }
+    if (value == null || value.value().length != Long.BYTES) {
+      return false;
+    }
+    long integer = ByteBuffer.wrap(value.value()).getLong();
+    return integer >= bounds.minimum() && integer <= bounds.maximum();
+  }
+
   private static Verdict checkVersions(Result result, List<@Nullable StateValue> values) {
     for (int i = 0; i < values.size(); i++) {
       long readVersion = result.keys().get(i).readVersion();
-      if (readVersion != Result.NOT_READ && readVersion != getVersion(values.get(i))) {
+      if ((readVersion != Result.NOT_READ && readVersion != getVersion(values.get(i)))
+          || !isWithinBounds(result.keys().get(i).readBounds(), values.get(i))) {
         return new Verdict(ValidityFlag.READ_CONFLICT, i);
       }
     }
