@@ -14,6 +14,17 @@ Conversely, a tender read the former collateral of ended loans, which the bank c
 **Tests.** `LoanTendersTest.tenderChangesOnlyToBecomeCovered` and `tenderReadsNoReceiptThatTheBankCanChange`,
  `KeyClaimsTest.ownReadGetsATurnAmongARivalsUpdates`.
 
-**Still open**, by reading. A borrower and two others can forge the tender in every block, and a modified client can hold back endorsed
-withdrawals and order one in each. Leaving those reads unrecorded would let a bank use endorsements from just before a timely tender, and so take
-collateral. The members can suspend such a borrower. `LoanTendersTest` has a test that is expected to fail.
+## Forged tenders and withheld transactions
+
+A borrower and two others could still forge the tender in every block, and a modified client could hold back endorsed withdrawals and order one in each.
+
+**Fix.** Tenders end 14 days after the maturity. From a day later an enforcement records no read of them, since any change is the
+borrower's forgery. It depends on the account only through read bounds, a new condition of rules version 3. Overdue repayments
+and amendments, which change the terms, are limited to 100 each.
+
+**Rejected** on paper: an unrecorded read of the account, or of a tender without a deadline. A confirmed deposit or tender could then lose to older endorsements.
+
+**Cost.** Those limits. Such a borrower can still delay an enforcement for 15 days, or until the loans that it tendered earlier are as overdue.
+Against a forged tender, the endorsers must see the same one, which can take several attempts.
+
+**Tests.** `LoanTendersTest`, `ReadBoundsTest`. Not run on real processes, which would take 15 days.

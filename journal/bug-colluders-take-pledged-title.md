@@ -22,6 +22,12 @@ every program that omits the argument, and grade, commodity, unit and site could
 On paper: the buyer as a guard could lock the receipt for good. A copy of the goods that the buyer guards is avoided by forging an
 offer of an earlier version, which has none. A buyer that states the goods is safe.
 
+**A second review** (a model; on paper) tried two more designs.
+- The borrower stays a guard, and enforcement issues the bank a new receipt. The same colluders can forge that issue, and as its issuer the
+  warehouse freezes the old receipt. The test would pass, and the borrower would lose as much.
+- Each offer writes a write-once copy of the goods. The colluders then rewrite the receipt after the buyer has read it and before the offer.
+  A copy from the issue on fails too, since they can forge a receipt of an earlier version, which has none.
+
 **An unconfirmed credit of version 1.** The terms, the only record that the applicant guards besides its balance, are byte for byte
 the same before and after a payment (`VersionOneRecordsTest.termsOfAPaidAndAnUnpaidCreditAreEqual`). Bank, beneficiary and a warehouse can
 write all the rest. A rule that debits the applicant of an unpaid credit therefore debits that of a paid one again. Only old blocks

@@ -19,10 +19,6 @@ index covered that height, and 148 s at one that had to roll back. Both equalled
 
 **Tests.** `ContractIndexesTest.invariantShowsAForgedChangeAtOnce`, `ForgedHistoryTest`.
 
-**Still open.** The stock that an adjustment replaced is taken from its return value, which a warehouse and two others can forge. That falsifies
-the daily position, and the stock and shortfall at heights below the scan (`EarlierHistoryTest`, expected to fail). No fix was built: the
-true value needs all deltas since the previous write, so one adjustment would make other members' reports read the whole ledger.
-A second reader (a model) saw a fix that is left to try: `adjust_stock` could read the balance and add a delta, which cannot be forged, and reports
-could refuse any other replacement of a balance. That would not cover stored blocks, and would refuse installed versions of the older contract.
+A [forged adjustment](bug-forged-adjustment.md) was fixed later.
 
 **Caused by this fix:** [shortfalls needed offline blocks](bug-shortfall-needs-offline-blocks.md).
