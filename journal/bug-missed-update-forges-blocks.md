@@ -17,13 +17,8 @@ peers had been emptied.
 **Rejected.** Only dropping the lagging peers' votes stops a network whose peers all lag, or in which one member has the only copy.
 A threshold of 2f + 1 signatures covers growth from 4 to 7, but not from 1, and no replaced key.
 
-**What no protocol can fix.** Suppose that the liars hold enough keys of the configuration that a peer knows, and that every node which
-knows a later one is unreachable. The peer then receives the same messages as in a run without the update, in which those nodes have
-crashed and the signers are correct. It must commit in the second run, so it commits in the first. More signatures per block only raise
-"enough" from f + 1 to 2f + 1. Asking members about each block narrows the case, at a round trip per block, and stops the
-ledger while they are down; we do neither. So the case also includes a running peer from which the liars withhold the update
-while they keep it fed. Once it hears a correct node, the current orderers' header exposes the fork.
-`SynchronizerTest.peerThatCannotLearnTheUpdateRefusesABlockOfTheFormerOrderers` is the expected failure.
+**Left open.** A peer that reached no node with the update still accepted the forgery, until headers got
+[a quorum of signatures](bug-liars-of-a-later-set-sign-headers.md).
 
 **Cost.** One round of requests before that first block. It ends once ready peers of over a third of the members report no update,
 and otherwise takes up to 4 s if a node hangs. Blocks that orderers confirm are downloaded from each of them, and those on the

@@ -46,9 +46,12 @@ class ConfigurationTest extends SimulatedClientTest {
     assertRefreshFails();
     for (SignedHeader header :
         List.of(
-            TestConfigurations.signHeader(genesis, BlockHeader.Kind.CONFIGURATION, update, 1),
-            TestConfigurations.signHeader(genesis, BlockHeader.Kind.CONFIGURATION, otherUpdate, 2),
-            TestConfigurations.signHeader(genesis, BlockHeader.Kind.BATCHES, update, 2))) {
+            TestConfigurations.signHeader(
+                genesis, BlockHeader.Kind.CONFIGURATION, update, genesis.getHeaderQuorum() - 1),
+            TestConfigurations.signHeader(
+                genesis, BlockHeader.Kind.CONFIGURATION, otherUpdate, genesis.getHeaderQuorum()),
+            TestConfigurations.signHeader(
+                genesis, BlockHeader.Kind.BATCHES, update, genesis.getHeaderQuorum()))) {
       ledger.updateHeaders.addFirst(header);
       assertRefreshFails();
     }

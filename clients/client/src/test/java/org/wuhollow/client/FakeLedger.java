@@ -87,7 +87,8 @@ final class FakeLedger {
 
   void applyUpdate(SignedConfigurationUpdate update) {
     SignedHeader header =
-        TestConfigurations.signHeader(configuration, BlockHeader.Kind.CONFIGURATION, update, 2);
+        TestConfigurations.signHeader(
+            configuration, BlockHeader.Kind.CONFIGURATION, update, configuration.getHeaderQuorum());
     configuration = configuration.applyUpdate(update);
     updateHeaders.add(header);
     updates.add(update.toByteString());

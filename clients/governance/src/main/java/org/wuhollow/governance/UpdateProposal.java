@@ -93,7 +93,7 @@ public record UpdateProposal(
               + " has fields that this release does not know, or does not replace the configuration that it holds");
     }
     NetworkConfiguration.requireSupportedRules(getNext());
-    UpdateRules.checkTransition(base.getMessage(), getNext());
+    UpdateRules.checkTransition(base, getNext());
     ValueChecks.checkNewValues(base.getMessage(), getNext());
   }
 

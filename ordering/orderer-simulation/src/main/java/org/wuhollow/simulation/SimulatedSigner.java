@@ -49,7 +49,7 @@ public record SimulatedSigner(int selfId) implements OrdererSigner {
             .count();
     BlockHeader header = BlockHeader.decode(signed.getHeader());
     if (signerCount != signed.getSignaturesCount()
-        || signerCount < configuration.getHeaderSignatureThreshold()
+        || signerCount < configuration.getMinHeaderSignatureCount()
         || header.configurationNumber() != configuration.getNumber()) {
       throw new MalformedDataException("block " + header.height() + " is not final");
     }

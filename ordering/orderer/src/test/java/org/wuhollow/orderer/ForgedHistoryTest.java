@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.runtime.OrdererSettings;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.replication.BlockResponse;
@@ -12,7 +13,7 @@ import org.wuhollow.protocol.replication.OrdererMessage;
 
 /** A network grows from 4 to 7 orderers, after which two liars can sign its first blocks again. */
 class ForgedHistoryTest {
-  private final SimulatedCluster cluster = new SimulatedCluster("bft", 4, 1, limits -> limits);
+  private final SimulatedCluster cluster = new SimulatedCluster(createGenesis(), 1);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -93,11 +94,23 @@ class ForgedHistoryTest {
 
   /** Returns another block 1, with the signatures of the orderers 1 and 2. */
   private static Block forgeFirstBlock() {
-    SimulatedCluster other = SimulatedCluster.startByzantine();
+    SimulatedCluster other = new SimulatedCluster(createGenesis(), 1).startAll();
     other.filter =
         (senderId, recipientId, message) ->
-            !message.hasHeaderSignature() || Math.max(senderId, recipientId) <= 2;
+            !message.hasHeaderSignature() || Math.max(senderId, recipientId) <= 3;
     other.orderBlocks(1, 1, 7);
-    return other.chain.get(1L);
+    Block.Builder forged = other.chain.get(1L).toBuilder();
+    forged.getSignedHeaderBuilder().removeSignatures(2);
+    return forged.build();
+  }
+
+  /** Has rules version 2, under which two of four signatures make a valid header. */
+  private static NetworkConfiguration createGenesis() {
+    var genesis =
+        TestNetworks.createGenesis(NetworkConfiguration.BFT, 4, limits -> limits)
+            .getGenesis()
+            .toBuilder();
+    genesis.getConfigurationBuilder().setRulesVersion(2);
+    return NetworkConfiguration.fromGenesis(genesis.build().toByteString());
   }
 }

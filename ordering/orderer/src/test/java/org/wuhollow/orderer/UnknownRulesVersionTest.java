@@ -99,7 +99,7 @@ class UnknownRulesVersionTest {
                 SimulatedCluster.decodeHeader(cluster.chain.get(height)).orderingMetadata())
             .encode();
     var signed = SignedHeader.newBuilder().setHeader(header);
-    for (int id = 1; id <= cluster.genesis.getHeaderSignatureThreshold(); id++) {
+    for (int id = 1; id <= cluster.genesis.getHeaderQuorum(); id++) {
       signed.addSignatures(
           BlockVerifier.signHeader(
               cluster.genesis.getNetworkId(),

@@ -59,14 +59,14 @@ public final class BlockVerifier {
                 + signature.getNodeId());
       }
     }
-    if (signers.size() < configuration.getHeaderSignatureThreshold()) {
+    if (signers.size() < configuration.getMinHeaderSignatureCount()) {
       throw new MalformedDataException(
           "block "
               + blockHash
               + " has "
               + signers.size()
               + " of "
-              + configuration.getHeaderSignatureThreshold()
+              + configuration.getMinHeaderSignatureCount()
               + " required signatures");
     }
     int formatVersion = new ByteReader(signed.getHeader()).readByte();

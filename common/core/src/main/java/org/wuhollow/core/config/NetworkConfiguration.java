@@ -211,7 +211,7 @@ public final class NetworkConfiguration {
         .flatMap(configuration -> configuration.getOrganizationsList().stream());
   }
 
-  private Stream<Configuration> streamAllConfigurations() {
+  Stream<Configuration> streamAllConfigurations() {
     return Stream.concat(
         Stream.of(genesis.getConfiguration()),
         listUpdates().stream().map(NetworkConfiguration::parseConfiguration));
@@ -403,12 +403,25 @@ public final class NetworkConfiguration {
     return (configuration.getOrderersCount() + getMaxLyingOrderers(configuration)) / 2 + 1;
   }
 
-  /** Returns how many distinct orderers' signatures make a header final. */
+  /**
+   * Returns how many orderers sign a header. Under bft it is a quorum, since the liars that a
+   * later, larger set tolerates can be more than f of this one.
+   */
+  public int getHeaderQuorum() {
+    return message.getOrderingPlugin().equals(BFT) ? getOrdererQuorum() : 1;
+  }
+
+  /** Returns how many signatures a valid header has at least: f + 1 before rules version 3. */
+  public int getMinHeaderSignatureCount() {
+    return message.getRulesVersion() >= 3 ? getHeaderQuorum() : getHeaderSignatureThreshold();
+  }
+
+  /** Returns the least number of orderers that includes a truthful one. */
   public int getHeaderSignatureThreshold() {
     return getMaxLyingOrderers(message) + 1;
   }
 
-  private static int getMaxLyingOrderers(Configuration configuration) {
+  static int getMaxLyingOrderers(Configuration configuration) {
     return configuration.getOrderingPlugin().equals(BFT) ? getMaxFaultyOrderers(configuration) : 0;
   }
 

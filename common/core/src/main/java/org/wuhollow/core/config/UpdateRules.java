@@ -107,7 +107,8 @@ public final class UpdateRules {
   }
 
   /** Checks everything but the approvals. */
-  public static void checkTransition(Configuration current, Configuration next) {
+  public static void checkTransition(NetworkConfiguration network, Configuration next) {
+    Configuration current = network.getMessage();
     ConfigurationValidator.validate(next);
     require(
         next.getNumber() == current.getNumber() + 1,
@@ -124,6 +125,7 @@ public final class UpdateRules {
         next.getRulesVersion());
     checkIdentifiers(current, next);
     checkOrderers(current, next);
+    checkGrowth(network, next);
     checkSuccessors(current, next);
     current.getContractsList().forEach(contract -> checkContract(contract, next));
   }
@@ -165,7 +167,7 @@ public final class UpdateRules {
             verifyApprovals(
                 current, next, updateHash, approvalsByIsMember.getOrDefault(false, List.of())));
     NetworkConfiguration.requireSupportedRules(next);
-    checkTransition(current.getMessage(), next);
+    checkTransition(current, next);
     for (int id : getAffectedOrganizations(current.getMessage(), next).toList()) {
       require(
           approvers.contains(id) || members.contains(findActingSuccessor(current.getMessage(), id)),
@@ -283,6 +285,27 @@ public final class UpdateRules {
         unchangedCount,
         next.getOrderersCount(),
         quorum);
+  }
+
+  /** The keys of every earlier set stay valid for a node that has not reached its end. */
+  private static void checkGrowth(NetworkConfiguration current, Configuration next) {
+    int liarCount = NetworkConfiguration.getMaxLyingOrderers(next);
+    if (next.getRulesVersion() < 3
+        || liarCount <= NetworkConfiguration.getMaxLyingOrderers(current.getMessage())) {
+      return;
+    }
+    int minQuorum =
+        current
+            .streamAllConfigurations()
+            .mapToInt(NetworkConfiguration::getOrdererQuorum)
+            .min()
+            .orElseThrow();
+    require(
+        liarCount < minQuorum,
+        "%d orderers must tolerate %d liars, which could sign as a quorum of an earlier configuration; this network can have at most %d orderers",
+        next.getOrderersCount(),
+        liarCount,
+        3 * minQuorum);
   }
 
   /**

@@ -27,21 +27,21 @@ class BlockVerifierTest {
           ByteString.EMPTY);
 
   @Test
-  void acceptsBlockWithFPlusOneOrderers() {
-    assertThat(verifyBlock(createBlock(11, 12))).isEqualTo(header);
+  void acceptsBlockWithAQuorumOfOrderers() {
+    assertThat(verifyBlock(createBlock(11, 12, 13))).isEqualTo(header);
   }
 
   @Test
   void refusesTooFewRepeatedAndPeerSignatures() {
-    assertRefused(createBlock(11));
-    assertRefused(createBlock(11, 11));
-    assertRefused(createBlock(11, 1));
+    assertRefused(createBlock(11, 12));
+    assertRefused(createBlock(11, 12, 12));
+    assertRefused(createBlock(11, 12, 1));
   }
 
   @Test
   void refusesMovedBoundaryAndAddedPayload() {
-    assertRefused(createBlock(11, 12).setPayloads(0, ByteString.fromHex("02010103070108")));
-    assertRefused(createBlock(11, 12).addPayloads(BATCH));
+    assertRefused(createBlock(11, 12, 13).setPayloads(0, ByteString.fromHex("02010103070108")));
+    assertRefused(createBlock(11, 12, 13).addPayloads(BATCH));
   }
 
   private void assertRefused(Block.Builder block) {

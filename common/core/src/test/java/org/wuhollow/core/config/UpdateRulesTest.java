@@ -75,6 +75,19 @@ class UpdateRulesTest {
   }
 
   @Test
+  void refusesGrowthUntilTheToleratedLiarsAreAnEarlierQuorum() {
+    for (int id = 15; id < 20; id++) {
+      next.addOrderers(ConfigurationFixture.createNode(id, (id - 1) % 5 + 1)).setNextNodeId(id + 1);
+      // Five members cannot run six orderers.
+      if (next.getOrderersCount() != 6) {
+        network = network.applyUpdate(signUpdate(101, 102, 103, 104, 105));
+      }
+    }
+    next.addOrderers(ConfigurationFixture.createNode(20, 5)).setNextNodeId(21);
+    assertRefused("at most 9 orderers", 101, 102, 103, 104, 105);
+  }
+
+  @Test
   void refusesMoreThanFOrderersInOneOrganization() {
     next.addOrderers(ConfigurationFixture.createNode(15, 1)).setNextNodeId(16);
     assertRefused("member1 runs 2 of 5 orderers", 101, 102, 103);

@@ -97,7 +97,7 @@ final class BlockConfirmer {
               startHeight,
               ledgers,
               lastHeight -> createOrdererCall(startHeight, lastHeight),
-              orderers -> orderers.size() >= configuration.getHeaderSignatureThreshold());
+              orderers -> orderers.size() >= configuration.getHeaderQuorum());
       if (hashes.isEmpty()) {
         continue;
       }

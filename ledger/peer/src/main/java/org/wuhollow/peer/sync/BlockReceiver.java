@@ -298,13 +298,20 @@ final class BlockReceiver implements LocalPeer {
     configurationLeaseEndMs = clockMs.getAsLong() + CONFIGURATION_LEASE_MS;
   }
 
-  /** Liars that the latest configuration tolerates can reach the threshold of an earlier one. */
+  /**
+   * Signatures prove a block only if they are a quorum's, also in the latest configuration. Retired
+   * keys, or the liars that a later configuration tolerates, can produce fewer.
+   */
   private boolean needsConfirmation(SignedHeader header) {
     NetworkConfiguration verified = getConfiguration();
     NetworkConfiguration latest = client.getReachableConfiguration(verified);
+    // The verifier refuses a wrong or repeated signature, and fewer than the minimum.
+    int signatureCount =
+        Math.max(header.getSignaturesCount(), verified.getMinHeaderSignatureCount());
     return discardedChains.mayStartDiscardedChain(header)
+        || signatureCount < verified.getHeaderQuorum()
         || (latest.getNumber() > verified.getNumber()
             && !latest.getOrderers().equals(verified.getOrderers())
-            && !HeaderSigners.reachThreshold(latest, header));
+            && HeaderSigners.listSignerIds(latest, header).size() < latest.getHeaderQuorum());
   }
 }

@@ -85,6 +85,7 @@ class BlockConfirmerTest {
     }
     startNode(genesis.getOrderers().get(0), forgedChain, 1, BLOCK_COUNT);
     startNode(genesis.getOrderers().get(1), chain, 1, BLOCK_COUNT);
+    startNode(genesis.getOrderers().get(3), chain, 1, BLOCK_COUNT);
     assertThat(confirmBlock(forgedChain, 1)).isFalse();
     assertThat(confirmBlock(chain, 1)).isFalse();
 
@@ -94,7 +95,16 @@ class BlockConfirmerTest {
   }
 
   @Test
+  void twoOfFourOrderersConfirmNoBlock() throws Exception {
+    startNode(genesis.getOrderers().get(0), forgedChain, 1, BLOCK_COUNT);
+    startNode(genesis.getOrderers().get(1), forgedChain, 1, BLOCK_COUNT);
+
+    assertThat(confirmBlock(forgedChain, 1)).isFalse();
+  }
+
+  @Test
   void orderersConfirmBlocksWhileOnlyALyingPeerRuns() throws Exception {
+    startNode(genesis.getOrderers().get(1), chain, 1, BLOCK_COUNT);
     startNode(genesis.getPeers(2).getLast(), forgedChain, 1, BLOCK_COUNT);
     startNode(genesis.getOrderers().get(2), chain, 1, BLOCK_COUNT);
     startNode(genesis.getOrderers().get(3), chain, 1, BLOCK_COUNT);
@@ -104,6 +114,7 @@ class BlockConfirmerTest {
 
   @Test
   void oneCopyOfPrunedBlocksIsConfirmedByTheHashChain() throws Exception {
+    startNode(genesis.getOrderers().get(0), chain, BLOCK_COUNT - 10, BLOCK_COUNT);
     startNode(genesis.getOrderers().get(1), forgedChain, 1, BLOCK_COUNT);
     startNode(genesis.getOrderers().get(2), chain, BLOCK_COUNT - 10, BLOCK_COUNT);
     startNode(genesis.getOrderers().get(3), chain, BLOCK_COUNT - 5, BLOCK_COUNT);
@@ -139,7 +150,7 @@ class BlockConfirmerTest {
                 ByteString.EMPTY)
             .encode();
     Block.Builder block = Block.newBuilder().addPayloads(update);
-    for (NodeDefinition orderer : genesis.getOrderers().subList(0, 2)) {
+    for (NodeDefinition orderer : genesis.getOrderers().subList(0, 3)) {
       block
           .getSignedHeaderBuilder()
           .setHeader(header)

@@ -23,7 +23,7 @@ class ForkDetectorTest {
     detector.recordBlock(1, localHash);
 
     detector.checkHeader(SignedHeader.getDefaultInstance());
-    detector.checkHeader(header.toBuilder().removeSignatures(0).build());
+    detector.checkHeader(header.toBuilder().removeSignatures(2).removeSignatures(0).build());
     assertThat(detector.findFork()).isNull();
 
     detector.checkHeader(header);
@@ -37,7 +37,7 @@ class ForkDetectorTest {
   void retiredKeysRaiseAnAlarmButCannotHaltThePeer() {
     var chain = new TestChain();
     chain.appendEmptyBlocks(1);
-    // Orderers 11 and 12 have signed block 1.
+    // The header below keeps the signatures of orderers 11 and 12.
     chain.appendUpdate(
         next -> next.removeOrderers(0).addOrderers(TestChain.createNode(15, 1)).setNextNodeId(16));
     List<Halt> halts = new ArrayList<>();
@@ -45,7 +45,8 @@ class ForkDetectorTest {
         new ForkDetector(chain.getGenesis(), chain::getConfiguration, (_, _) -> {}, halts::add);
     detector.recordBlock(1, new Hash(1, 2, 3, 4));
 
-    detector.checkHeader(chain.getBlock(1).getSignedHeader());
+    detector.checkHeader(
+        chain.getBlock(1).getSignedHeader().toBuilder().removeSignatures(2).build());
 
     assertThat(detector.findFork()).isNotNull();
     assertThat(halts).isEmpty();

@@ -31,7 +31,6 @@ import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.SignedHeader;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Runs peer 6, whose parent is orderer 11, against scripted nodes in simulated time. */
 class SynchronizerTest {
@@ -39,7 +38,7 @@ class SynchronizerTest {
   private static final int STANDBY_ID = 2;
   private static final long TIMEOUT_MS = 90_000;
 
-  private final TestChain chain = new TestChain();
+  private TestChain chain = new TestChain();
   private SimulatedSyncScheduler scheduler = new SimulatedSyncScheduler(chain);
   private ScriptedNetwork network = scheduler.getNetwork();
   private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
@@ -190,7 +189,11 @@ class SynchronizerTest {
     fork.appendEmptyBlocks(50);
     var standby = network.getNode(STANDBY_ID);
     standby.headFilter =
-        head -> head.setHead(fork.getBlock(50).getSignedHeader().toBuilder().removeSignatures(1));
+        head ->
+            head.setHead(
+                fork.getBlock(50).getSignedHeader().toBuilder()
+                    .removeSignatures(2)
+                    .removeSignatures(1));
     appendBlocks(2);
 
     synchronizer.start(HistorySource.NONE);
@@ -321,7 +324,11 @@ class SynchronizerTest {
     var fork = new TestChain();
     fork.appendEmptyBlocks(50);
     network.getNode(12).headFilter =
-        head -> head.setHead(fork.getBlock(50).getSignedHeader().toBuilder().removeSignatures(1));
+        head ->
+            head.setHead(
+                fork.getBlock(50).getSignedHeader().toBuilder()
+                    .removeSignatures(2)
+                    .removeSignatures(1));
     appendBlocks(2);
 
     synchronizer.start(HistorySource.NONE);
@@ -385,8 +392,8 @@ class SynchronizerTest {
     network.getNode(nodeId).headFilter = head -> head.setHead(block.getSignedHeader());
   }
 
-  private static TestChain createOtherChain(int height) {
-    var other = new TestChain();
+  private TestChain createOtherChain(int height) {
+    var other = new TestChain(chain.getGenesis().getGenesisBytes(), TestChain::getKey);
     other.appendEmptyBlocks(height);
     return other;
   }
@@ -499,7 +506,7 @@ class SynchronizerTest {
     appendBlocks(3);
     resolveHalt();
 
-    assertOtherFirstBlockIsRefused();
+    assertOtherFirstBlockIsRefused(3);
   }
 
   @Test
@@ -507,23 +514,29 @@ class SynchronizerTest {
     replaceOrdererAfterFirstBlock();
     network.areUpdatesKnown = true;
 
-    assertOtherFirstBlockIsRefused();
+    assertOtherFirstBlockIsRefused(3);
   }
 
   @Test
   void peerThatMissedTheUpdateRefusesABlockOfTheFormerOrderers() throws Exception {
     replaceOrdererAfterFirstBlock();
 
-    assertOtherFirstBlockIsRefused();
+    assertOtherFirstBlockIsRefused(3);
   }
 
-  @Test
-  @ExpectedFailure("a peer that no node tells of a change accepts blocks of the former orderers")
-  void peerThatCannotLearnTheUpdateRefusesABlockOfTheFormerOrderers() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void peerThatCannotLearnTheUpdateRefusesABlockOfTheFormerOrderers(int rulesVersion)
+      throws Exception {
+    closePeer();
+    chain = TestChain.createWithRulesVersion(rulesVersion);
+    scheduler = new SimulatedSyncScheduler(chain);
+    network = scheduler.getNetwork();
+    createPeer();
     replaceOrdererAfterFirstBlock();
     history.areUpdatesServed = false;
 
-    assertOtherFirstBlockIsRefused();
+    assertOtherFirstBlockIsRefused(2);
   }
 
   @Test
@@ -547,15 +560,21 @@ class SynchronizerTest {
 
   private void replaceOrdererAfterFirstBlock() {
     appendBlocks(1);
-    // Orderers 11 and 12 sign the other block.
+    // Retires orderer 12, which signs the other block.
     chain.appendUpdate(
         next -> next.removeOrderers(1).addOrderers(TestChain.createNode(15, 2)).setNextNodeId(16));
     appendBlocks(1);
   }
 
-  private void assertOtherFirstBlockIsRefused() throws InterruptedException {
-    Block otherBlock = createOtherChain(1).getBlock(1);
-    network.getNode(PARENT_ID).blockFilter = _ -> otherBlock;
+  /** The first {@code signerCount} of orderers 11 to 13 sign the other block. */
+  private void assertOtherFirstBlockIsRefused(int signerCount) throws InterruptedException {
+    Block original = createOtherChain(1).getBlock(1);
+    Block.Builder otherBlock = original.toBuilder();
+    otherBlock
+        .getSignedHeaderBuilder()
+        .clearSignatures()
+        .addAllSignatures(original.getSignedHeader().getSignaturesList().subList(0, signerCount));
+    network.getNode(PARENT_ID).blockFilter = _ -> otherBlock.build();
     synchronizer.start(history);
 
     waitUntil("a block arrives", () -> ledger.get().getHeight() > 0);
@@ -617,7 +636,9 @@ class SynchronizerTest {
     appendBlocks(3);
     var header = createOtherChain(3).getBlock(3).getSignedHeader();
     network.getNode(PARENT_ID).headFilter =
-        head -> head.setHead(header.toBuilder().setSignatures(1, header.getSignatures(0)));
+        head ->
+            head.setHead(
+                header.toBuilder().removeSignatures(2).setSignatures(1, header.getSignatures(0)));
     startCurrentPeer();
     advanceTime(15_000);
 

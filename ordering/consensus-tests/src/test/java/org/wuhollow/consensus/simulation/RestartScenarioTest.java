@@ -362,7 +362,7 @@ class RestartScenarioTest extends ScriptedScenario {
     network.addRule(
         (sender, recipient, message, _) ->
             message.hasHeaderSignature()
-                    && !selectMachines(1, 4).containsAll(List.of(sender, recipient))
+                    && !selectMachines(1, 2, 4).containsAll(List.of(sender, recipient))
                 ? SimulatedNetwork.Rule.DROP
                 : 0,
         FOREVER_MS);

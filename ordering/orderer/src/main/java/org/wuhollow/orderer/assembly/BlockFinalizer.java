@@ -150,8 +150,7 @@ public final class BlockFinalizer {
   }
 
   private void broadcastSignature(Candidate candidate) {
-    if (context.getConfiguration().getHeaderSignatureThreshold() > 1
-        && candidate.getHeight() <= signedHeight) {
+    if (context.getConfiguration().getHeaderQuorum() > 1 && candidate.getHeight() <= signedHeight) {
       context.broadcast(
           OrdererMessage.newBuilder()
               .setHeaderSignature(
@@ -212,7 +211,7 @@ public final class BlockFinalizer {
 
   /** Verifies only as many signatures as the threshold needs, and returns whether it is met. */
   private boolean collectSignatures(Candidate candidate) {
-    int threshold = context.getConfiguration().getHeaderSignatureThreshold();
+    int threshold = context.getConfiguration().getHeaderQuorum();
     Map<Integer, ByteString> verified = candidate.verifiedSignatures;
     Map<Integer, ByteString> received = unverifiedSignatures.remove(candidate.getHeight());
     if (received != null) {
