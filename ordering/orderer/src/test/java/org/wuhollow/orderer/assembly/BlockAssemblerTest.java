@@ -46,6 +46,38 @@ class BlockAssemblerTest {
   }
 
   @Test
+  void replacingAPartlyAppliedDecisionOrdersEachBatchOnce() {
+    OrderingValue lostValue = createLaneValue(1);
+    OrderingValue newValue = createLaneValue(2);
+    ChainTip tip =
+        ChainTip.ofHeader(
+            assembleHeaders(ChainTip.ofGenesis(configuration), List.of(lostValue)).getFirst());
+    assertThat(tip.metadata().resumeIndex()).isPositive();
+
+    BlockAssembler assembler = new BlockAssembler(configuration, tip);
+    List<BatchCertificate> orderedCertificates = new ArrayList<>();
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      assembler
+          .applyDecision(new DecisionPosition(sequence, ByteString.EMPTY), newValue)
+          .forEach(block -> orderedCertificates.addAll(block.certificates()));
+    }
+
+    assertThat(orderedCertificates).isEqualTo(newValue.getCertificatesList());
+  }
+
+  /** Returns three consecutive batches, each of which needs its own block. */
+  private static OrderingValue createLaneValue(int laneId) {
+    OrderingValue.Builder value = OrderingValue.newBuilder();
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      ByteString payload = Batches.encode(List.of(TestNetworks.createBundle(20, sequence, 0)));
+      value
+          .addCertificatesBuilder()
+          .setBatch(Certificates.describeBatch(new BatchId(0, laneId, 1, sequence), payload));
+    }
+    return value.build();
+  }
+
+  @Test
   void version1BlockHasTheMedianTimeOfTheAcks() {
     OrderingValue.Builder value = OrderingValue.newBuilder();
     BatchCertificate.Builder certificate =
