@@ -9,7 +9,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -55,7 +54,7 @@ public final class HttpServer implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           LOOP_COUNT,
           new DefaultThreadFactory("http", true),
-          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+          Epoll.isAvailable() ? HalfClosureIoHandler.createFactory() : NioIoHandler.newFactory());
   private final Map<EventExecutor, ServerLoop> loops = new HashMap<>();
   private final ServerLimits limits;
   private final @Nullable SslContext tls;

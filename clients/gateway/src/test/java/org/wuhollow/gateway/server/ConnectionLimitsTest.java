@@ -18,7 +18,6 @@ import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.MemoryBudget;
 import org.wuhollow.gateway.http.Response;
 import org.wuhollow.gateway.http.Router;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class ConnectionLimitsTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
@@ -161,7 +160,6 @@ class ConnectionLimitsTest {
   }
 
   @Test
-  @ExpectedFailure("a half-closed client that reads slowly gets a truncated large response")
   void halfClosedClientGetsResponsesThatExceedTheSocketBuffers() throws IOException {
     String requests =
         DELAYED_REQUEST.repeat(20) + "GET /large HTTP/1.1\r\nHost: h\r\n\r\n".repeat(4);
