@@ -60,7 +60,7 @@ final class AuditCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (summaryOutputFile != null) {
       if (!summaryFiles.isEmpty() || !historyFiles.isEmpty() || checkpointDirectory != null) {
-        throw new IllegalArgumentException(
+        throw new UsageException(
             "--write-summary audits nothing; omit --checkpoint, --summary and --history");
       }
       Auditor.writeSummary(directory, summaryOutputFile);

@@ -35,8 +35,7 @@ final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (rateMibPerSecond < 1) {
-      throw new IllegalArgumentException(
-          "--rate-mib-s is " + rateMibPerSecond + ", but must be at least 1");
+      throw new UsageException("--rate-mib-s is " + rateMibPerSecond + ", but must be at least 1");
     }
     NodeDirectory directory = peerOption.loadDirectory();
     long height =

@@ -109,7 +109,7 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (workloadFile == null) {
-      throw new IllegalArgumentException("--workload is required; see wuhollow bench --help");
+      throw new UsageException("--workload is required; see wuhollow bench --help");
     }
     reportOptions.checkWritable(workloadFile, historyFile);
     var options =
@@ -151,7 +151,7 @@ final class BenchCommand implements Callable<Integer> {
   private void startGateways(List<Path> directories, Map<String, LocalGateways> gatewaysByName)
       throws IOException, InterruptedException {
     if (sdkInstances > directories.size()) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "--via gateway has one SDK instance per organization; omit --sdk-instances");
     }
     output.printProgress("starting " + directories.size() + " gateways");

@@ -29,10 +29,10 @@ final class BenchPlotCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (htmlFile == null && svgDirectory == null) {
-      throw new IllegalArgumentException("name the output with --html or --svg-dir");
+      throw new UsageException("name the output with --html or --svg-dir");
     }
     if (htmlFile != null && htmlFile.toString().endsWith(".json")) {
-      throw new IllegalArgumentException("--html names the page to write, not " + htmlFile);
+      throw new UsageException("--html names the page to write, not " + htmlFile);
     }
     var page = new HtmlReport(Report.readFiles(reportFiles));
     if (htmlFile != null) {

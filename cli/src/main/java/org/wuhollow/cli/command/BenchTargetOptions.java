@@ -66,7 +66,7 @@ final class BenchTargetOptions {
 
   private static PeerEndpoint createEndpoint(URI url) {
     if (!"http".equals(url.getScheme()) || url.getHost() == null) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "--metrics-url is " + url + "; it must have the form http://HOST:PORT/metrics");
     }
     return new PeerEndpoint(url.getAuthority(), url);
@@ -77,7 +77,7 @@ final class BenchTargetOptions {
       var organization = OrganizationDirectory.load(getPath());
       if (partition != null
           || !organizationNames.stream().allMatch(organization.getName()::equals)) {
-        throw new IllegalArgumentException(
+        throw new UsageException(
             getPath() + " holds only " + organization.getName() + "; omit --as and --partition");
       }
       return List.of(organization);
@@ -98,7 +98,7 @@ final class BenchTargetOptions {
     if (!organizationNames.isEmpty()
         || !matcher.matches()
         || Integer.parseInt(matcher.group(1)) >= Integer.parseInt(matcher.group(2))) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "--partition is "
               + partition
               + "; it must be I/N with I from 0 to N-1, and without --as");
@@ -117,7 +117,7 @@ final class BenchTargetOptions {
 
   private Path getPath() {
     if (path == null) {
-      throw new IllegalArgumentException("--dir is required; see wuhollow bench --help");
+      throw new UsageException("--dir is required; see wuhollow bench --help");
     }
     return path;
   }

@@ -34,11 +34,10 @@ final class CallOptions {
     for (String assignment : assignments) {
       String[] parts = assignment.split("=", 2);
       if (parts.length != 2) {
-        throw new IllegalArgumentException(
-            "argument '" + assignment + "' must have the form name=value");
+        throw new UsageException("argument '" + assignment + "' must have the form name=value");
       }
       if (arguments.put(parts[0], parts[1]) != null) {
-        throw new IllegalArgumentException("argument '" + parts[0] + "' is given twice");
+        throw new UsageException("argument '" + parts[0] + "' is given twice");
       }
     }
     return arguments;

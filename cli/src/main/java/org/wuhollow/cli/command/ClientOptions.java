@@ -32,7 +32,7 @@ final class ClientOptions {
     if (Files.isDirectory(path.resolve("keys"))) {
       OrganizationDirectory organization = OrganizationDirectory.load(path);
       if (organizationName != null && !organizationName.equals(organization.getName())) {
-        throw new IllegalArgumentException(
+        throw new UsageException(
             "%s belongs to %s, not to %s"
                 .formatted(path, organization.getName(), organizationName));
       }
@@ -40,7 +40,7 @@ final class ClientOptions {
     }
     var cluster = new ClusterDirectory(path);
     if (organizationName == null) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "--as must name one of " + String.join(", ", cluster.listOrganizationNames()));
     }
     return cluster.loadOrganization(organizationName);

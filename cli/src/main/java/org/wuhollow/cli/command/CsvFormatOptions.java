@@ -40,8 +40,7 @@ final class CsvFormatOptions {
     for (String mapping : columnMappings) {
       int index = mapping.lastIndexOf('=');
       if (index < 0) {
-        throw new IllegalArgumentException(
-            "--column is '" + mapping + "', but must be HEADER=NAME");
+        throw new UsageException("--column is '" + mapping + "', but must be HEADER=NAME");
       }
       columnsByHeader
           .computeIfAbsent(mapping.substring(0, index), _ -> new ArrayList<>())

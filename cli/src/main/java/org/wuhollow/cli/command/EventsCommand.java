@@ -159,7 +159,7 @@ final class EventsCommand implements Callable<Integer> {
     return switch (startPosition) {
       case "start" -> EventCursor.START;
       case "now" -> EventCursor.atEndOfBlock(reader.fetchHeight());
-      default -> EventCursor.parse(startPosition);
+      default -> UsageException.parseArgument("--after", startPosition, EventCursor::parse);
     };
   }
 }

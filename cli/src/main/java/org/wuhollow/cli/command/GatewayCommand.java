@@ -90,7 +90,7 @@ final class GatewayCommand implements Callable<Integer> {
       return new TlsFiles(certificateFile, keyFile);
     }
     if (certificateFile != null || keyFile != null) {
-      throw new IllegalArgumentException("--tls-certificate and --tls-key must be given together");
+      throw new UsageException("--tls-certificate and --tls-key must be given together");
     }
     return null;
   }

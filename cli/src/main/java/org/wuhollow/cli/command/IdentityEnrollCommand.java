@@ -58,7 +58,8 @@ final class IdentityEnrollCommand implements Callable<Integer> {
 
   private VerifyingKey getPublicKey() throws IOException {
     if (publicKeyHex != null) {
-      return VerifyingKey.fromBytes(ByteString.fromHex(publicKeyHex));
+      return UsageException.parseArgument(
+          "--public-key", publicKeyHex, hex -> VerifyingKey.fromBytes(ByteString.fromHex(hex)));
     }
     // The key is stored first: a crash must not leave an enrolled identity without one.
     OrganizationDirectory organization = clientOptions.loadOrganization();

@@ -72,7 +72,11 @@ final class MemberCommand {
     Member member = clientOptions.loadMember();
     List<String> effects =
         new NetworkInstaller(member)
-            .joinNetwork(publicDirectory.path, networkId == null ? null : Hash.fromHex(networkId));
+            .joinNetwork(
+                publicDirectory.path,
+                networkId == null
+                    ? null
+                    : UsageException.parseArgument("--network-id", networkId, Hash::fromHex));
     printEffects(output, UpdatesFile.readConfiguration(member.organization().getPath()), effects);
   }
 
@@ -118,7 +122,7 @@ final class MemberCommand {
       @Mixin Output output)
       throws IOException {
     if (days != null && (days < 1 || days > MAX_VALIDITY_DAYS)) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           String.format(
               Locale.ROOT, "--days is %d, but must be from 1 to %d", days, MAX_VALIDITY_DAYS));
     }

@@ -157,7 +157,7 @@ public final class NetworkOptions {
       String option, @Nullable Integer value, int defaultValue, int minimum, int maximum) {
     int count = Objects.requireNonNullElse(value, defaultValue);
     if (count < minimum || count > maximum) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           String.format(
               Locale.ROOT, "%s is %d, but must be from %d to %d", option, count, minimum, maximum));
     }

@@ -43,8 +43,13 @@ final class NewNodeOptions {
   private NodeRequest createRequest(NodeRole role, String text) {
     String[] parts = text.split("=", 2);
     if (parts.length < 2) {
-      throw new IllegalArgumentException("--%s is '%s', not NAME=HOST:PORT".formatted(role, text));
+      throw new UsageException("--%s is '%s', not NAME=HOST:PORT".formatted(role, text));
     }
-    return new NodeRequest(parts[0], role, Endpoint.parse(parts[1]), site, settings);
+    return new NodeRequest(
+        parts[0],
+        role,
+        UsageException.parseArgument("--" + role, parts[1], Endpoint::parse),
+        site,
+        settings);
   }
 }

@@ -68,15 +68,15 @@ final class ProofExportCommand implements Callable<Integer> {
   private byte[] exportProof(LedgerReader reader) {
     Duration timeout = Duration.ofSeconds(timeoutSeconds);
     if (transactionId != null && receipt == null && height == null) {
-      return reader.exportTransactionProof(Hash.fromHex(transactionId), timeout);
+      return reader.exportTransactionProof(
+          UsageException.parseArgument("--transaction", transactionId, Hash::fromHex), timeout);
     }
     if (transactionId != null || receipt == null) {
-      throw new IllegalArgumentException(
-          "give either --transaction, or --receipt with an optional --height");
+      throw new UsageException("give either --transaction, or --receipt with an optional --height");
     }
     String[] parts = receipt.split("/", -1);
     if (parts.length != 2) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "--receipt is '" + receipt + "', but must have the form WAREHOUSE/SERIAL");
     }
     ReportQuery query =

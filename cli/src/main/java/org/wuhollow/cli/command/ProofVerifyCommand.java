@@ -39,7 +39,10 @@ final class ProofVerifyCommand implements Callable<Integer> {
           file + " is not a proof: it has more than " + ProofVerifier.MAX_FILE_BYTES + " bytes");
     }
     printProof(
-        output, ProofVerifier.verifyProof(Files.readAllBytes(file), Hash.fromHex(genesisHash)));
+        output,
+        ProofVerifier.verifyProof(
+            Files.readAllBytes(file),
+            UsageException.parseArgument("--genesis-hash", genesisHash, Hash::fromHex)));
     return ExitCodes.SUCCESS;
   }
 

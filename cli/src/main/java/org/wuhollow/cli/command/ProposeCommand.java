@@ -107,7 +107,7 @@ final class ProposeCommand {
       throws IOException, InterruptedException {
     List<NodeRequest> requests = nodeOptions.createRequests();
     if (requests.isEmpty()) {
-      throw new IllegalArgumentException("add-node needs --peer or --orderer");
+      throw new UsageException("add-node needs --peer or --orderer");
     }
     options.proposeChange(
         (draft, proposer) -> {
@@ -136,7 +136,7 @@ final class ProposeCommand {
           @Nullable String site,
       @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
-    Endpoint endpoint = Endpoint.parse(address);
+    Endpoint endpoint = UsageException.parseArgument("HOST:PORT", address, Endpoint::parse);
     options.proposeChange(
         (draft, _) -> {
           NodeDefinition.Builder node = draft.getNode(name);
@@ -160,7 +160,7 @@ final class ProposeCommand {
       @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
     if (!isAdminRotated && !isRecoveryRotated && !isRootRotated) {
-      throw new IllegalArgumentException("rotate-keys needs --admin, --recovery or --tls-root");
+      throw new UsageException("rotate-keys needs --admin, --recovery or --tls-root");
     }
     options.proposeChange(
         (draft, proposer) -> {

@@ -32,7 +32,7 @@ abstract class SettlingCommand implements Callable<Integer> {
   /** An unset shell variable must not turn a repeat into a second operation. */
   static String checkReference(String reference) {
     if (reference.isEmpty()) {
-      throw new IllegalArgumentException("the reference is empty; give 1 to 128 bytes of text");
+      throw new UsageException("the reference is empty; give 1 to 128 bytes of text");
     }
     return reference;
   }

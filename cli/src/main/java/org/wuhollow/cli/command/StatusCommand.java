@@ -54,9 +54,9 @@ final class StatusCommand implements Callable<Integer> {
       return printReferenceStatus(reference);
     }
     if (reference != null || transactionId == null) {
-      throw new IllegalArgumentException("give either TRANSACTION_ID or --reference");
+      throw new UsageException("give either TRANSACTION_ID or --reference");
     }
-    Hash id = Hash.fromHex(transactionId);
+    Hash id = UsageException.parseArgument("TRANSACTION_ID", transactionId, Hash::fromHex);
     TransactionStatus status;
     try (LedgerClient client = clientOptions.openClient()) {
       status = client.getStatus(id, expiryHeight).join();

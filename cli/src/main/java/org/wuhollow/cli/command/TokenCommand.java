@@ -62,12 +62,12 @@ final class TokenCommand {
     @Override
     public Integer call() throws IOException {
       if (mayApprove && (isReadOnly || !identity.equals(ClientIdentity.ADMIN_NAME))) {
-        throw new IllegalArgumentException(
+        throw new UsageException(
             "--governance requires the identity admin, and excludes --read-only");
       }
       int validityDays = Objects.requireNonNullElse(dayCount, mayApprove ? 1 : 365);
       if (validityDays < 1 || validityDays > MAX_VALIDITY_DAYS) {
-        throw new IllegalArgumentException(
+        throw new UsageException(
             String.format(
                 Locale.ROOT,
                 "--days is %d, but must be from 1 to %d",

@@ -139,7 +139,7 @@ public final class WuhollowCommand {
     if (!isExpected) {
       exception.printStackTrace(error);
     }
-    return ExitCodes.FAILURE;
+    return failure instanceof UsageException ? ExitCodes.INVALID_REQUEST : ExitCodes.FAILURE;
   }
 
   private static boolean isWrapper(Throwable failure) {

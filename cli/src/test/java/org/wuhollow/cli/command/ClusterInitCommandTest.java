@@ -45,19 +45,20 @@ class ClusterInitCommandTest {
 
   @ParameterizedTest
   @CsvSource({
-    "'', --orgs=4, names no host",
-    "a b c, --orgs=4, hosts:1: expected HOST",
-    "a:65535, --orgs=4, port 65535",
-    "'a:7000\nA:7001', --orgs=4, both need a:7001",
-    "a, --orgs=2, --orgs is 2",
-    "a, --orderers=0, --orderers is 0",
-    "a, --ordering=paxos, paxos",
-    "a, --set=colour=red, colour",
-    "a, --set=memory_budget_mib=1, memory_budget_mib is 1"
+    "'', --orgs=4, names no host, 1",
+    "a b c, --orgs=4, hosts:1: expected HOST, 1",
+    "a:65535, --orgs=4, port 65535, 1",
+    "'a:7000\nA:7001', --orgs=4, both need a:7001, 1",
+    "a, --orgs=2, --orgs is 2, 2",
+    "a, --orderers=0, --orderers is 0, 2",
+    "a, --ordering=paxos, paxos, 1",
+    "a, --set=colour=red, colour, 1",
+    "a, --set=memory_budget_mib=1, memory_budget_mib is 1, 1"
   })
-  void badInputIsNamedAndCreatesNoNetwork(String hosts, String option, String expectedMessage)
+  void badInputIsNamedAndCreatesNoNetwork(
+      String hosts, String option, String expectedMessage, int expectedExitCode)
       throws IOException {
-    assertThat(runInit(hosts, option)).isEqualTo(ExitCodes.FAILURE);
+    assertThat(runInit(hosts, option)).isEqualTo(expectedExitCode);
 
     assertThat(error.toString()).contains(expectedMessage).doesNotContain("\tat ");
     assertThat(directory.resolve("cluster/nodes")).doesNotExist();

@@ -12,7 +12,6 @@ import org.wuhollow.testsupport.ExpectedFailure;
 
 class UsageErrorTest {
   @Test
-  @ExpectedFailure("a usage error that a command finds after parsing exits with 1 instead of 2")
   void usageErrorsExitWithTwo(@TempDir Path directory) {
     String option = "--dir=" + directory;
 
@@ -20,8 +19,24 @@ class UsageErrorTest {
             List.of(
                 runCommand("status", option),
                 runCommand("status", "xyz", option),
+                runCommand("bench", option),
+                runCommand("member", "renew", "--days=0", option),
                 runCommand("token", "create", "admin", "--days=0", option)))
         .containsOnly(ExitCodes.INVALID_REQUEST);
+  }
+
+  @Test
+  @ExpectedFailure("an option value that only a library refuses exits with 1 instead of 2")
+  void valueThatALibraryRefusesExitsWithTwo(@TempDir Path directory) {
+    assertThat(
+            runCommand(
+                "member",
+                "init",
+                "1st",
+                "--roles=bank",
+                "--dir=" + directory.resolve("member"),
+                "--public=" + directory.resolve("public")))
+        .isEqualTo(ExitCodes.INVALID_REQUEST);
   }
 
   private static int runCommand(String... arguments) {

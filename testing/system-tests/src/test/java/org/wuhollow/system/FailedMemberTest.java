@@ -25,7 +25,7 @@ class FailedMemberTest {
       consortium.startMembers("alder", "birch", "cedar", "dogwood");
       consortium
           .runPropose("cedar", "move-node cedar-peer1 grain_node_1:7051", "bad-host")
-          .assertFailure("host 'grain_node_1' must be");
+          .assertInvalidRequest("host 'grain_node_1' must be");
       consortium.applyChange("successor birch", "cedar", "alder");
       consortium.applyChange("suspend cedar", "alder", "dogwood");
       consortium

@@ -58,7 +58,7 @@ class GovernanceApiTest {
             files,
             TestGateway.createToken(cluster, "--read-only --as bank1"))
         .assertProblem(403, "forbidden", "read-only");
-    cluster.runCommand("token create clerk --governance --as bank1").assertFailure("admin");
+    cluster.runCommand("token create clerk --governance --as bank1").assertInvalidRequest("admin");
 
     files.set(
         "approvals",
