@@ -7,7 +7,12 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 
-/** The fields of a committed block that need no decoding of its transactions. */
+/**
+ * The fields of a committed block that need no decoding of its transactions.
+ *
+ * @param sizeBytes the size of the header and the payloads; it excludes the orderers' signatures,
+ *     of which each peer may hold a different set
+ */
 public record BlockSummary(
     long height,
     long timeMs,
@@ -33,7 +38,8 @@ public record BlockSummary(
         header.previousHash(),
         Hash.fromBytes(block.getCommitHash()),
         header.kind() == BlockHeader.Kind.CONFIGURATION,
-        block.getSerializedSize(),
+        headerBytes.size()
+            + block.getBlock().getPayloadsList().stream().mapToInt(ByteString::size).sum(),
         flags.size(),
         (int) invalidCount);
   }

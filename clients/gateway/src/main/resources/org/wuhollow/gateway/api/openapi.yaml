@@ -498,7 +498,7 @@ components:
         previous_hash: {$ref: "#/components/schemas/Hash"}
         commit_hash: {$ref: "#/components/schemas/Hash"}
         configuration: {type: boolean}
-        size_bytes: {type: integer}
+        size_bytes: {type: integer, description: The size of the header and the payloads.}
         transaction_count: {type: integer}
         invalid_count: {type: integer}
     BlockPage:
