@@ -8,7 +8,7 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 |---|---|---|---|
 | 1 | Old orderer disks fork | Fixed while a peer with the blocks or the markers is reachable. Impossible to fix if the markers' holders are restored too, or after a false vouch. | [bug-restored-orderers-fork](bug-restored-orderers-fork.md), [bug-orderers-without-peers-fork](bug-orderers-without-peers-fork.md), [bug-lying-marker-holders](bug-lying-marker-holders.md) |
 | 2 | Decisions vanish with all their holders | Impossible to fix if no copy survives; fixed if a peer has the block. A lost batch is never confirmed, and a vouch gives it up. | [bug-restored-orderers-fork](bug-restored-orderers-fork.md), [bug-lost-batch](bug-lost-batch.md) |
-| 3 | Unmodeled protocols | Open in part, as a test gap: no model of an epoch change, no `raft` in the simulator. | `restored-orderers.pml`, `vote-nonce.pml` |
+| 3 | Unmodeled protocols | Open in part, as a test gap: no model of a rejoin across an epoch change, no `raft` in the simulator. | `restored-orderers.pml`, `vote-nonce.pml`, `epoch-change.pml` |
 | 4 | Raft's syncs are untested | One defect fixed; a system-call trace showed no other. Test gap: a chaos power loss is only a kill to Ratis. | [bug-raft-acknowledges-before-fsync](bug-raft-acknowledges-before-fsync.md), [raft-durability](raft-durability.md) |
 | 5 | Damage passes as a torn tail | Fixed | [bug-damaged-payload-log](bug-damaged-payload-log.md), [bug-damage-passes-as-torn-tail](bug-damage-passes-as-torn-tail.md) |
 | 6 | Contracts have no sandbox | Fixed | [bug-contract-reads-keys](bug-contract-reads-keys.md) |
@@ -35,7 +35,7 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 | 27 | A slow first start | Speed only, not examined | [warm-up](warm-up.md) |
 | 28 | Blocking calls outlast a request | Fixed | [bug-slow-calls-outlast-request](bug-slow-calls-outlast-request.md) |
 | 29 | Replaced nodes, lost keys, frozen records | The first is fixed. The others are impossible to fix, by argument. | [bug-outdated-updates-file](bug-outdated-updates-file.md), [bug-governance-limits](bug-governance-limits.md) |
-| 30 | A forged shortfall shows late | Fixed. Open for a forged adjustment. | [bug-forged-shortfall-shows-late](bug-forged-shortfall-shows-late.md), `EarlierHistoryTest` (EF) |
+| 30 | A forged shortfall shows late | Fixed. Stored adjustments of grain versions 1 and 2 are still trusted. | [bug-forged-shortfall-shows-late](bug-forged-shortfall-shows-late.md), [bug-forged-adjustment](bug-forged-adjustment.md) |
 | 31 | A restarted peer answered one block lower | Refuted for today's code, by reading and a scripted test. The original cause stays inferred. | [chaos-and-promise-check](chaos-and-promise-check.md) |
 | 32 | An empty first page | Refuted by reading: the page has a cursor. Not measured again. | [report-indexes](report-indexes.md) |
 | 33 | Both operations of a race committed | Refuted by reading: `SimulatedRun` executes calls serially. | [load-generator](load-generator.md) |
@@ -91,7 +91,13 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | Clients: one UNKNOWN is final; a falling height; unsent responses; a lost callback; a revoked identity's cached block | Fixed (read) | [bug-unknown-status-becomes-404](bug-unknown-status-becomes-404.md), [bug-height-falls-after-report](bug-height-falls-after-report.md), [bug-unfinished-http2-streams](bug-unfinished-http2-streams.md), [bug-rejected-callback-loses-outcome](bug-rejected-callback-loses-outcome.md), [bug-stale-enrollment-allows-reads](bug-stale-enrollment-allows-reads.md) |
 | Memory: replaced subscriptions; status watches; foreign responses | Fixed (read) | [bug-replaced-block-streams](bug-replaced-block-streams.md), [bug-outage-exhausts-gateway-heap](bug-outage-exhausts-gateway-heap.md), [bug-unbounded-foreign-responses](bug-unbounded-foreign-responses.md) |
 | Clients: a wrong expiry height | Fixed for ordered transactions; impossible to fix for others | [bug-wrong-expiry-height](bug-wrong-expiry-height.md) |
-| Gateway: `/healthz` in a flood; `+` in a key; a half-closed client | Fixed, except a half-closed client's large responses | [bug-flood-fails-health-check](bug-flood-fails-health-check.md), [bug-plus-sign-cancels-another-key](bug-plus-sign-cancels-another-key.md), [bug-half-closed-client](bug-half-closed-client.md) |
+| Gateway: `/healthz` in a flood; `+` in a key; a half-closed client | Fixed | [bug-flood-fails-health-check](bug-flood-fails-health-check.md), [bug-plus-sign-cancels-another-key](bug-plus-sign-cancels-another-key.md), [bug-half-closed-client](bug-half-closed-client.md) |
 | Grain: a loan opened at its maturity; enforcement without a turn; a correction's message; 10,001 accounts; a slow page | Fixed | [bug-loan-opened-at-maturity](bug-loan-opened-at-maturity.md), [bug-read-loses-turn-among-deltas](bug-read-loses-turn-among-deltas.md), [bug-correction-misstates-stock](bug-correction-misstates-stock.md), [bug-reports-refuse-large-states](bug-reports-refuse-large-states.md) |
 | Grain: overflow in pounds; the wall clock in reports; proofs after a departure | Fixed (read) | [bug-weight-rounded-twice](bug-weight-rounded-twice.md), [bug-report-wall-clock](bug-report-wall-clock.md), [bug-members-of-a-height](bug-members-of-a-height.md) |
 | Grain: a flood of rejected calls at a hot key | Refuted in a simulation: a delta waits at most 7 blocks | `KeyClaimsTest` |
+| Ordering: `resumeIndex` applies to another decision | Refuted as a loss or a fork | `BlockAssemblerTest` |
+| Peer: liars of a later set of orderers forge blocks | Fixed. Impossible to fix, by argument: a faulty quorum of the former set. | [bug-liars-of-a-later-set-sign-headers](bug-liars-of-a-later-set-sign-headers.md) |
+| Peer: `BackgroundWriter` reports late; attestations share a thread | Refuted, and speed only, both by reading |  |
+| A forged result fails its whole request | Fixed | [bug-malformed-result-fails-request](bug-malformed-result-fails-request.md) |
+| `proof export` ignores its timeout | Fixed | [bug-proof-export-ignores-timeout](bug-proof-export-ignores-timeout.md) |
+| A concurrent `member sync`; a hidden recovery key; `doctor`'s network ID | Fixed (read) | `MemberFilesTest`, `ChecksTest` |
