@@ -45,8 +45,8 @@ final class ChaosTest {
 
   @Test
   void refusesBadOptionsBeforeCreatingANetwork() {
-    runChaos("--rounds 0").assertFailure("--rounds is 0");
-    runChaos("--orgs 14 --peers-per-org 9").assertFailure("--peers-per-org is 9");
+    runChaos("--rounds 0").assertInvalidRequest("--rounds is 0");
+    runChaos("--orgs 14 --peers-per-org 9").assertInvalidRequest("--peers-per-org is 9");
     assertThat(runChaos("--faults flood").error()).contains("flood", "old-disk");
     assertThat(directory).isEmptyDirectory();
   }
