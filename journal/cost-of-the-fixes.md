@@ -33,5 +33,23 @@ The later fixes add a second fsync to [each sync of a log](bug-damage-passes-as-
 The idle p50 is higher in every pair: by 1 to 3 ms in two, and by 11 ms in the third. In the last run the host
 withheld the cores for 770 s, so that run says little about the code.
 
+A `bft` header then got [a quorum of signatures](bug-liars-of-a-later-set-sign-headers.md), and every peer
+[monitors the invariants](bug-forged-shortfall-shows-late.md). The same method, with four runs each:
+
+| Case | Figure | 0.2.0, 0e797012 | 7d32df56 |
+|---|---|---|---|
+| 10 tx/s, `bft` | p50, ms | 31; 37; 34; 31 | 40; 42; 38; 35 |
+| | p99, ms | 71; 128; 77; 63 | 75; 132; 78; 67 |
+| | Ledger bytes per transaction | 810; 806; 807; 805 | 870; 875; 877; 880 |
+| 10 tx/s, `raft` | p50, ms | 32; 37; 34; 30 | 38; 38; 36; 33 |
+| | p99, ms | 64; 75; 66; 78 | 93; 167; 57; 70 |
+| About 62,000 tx/s, `bft` | Committed tx/s | 59,855; 62,010; 62,010; 62,010 | 62,010; 57,709; 62,010; 62,010 |
+| | p99 of admitted operations, ms | 975; 320; 232; 182 | 595; 687; 236; 258 |
+| | Peer CPU, µs per transaction | 26; 28; 25; 23 | 30; 34; 27; 27 |
+| All | Wait of the virtual cores, s | 1; 19; 10; 2 | 7; 28; 1; 1 |
+
+In every pair, the idle p50 is higher, by 4 to 9 ms under `bft` and 2 to 6 ms under `raft`, and a peer takes 2 to 6 µs
+more per transaction. Each commit refused operations in one run. The changes were not measured one by one.
+
 Not measured: the gateway, reports, installed contracts, rejections, a single orderer, and separate machines.
 Each `bug-*.md` states what its fix costs in availability, formats and protocols.
