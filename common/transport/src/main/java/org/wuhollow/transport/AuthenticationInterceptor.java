@@ -69,7 +69,7 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
       call.close(NOT_A_MEMBER, new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    if (caller.equals(CallerIdentity.REMOVED_NODE)
+    if (caller.isRemovedNode()
         && !REMOVED_NODE_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
       call.close(NODE_REMOVED, new Metadata());
       return new ServerCall.Listener<>() {};

@@ -26,6 +26,10 @@ public record CallerIdentity(int organizationId, int nodeId) {
     return caller;
   }
 
+  public boolean isRemovedNode() {
+    return equals(REMOVED_NODE);
+  }
+
   public boolean isNode() {
     return nodeId != 0;
   }

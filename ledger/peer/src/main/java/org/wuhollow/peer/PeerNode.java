@@ -18,6 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Contract;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
@@ -232,14 +233,20 @@ public final class PeerNode implements AutoCloseable {
 
   private boolean isReady() {
     return isServing
-        && ledger.getConfiguration().findPeer(context.getNodeId()) != null
+        && isInConfiguration(ledger.getConfiguration())
         && ledger.isReady()
         && missingReferenceHeights.get().isEmpty();
   }
 
+  /** A peer that missed its removal learns that update without its block. */
+  private boolean isInConfiguration(NetworkConfiguration committed) {
+    return committed.findPeer(context.getNodeId()) != null
+        && context.getConfiguration().findPeer(context.getNodeId()) != null;
+  }
+
   private NodeStatus createStatus(Synchronizer.SyncStatus sync) {
     ChainHead head = ledger.getHead();
-    boolean isMember = head.configuration().findPeer(context.getNodeId()) != null;
+    boolean isMember = isInConfiguration(head.configuration());
     List<Long> missingHeights = missingReferenceHeights.get();
     boolean isReady = isReady();
     Map<String, Object> details = new LinkedHashMap<>(recovery.getProgress().describe());

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,16 +20,19 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.DescribeLedgerRequest;
+import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.LocalFileSystem;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Runs two organizations of two peers. */
 class PeerNodeTest extends PeerNetworkTestBase {
@@ -35,11 +41,7 @@ class PeerNodeTest extends PeerNetworkTestBase {
     startNetwork(directory, 2, 2);
   }
 
-  @Test
-  @ExpectedFailure("a peer that missed its removal shows is_in_configuration: true")
-  void peerThatMissedItsRemovalReportsIt() throws Exception {
-    commitBlocks(1);
-    stopPeer(leaf);
+  private SignedConfigurationUpdate createRemovalOfLeaf() throws Exception {
     NetworkConfiguration genesis = chain.getGenesis();
     var next = genesis.getMessage().toBuilder().removePeers(genesis.getPeers().indexOf(leaf));
     var update =
@@ -53,18 +55,61 @@ class PeerNodeTest extends PeerNetworkTestBase {
               member.getId(),
               cluster.loadOrganization(member.getName()).loadAdminKey()));
     }
-    chain.appendSignedUpdate(update.build());
+    return update.build();
+  }
+
+  @Test
+  void emptiedPeerLearnsNoUpdateOfADiscardedChain() throws Exception {
+    commitBlocks(1);
+    SignedConfigurationUpdate update = createRemovalOfLeaf();
+    Block discardedBlock =
+        new TestChain(chain.getGenesisBytes(), keyByNodeId::get).appendSignedUpdate(update);
+    var description =
+        LedgerDescription.newBuilder()
+            .addConfigurationUpdates(update.toByteString())
+            .addConfigurationHeaders(discardedBlock.getSignedHeader())
+            .build();
+    wipePeer(relay);
+    List.copyOf(runningPeers.keySet()).forEach(this::stopPeer);
+    var requestCount = new AtomicInteger();
+    ordererServer.close();
+    ordererServer =
+        ordererContext.startServer(
+            List.of(
+                new RecoveryServiceGrpc.RecoveryServiceImplBase() {
+                  @Override
+                  public void describeLedger(
+                      DescribeLedgerRequest request, StreamObserver<LedgerDescription> responses) {
+                    requestCount.incrementAndGet();
+                    responses.onNext(description);
+                    responses.onCompleted();
+                  }
+                }));
+    Files.createFile(getDirectory(relay).path().resolve("halt-resolution"));
+
+    try (NodeContext context = openContext(relay)) {
+      // No peer runs, so this ends once the updates are learned.
+      assertThatThrownBy(() -> PeerNode.fetchSnapshot(context, TestChain.getKey(1)))
+          .isInstanceOf(IOException.class);
+
+      assertThat(requestCount).hasPositiveValue();
+      assertThat(context.getConfiguration().getNumber()).isZero();
+    }
+  }
+
+  @Test
+  void peerThatMissedItsRemovalReportsIt() throws Exception {
+    commitBlocks(1);
+    stopPeer(leaf);
+    chain.appendSignedUpdate(createRemovalOfLeaf());
     ordererContext.setConfiguration(chain.getConfiguration());
     commitBlocks(1);
 
     startPeer(leaf);
 
-    for (int pollCount = 0;
-        pollCount < 200 && getDetail(leaf, "is_in_configuration").equals(true);
-        pollCount++) {
-      Thread.sleep(100);
-    }
-    assertThat(getDetail(leaf, "is_in_configuration")).isEqualTo(false);
+    waitUntil(
+        "the peer reports its removal", () -> getDetail(leaf, "is_in_configuration").equals(false));
+    assertThat(runningPeers.get(leaf).context().getStatus().height()).isEqualTo(1);
   }
 
   @Test

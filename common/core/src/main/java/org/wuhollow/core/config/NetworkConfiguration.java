@@ -421,6 +421,23 @@ public final class NetworkConfiguration {
     return getMaxLyingOrderers(message) + 1;
   }
 
+  /**
+   * Returns the least number of these orderers that includes a truthful one, also if the network
+   * has since grown to tolerate more liars. It parses all updates.
+   */
+  public int computeGrowthSafeThreshold() {
+    return Math.max(
+        getHeaderSignatureThreshold(), Math.min(getHeaderQuorum(), computeMinOrdererQuorum()));
+  }
+
+  /** No update may tolerate as many liars as the smallest quorum since the genesis. */
+  int computeMinOrdererQuorum() {
+    return streamAllConfigurations()
+        .mapToInt(NetworkConfiguration::getOrdererQuorum)
+        .min()
+        .orElseThrow();
+  }
+
   static int getMaxLyingOrderers(Configuration configuration) {
     return configuration.getOrderingPlugin().equals(BFT) ? getMaxFaultyOrderers(configuration) : 0;
   }

@@ -294,12 +294,7 @@ public final class UpdateRules {
         || liarCount <= NetworkConfiguration.getMaxLyingOrderers(current.getMessage())) {
       return;
     }
-    int minQuorum =
-        current
-            .streamAllConfigurations()
-            .mapToInt(NetworkConfiguration::getOrdererQuorum)
-            .min()
-            .orElseThrow();
+    int minQuorum = current.computeMinOrdererQuorum();
     require(
         liarCount < minQuorum,
         "%d orderers must tolerate %d liars, which could sign as a quorum of an earlier configuration; this network can have at most %d orderers",

@@ -24,12 +24,16 @@ final class HaltResolution {
     file.write(new byte[0]);
   }
 
+  void recordTime(long timeMs) {
+    file.write(new ByteWriter().writeUvarint(timeMs).toByteArray());
+  }
+
   /** Returns the recorded time, which becomes {@code nowMs} if the file is empty or damaged. */
   Optional<Long> readOrRecordTimeMs(long nowMs) {
     try {
       return file.read(bytes -> new ByteReader(bytes).readUvarint());
     } catch (DamagedFileException hasNoTime) {
-      file.write(new ByteWriter().writeUvarint(nowMs).toByteArray());
+      recordTime(nowMs);
       return Optional.of(nowMs);
     }
   }

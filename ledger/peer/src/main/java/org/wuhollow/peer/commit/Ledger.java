@@ -297,6 +297,20 @@ public final class Ledger implements LedgerView, AutoCloseable {
         : Optional.empty();
   }
 
+  /** As {@link #resolveLastHalt(long)}, while the ledger is closed. */
+  public static Optional<Long> resolveLastHalt(LedgerEnvironment environment, long nowMs) {
+    return Halt.readFile(environment).isEmpty()
+        ? new HaltResolution(environment).readOrRecordTimeMs(nowMs)
+        : Optional.empty();
+  }
+
+  /** Replaces the result of {@link #resolveLastHalt(long)}, unless the peer has halted again. */
+  public synchronized void correctResolutionTime(long timeMs) {
+    if (halt == null) {
+      new HaltResolution(environment).recordTime(timeMs);
+    }
+  }
+
   public NetworkConfiguration getGenesisConfiguration() {
     return environment.genesisConfiguration();
   }

@@ -34,6 +34,7 @@ import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.peer.reference.OrganizationPeers;
 import org.wuhollow.peer.snapshot.BlockSummaries;
+import org.wuhollow.peer.sync.DiscardedChainFilter;
 import org.wuhollow.peer.sync.HistorySource;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.SnapshotManifest;
@@ -50,6 +51,9 @@ public final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** A peer that commits none of the known blocks for this long asks for missed updates. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
   /** The longest wait for the flags of a damaged block before the peer validates it again. */
   private static final Duration MAX_REPAIR_WAIT = Duration.ofMinutes(2);
@@ -88,6 +92,8 @@ public final class Recovery {
   /** When the start began to wait for other peers. */
   private long waitStartNanos;
 
+  private long stalledHeight = -1;
+  private long stallStartNanos;
   private long maxGapBlocks;
   private boolean areObsoleteFilesDeleted;
 
@@ -186,6 +192,7 @@ public final class Recovery {
         } else if (ledger.isReady()) {
           maintainHistory(ledger, keeper, neededHeight.getAsLong());
         } else {
+          learnConfigurationIfStalled(ledger, knownHeight.getAsLong());
           var isStaged = new AtomicBoolean();
           Step stageStep =
               () -> {
@@ -657,8 +664,28 @@ public final class Recovery {
         && !survey.findHolders(height, log.getLastHeight()).isEmpty();
   }
 
+  /** The ledger must be closed. */
   private void learnConfiguration() throws InterruptedException {
-    new ConfigurationLearner(context, connections, survey).learnConfiguration(_ -> false);
+    learnConfiguration(Ledger.resolveLastHalt(environment, context.getClock().millis()));
+  }
+
+  private void learnConfiguration(Optional<Long> resolutionTimeMs) throws InterruptedException {
+    new ConfigurationLearner(context, connections, survey)
+        .learnConfiguration(
+            header -> DiscardedChainFilter.mayBeDiscarded(header, resolutionTimeMs));
+  }
+
+  /** No node gives a removed peer the block that removes it, but other peers serve the update. */
+  private void learnConfigurationIfStalled(Ledger ledger, long knownHeight)
+      throws InterruptedException {
+    long height = ledger.getHeight();
+    if (height != stalledHeight || height >= knownHeight) {
+      stalledHeight = height;
+      stallStartNanos = System.nanoTime();
+    } else if (System.nanoTime() - stallStartNanos >= STALL_TIMEOUT.toNanos()) {
+      learnConfiguration(ledger.resolveLastHalt(context.getClock().millis()));
+      stallStartNanos = System.nanoTime();
+    }
   }
 
   private List<ByteString> listKnownUpdates() {

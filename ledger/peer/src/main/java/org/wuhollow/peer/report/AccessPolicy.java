@@ -56,7 +56,9 @@ public final class AccessPolicy implements ServerInterceptor {
   public <I, O> ServerCall.Listener<I> interceptCall(
       ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
     CallerIdentity caller = CallerIdentity.getCurrent();
+    // The transport allows a removed node only the methods by which it learns of its removal.
     if (caller.isNode()
+        || caller.isRemovedNode()
         || UNRESTRICTED_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
       return next.startCall(call, headers);
     }

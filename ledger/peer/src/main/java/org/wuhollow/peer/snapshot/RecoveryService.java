@@ -114,18 +114,20 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
 
   private LedgerDescription createDescription(
       DescribeLedgerRequest request, CallerIdentity caller) {
-    var description =
-        LedgerDescription.newBuilder()
-            .setIsReady(isSourceFor.test(caller.organizationId()))
-            .setHeight(ledger.getHeight())
-            .setFirstHeight(ledger.getFirstHeight())
-            .setStateBytes(stateBytes.getAsLong())
-            .setLaterBlockBytes(estimateBytesAbove(request.getCommittedHeight()))
-            .setWindowBlockBytes(
-                estimateBytesAbove(ledger.getFirstWindowHeight(ledger.getHeight()) - 1))
-            .setMinBaseHeight(snapshots.getMinBaseHeight())
-            .setRequestedSnapshot(snapshots.findRequestedSnapshot(getSnapshotOwnerId(caller)))
-            .addAllSnapshots(snapshots.listSnapshots());
+    var description = LedgerDescription.newBuilder();
+    if (!caller.isRemovedNode()) {
+      description
+          .setIsReady(isSourceFor.test(caller.organizationId()))
+          .setHeight(ledger.getHeight())
+          .setFirstHeight(ledger.getFirstHeight())
+          .setStateBytes(stateBytes.getAsLong())
+          .setLaterBlockBytes(estimateBytesAbove(request.getCommittedHeight()))
+          .setWindowBlockBytes(
+              estimateBytesAbove(ledger.getFirstWindowHeight(ledger.getHeight()) - 1))
+          .setMinBaseHeight(snapshots.getMinBaseHeight())
+          .setRequestedSnapshot(snapshots.findRequestedSnapshot(getSnapshotOwnerId(caller)))
+          .addAllSnapshots(snapshots.listSnapshots());
+    }
     long number = request.getKnownConfigurationNumber();
     for (ByteString update : ledger.getConfigurationUpdates(number, MAX_UPDATES_PER_RESPONSE)) {
       description
@@ -278,7 +280,8 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
   private <T> void submitRequest(
       ExecutorService executor, StreamObserver<T> responses, Handler<T> handler) {
     CallerIdentity caller = CallerIdentity.getCurrent();
-    if (ledger.getConfiguration().findPeer(caller.nodeId()) == null) {
+    // Of this service, the transport allows a removed node only DescribeLedger.
+    if (ledger.getConfiguration().findPeer(caller.nodeId()) == null && !caller.isRemovedNode()) {
       responses.onError(
           Status.PERMISSION_DENIED.withDescription("the caller is not a peer").asException());
       return;

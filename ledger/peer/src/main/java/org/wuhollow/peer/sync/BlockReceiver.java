@@ -155,7 +155,7 @@ final class BlockReceiver implements LocalPeer {
       ChainVerifier.HeadVerdict verdict = verifier.verifyHead(head);
       return verdict instanceof ChainVerifier.FinalHead ? new ChainVerifier.InvalidHead() : verdict;
     }
-    forkDetector.checkHeader(head);
+    forkDetector.checkHead(nodeId, head);
     NetworkConfiguration configuration = getConfiguration();
     ChainVerifier.HeadVerdict verdict = verifier.verifyHead(head);
     // The head of another configuration can be on another chain, whose blocks then show the fork.

@@ -15,6 +15,11 @@ public interface DeliveryClient {
     return verified;
   }
 
+  /** Returns false if other nodes must refuse a new connection, as after the expiry. */
+  default boolean isOwnCertificateAccepted() {
+    return true;
+  }
+
   /** Receives a stream's blocks, and then its end. */
   interface BlockObserver {
     void onBlock(Block block);

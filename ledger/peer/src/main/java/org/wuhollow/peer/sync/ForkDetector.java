@@ -3,6 +3,7 @@ package org.wuhollow.peer.sync;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,13 +19,15 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.Halt;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
 
 /**
- * Finds final headers that contradict this peer's blocks. One that the current orderers have signed
- * halts the peer. One that is final only under an earlier configuration raises an alarm, because
- * its keys may be retired, or those of one member. Thread-safe.
+ * Finds signed headers that contradict this peer's blocks. One halts the peer if so many of the
+ * latest known orderers sign or show it that one of them is correct, whatever updates this peer has
+ * missed. One with f + 1 signatures of any configuration raises an alarm, because its keys may be
+ * retired, or those of the liars that a larger set tolerates. Thread-safe.
  */
 public final class ForkDetector {
   private static final Logger LOG = LoggerFactory.getLogger(ForkDetector.class);
@@ -54,6 +57,9 @@ public final class ForkDetector {
   /** The index is the configuration's number. It is extended when a conflict needs it. */
   private final List<NetworkConfiguration> configurations = new ArrayList<>();
 
+  /** The last conflicting head of each orderer. */
+  private final Map<Integer, Hash> headHashByOrdererId = new HashMap<>();
+
   private volatile @Nullable Fork fork;
   private boolean isProven;
 
@@ -80,6 +86,14 @@ public final class ForkDetector {
 
   /** Takes an unverified header, and checks its signatures only if it conflicts. */
   void checkHeader(SignedHeader signed) {
+    checkHead(0, signed);
+  }
+
+  /**
+   * As {@link #checkHeader}, for the head of {@code nodeId}. An orderer that shows a header counts
+   * as its signer, since headers of release 0.2.0 have only f + 1 signatures.
+   */
+  void checkHead(int nodeId, SignedHeader signed) {
     BlockHeader header;
     try {
       header = BlockHeader.decode(signed.getHeader());
@@ -89,13 +103,14 @@ public final class ForkDetector {
     Hash previousHash = blockHashByHeight.get(header.height() - 1);
     Hash blockHash = blockHashByHeight.get(header.height());
     if (previousHash != null || blockHash != null) {
-      compareHashes(signed, header, previousHash, blockHash);
+      compareHashes(nodeId, signed, header, previousHash, blockHash);
     } else if (blockHashByHeight.higherKey(header.height()) != null) {
       storedBlocks.readBlock(
           header.height(),
           stored -> {
             ByteString local = stored.getBlock().getSignedHeader().getHeader();
             compareHashes(
+                nodeId,
                 signed,
                 header,
                 BlockHeader.decode(local).previousHash(),
@@ -105,26 +120,33 @@ public final class ForkDetector {
   }
 
   private void compareHashes(
+      int nodeId,
       SignedHeader signed,
       BlockHeader header,
       @Nullable Hash previousHash,
       @Nullable Hash blockHash) {
     Hash otherHash = BlockHeader.computeHash(signed.getHeader());
     if (previousHash != null && !previousHash.equals(header.previousHash())) {
-      recordConflict(signed, header.height() - 1, previousHash, header.previousHash());
+      recordConflict(nodeId, signed, header.height() - 1, previousHash, header.previousHash());
     } else if (blockHash != null && !blockHash.equals(otherHash)) {
-      recordConflict(signed, header.height(), blockHash, otherHash);
+      recordConflict(nodeId, signed, header.height(), blockHash, otherHash);
     }
   }
 
   private synchronized void recordConflict(
-      SignedHeader signed, long height, Hash localHash, Hash otherHash) {
+      int nodeId, SignedHeader signed, long height, Hash localHash, Hash otherHash) {
     if (isProven) {
       return;
     }
     NetworkConfiguration configuration = latestConfiguration.get();
-    isProven = HeaderSigners.reachThreshold(configuration, signed);
-    if (!isProven) {
+    if (HeaderSigners.reachThreshold(configuration, signed)) {
+      isProven =
+          countWitnesses(configuration, nodeId, signed)
+              >= configuration.computeGrowthSafeThreshold();
+      if (!isProven && fork != null) {
+        return;
+      }
+    } else {
       configuration =
           getConfiguration(
               configuration, BlockHeader.decode(signed.getHeader()).configurationNumber());
@@ -143,13 +165,26 @@ public final class ForkDetector {
             otherHash);
     LOG.error(
         "{}: {}. Audit the orderers with the peers. Their SignedHeader in Base64: {}",
-        isProven ? "The chain has forked" : "Keys of an earlier configuration have signed a fork",
+        isProven ? "The chain has forked" : "Lying orderers or retired keys have signed a fork",
         description,
         Base64.getEncoder().encodeToString(signed.toByteArray()));
     if (isProven) {
       onProof.accept(new Halt("the chain has forked: " + description, signed));
     }
     fork = new Fork(height, localHash, otherHash, signerIds);
+  }
+
+  /** Counts the orderers that have signed {@code signed}, or have shown it as their head. */
+  private long countWitnesses(NetworkConfiguration configuration, int nodeId, SignedHeader signed) {
+    Hash hash = BlockHeader.computeHash(signed.getHeader());
+    if (configuration.findOrderer(nodeId) != null) {
+      headHashByOrdererId.put(nodeId, hash);
+    }
+    List<Integer> signerIds = HeaderSigners.listSignerIds(configuration, signed);
+    return configuration.getOrderers().stream()
+        .map(NodeDefinition::getId)
+        .filter(id -> signerIds.contains(id) || hash.equals(headHashByOrdererId.get(id)))
+        .count();
   }
 
   /** Returns {@code latest} for a higher {@code number}. */

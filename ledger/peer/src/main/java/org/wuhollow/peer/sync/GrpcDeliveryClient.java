@@ -44,6 +44,11 @@ public final class GrpcDeliveryClient implements DeliveryClient {
   }
 
   @Override
+  public boolean isOwnCertificateAccepted() {
+    return transport.isOwnCertificateAccepted();
+  }
+
+  @Override
   public BlockStream openStream(int nodeId, long startHeight, BlockObserver observer) {
     NodeDefinition node;
     ManagedChannel channel;

@@ -24,6 +24,7 @@ final class HeadMonitor {
 
   private final int peerId;
   private final LocalPeer peer;
+  private final DeliveryClient client;
   private final SyncScheduler scheduler;
   private final SourceMonitor source;
   private final CommitHashComparator comparator;
@@ -40,6 +41,7 @@ final class HeadMonitor {
   private long delegationEndMs;
 
   private long nextReadinessRequestMs;
+  private boolean isCertificateAccepted = true;
 
   HeadMonitor(
       int peerId,
@@ -51,6 +53,7 @@ final class HeadMonitor {
       RecentWaste recentWaste) {
     this.peerId = peerId;
     this.peer = peer;
+    this.client = client;
     this.scheduler = scheduler;
     this.source = source;
     this.comparator = comparator;
@@ -102,6 +105,7 @@ final class HeadMonitor {
   }
 
   private void searchForeignPeers() {
+    isCertificateAccepted = client.isOwnCertificateAccepted();
     if (contact.shouldSearch()) {
       configuration.getOrderers().forEach(orderer -> checkOrderer(orderer.getId()));
       plan.takeNextForeignPeerIds(SEARCH_PEER_COUNT).forEach(this::checkPeer);
@@ -120,6 +124,16 @@ final class HeadMonitor {
     source.recordHead(targetId, head);
     comparator.recordReport(targetId, head.height(), head.response().getCommitHash());
     if (isForeign(configuration.findPeer(targetId))) {
+      recordAnswerAsContact();
+    }
+  }
+
+  /**
+   * A connection outlives its certificate until the server's next update. So the nodes that still
+   * answer a peer with an expired certificate may be just those that have missed that update too.
+   */
+  private void recordAnswerAsContact() {
+    if (isCertificateAccepted) {
       contact.recordContact();
     }
   }
@@ -169,7 +183,7 @@ final class HeadMonitor {
                     head -> {
                       source.recordHead(delegateId, head);
                       if (head.response().getIsCurrent()) {
-                        contact.recordContact();
+                        recordAnswerAsContact();
                       }
                       // A peer that lags as much as its delegate has nothing to add.
                       if (head.response().getIsCurrent() || !readiness.isReady()) {
@@ -217,7 +231,7 @@ final class HeadMonitor {
         head -> {
           source.recordHead(ordererId, head);
           if (provesContact(ordererId)) {
-            contact.recordContact();
+            recordAnswerAsContact();
           }
           HeadResponse response = head.response();
           if (isAwaited

@@ -114,7 +114,10 @@ public final class Synchronizer implements AutoCloseable {
             scheduler::getTimeMs,
             forkDetector,
             new DiscardedChainFilter(
-                ledger.resolveLastHalt(scheduler.getWallTimeMs()), latestConfiguration),
+                ledger.resolveLastHalt(scheduler.getWallTimeMs()),
+                latestConfiguration,
+                scheduler::getWallTimeMs,
+                ledger::correctResolutionTime),
             this::announceBlock,
             4 * maxRecentBytes);
     service =

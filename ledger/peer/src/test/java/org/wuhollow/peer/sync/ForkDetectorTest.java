@@ -34,6 +34,21 @@ class ForkDetectorTest {
   }
 
   @Test
+  void threeOfSevenOrderersHaltThePeerIfTheNetworkCannotTolerateThreeLiars() {
+    var chain = new TestChain();
+    chain.appendEmptyBlocks(1);
+    chain.growToSevenOrderers();
+    List<Halt> halts = new ArrayList<>();
+    var detector =
+        new ForkDetector(chain.getGenesis(), chain::getConfiguration, (_, _) -> {}, halts::add);
+    detector.recordBlock(1, new Hash(1, 2, 3, 4));
+
+    detector.checkHeader(chain.getBlock(1).getSignedHeader());
+
+    assertThat(halts).hasSize(1);
+  }
+
+  @Test
   void retiredKeysRaiseAnAlarmButCannotHaltThePeer() {
     var chain = new TestChain();
     chain.appendEmptyBlocks(1);

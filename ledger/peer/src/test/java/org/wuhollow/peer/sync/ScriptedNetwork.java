@@ -31,6 +31,8 @@ final class ScriptedNetwork implements DeliveryClient {
   /** Whether the peer knows all updates before it has received their blocks. */
   volatile boolean areUpdatesKnown;
 
+  volatile boolean isCertificateAccepted = true;
+
   private final TestChain chain;
   private final Map<Integer, Node> nodeById = new ConcurrentHashMap<>();
   private final List<Stream> streams = new CopyOnWriteArrayList<>();
@@ -60,6 +62,11 @@ final class ScriptedNetwork implements DeliveryClient {
   @Override
   public NetworkConfiguration getReachableConfiguration(NetworkConfiguration verified) {
     return areUpdatesKnown ? chain.getConfiguration() : verified;
+  }
+
+  @Override
+  public boolean isOwnCertificateAccepted() {
+    return isCertificateAccepted;
   }
 
   @Override

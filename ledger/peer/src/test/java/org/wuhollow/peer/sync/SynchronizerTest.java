@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -646,6 +647,85 @@ class SynchronizerTest {
     assertThat(synchronizer.getStatus().fork()).isNull();
   }
 
+  /** Returns the header of {@code block} with the signatures of orderers 11 and 12 only. */
+  private static Block retainTwoSignatures(Block block) {
+    return block.toBuilder()
+        .setSignedHeader(block.getSignedHeader().toBuilder().removeSignatures(2))
+        .build();
+  }
+
+  /** The network grows to 7 orderers after block 3, and the peer restarts at block 3. */
+  private void missGrowthToSevenOrderers(boolean hasResolvedHalt) throws Exception {
+    appendBlocks(3);
+    startCurrentPeer();
+    if (hasResolvedHalt) {
+      resolveHalt();
+    } else {
+      restartPeer();
+    }
+    chain.setClockOffsetMs(120_000);
+    chain.growToSevenOrderers();
+    IntStream.rangeClosed(1, 17).forEach(nodeId -> network.getNode(nodeId).maxDeliveredHeight = 3);
+  }
+
+  private void assertPeerCatchesUpDespiteLiars(Block shownBlock) throws InterruptedException {
+    List.of(11, 12).forEach(ordererId -> showHead(ordererId, shownBlock));
+    synchronizer.start(HistorySource.NONE);
+    advanceTime(15_000);
+    assertThat(ledger.get().findHalt()).isEmpty();
+
+    IntStream.rangeClosed(1, 17)
+        .forEach(nodeId -> network.getNode(nodeId).maxDeliveredHeight = Long.MAX_VALUE);
+    network.deliverBlocks();
+    waitUntilCurrent();
+  }
+
+  @Test
+  void twoLiarsOfSevenCannotHaltAPeerThatKnowsFourOrderers() throws Exception {
+    missGrowthToSevenOrderers(false);
+
+    assertPeerCatchesUpDespiteLiars(retainTwoSignatures(createOtherChain(3).getBlock(3)));
+  }
+
+  @Test
+  void twoLiarsOfSevenCannotHaltThatPeerWithADiscardedChain() throws Exception {
+    missGrowthToSevenOrderers(true);
+
+    assertPeerCatchesUpDespiteLiars(createOtherChain(3).getBlock(3));
+  }
+
+  /** Release 0.2.0 stored headers with f + 1 signatures. */
+  @Test
+  void headWithTwoSignaturesHaltsThePeerOnceAThirdOrdererShowsIt() throws Exception {
+    appendBlocks(3);
+    startCurrentPeer();
+
+    showHead(14, retainTwoSignatures(createOtherChain(3).getBlock(3)));
+
+    waitUntil("the peer halts", () -> ledger.get().findHalt().isPresent());
+  }
+
+  @Test
+  void clockFarAheadAtTheEndOfAHaltDelaysNoLaterStart() throws Exception {
+    appendBlocks(3);
+    ledger.get().haltPeer(new Halt("the chain has forked"));
+    var environment = ledger.createEnvironment();
+    environment.fileSystem().deleteIfExists(environment.dataDirectory().resolve("halt"));
+    ledger.reopen();
+    ledger.get().resolveLastHalt(Duration.ofDays(365).toMillis());
+    restartPeer();
+    startCurrentPeer();
+    advanceTime(80_000);
+
+    // Under load, each orderer has another head.
+    chain.setClockOffsetMs(scheduler.getTimeMs());
+    appendBlocks(4);
+    restartPeer();
+    IntStream.range(0, 4).forEach(index -> showHead(11 + index, chain.getBlock(4 + index)));
+
+    startCurrentPeer();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void otherCommitHashHaltsThePeerOnlyIfOverAThirdOfTheMembersReportIt(int memberCount)
@@ -676,6 +756,21 @@ class SynchronizerTest {
     assertThat(ledger.get().isReady()).isFalse();
 
     network.getNode(3).isDown = false;
+    waitUntilCurrent();
+  }
+
+  /** Its open connections to peers that missed the same update still work. */
+  @Test
+  void peerWithAnExpiredCertificateIsNotReadyOnThePeersAnswersAlone() throws Exception {
+    appendBlocks(2);
+    startCurrentPeer();
+
+    network.isCertificateAccepted = false;
+    List.of(11, 12, 13, 14).forEach(ordererId -> network.getNode(ordererId).isDown = true);
+    advanceTime(25_000);
+    assertThat(ledger.get().isReady()).isFalse();
+
+    network.isCertificateAccepted = true;
     waitUntilCurrent();
   }
 
