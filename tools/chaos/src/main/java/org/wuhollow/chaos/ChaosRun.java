@@ -167,7 +167,7 @@ public final class ChaosRun {
     long lastHeight = cluster.waitUntilCaughtUp();
     Map<Long, Hash> digests = new HashMap<>();
     Map<String, Long> refusedHeightsByPeer = new TreeMap<>();
-    cluster.waitUntil(
+    ChaosCluster.Condition servesAllBlocks =
         () -> {
           refusedHeightsByPeer.clear();
           for (PeerProbe probe : probes) {
@@ -179,7 +179,18 @@ public final class ChaosRun {
             }
           }
           return refusedHeightsByPeer.isEmpty();
-        },
+        };
+    if (servesAllBlocks.isMet()) {
+      return;
+    }
+    // Some peer must serve each block in the first pass, without a wait for a repair.
+    if (digests.size() < lastHeight) {
+      violations.add(
+          String.format(
+              Locale.ROOT, "the peers serve only %d of %d blocks", digests.size(), lastHeight));
+    }
+    cluster.waitUntil(
+        servesAllBlocks,
         () -> "peers still refuse the blocks at these heights: " + refusedHeightsByPeer);
   }
 
