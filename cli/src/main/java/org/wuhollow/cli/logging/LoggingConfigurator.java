@@ -57,6 +57,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     root.setLevel(Level.WARN);
     // It logs a stack trace for each stream that a client resets, which could fill the disk.
     context.getLogger("io.grpc.netty.NettyServerHandler").setLevel(Level.ERROR);
+    // The raft servers of two epochs overlap, with one JMX name. Nothing reads their beans.
+    context.getLogger("org.apache.ratis.util.JmxRegister").setLevel(Level.OFF);
     context
         .getLogger("org.wuhollow")
         .setLevel(Level.toLevel(System.getenv("WUHOLLOW_LOG_LEVEL"), defaultLevel));

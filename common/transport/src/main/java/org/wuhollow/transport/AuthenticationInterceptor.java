@@ -82,11 +82,9 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
         Contexts.interceptCall(context, checkedCall, headers, next)) {
       @Override
       public void onMessage(I message) {
-        if (!caller.equals(connection.getIdentity())) {
-          // Unlike close, an exception ends the stream safely while another thread sends.
-          throw NOT_A_MEMBER.asRuntimeException();
+        if (checkedCall.checkCaller()) {
+          super.onMessage(message);
         }
-        super.onMessage(message);
       }
     };
   }
@@ -129,10 +127,12 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
     }
   }
 
+  /** Synchronized, since a received message can end the call while another thread sends. */
   private static final class CheckedCall<I, O> extends SimpleForwardingServerCall<I, O> {
     private final Connection connection;
     private final CallerIdentity caller;
     private volatile boolean isRevoked;
+    private boolean isClosed;
 
     CheckedCall(ServerCall<I, O> call, Connection connection, CallerIdentity caller) {
       super(call);
@@ -140,22 +140,39 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
       this.caller = caller;
     }
 
-    @Override
-    public void sendMessage(O message) {
-      if (isRevoked) {
-        return;
+    /** Returns false, and ends the call, once the caller's identity has changed. */
+    boolean checkCaller() {
+      if (!isRevoked && !caller.equals(connection.getIdentity())) {
+        revokeCall();
       }
-      if (caller.equals(connection.getIdentity())) {
-        super.sendMessage(message);
-      } else {
-        isRevoked = true;
-        super.close(NOT_A_MEMBER, new Metadata());
+      return !isRevoked;
+    }
+
+    private synchronized void revokeCall() {
+      if (!isClosed) {
+        close(NOT_A_MEMBER, new Metadata());
+      }
+      isRevoked = true;
+    }
+
+    @Override
+    public synchronized void sendHeaders(Metadata headers) {
+      if (!isRevoked) {
+        super.sendHeaders(headers);
       }
     }
 
     @Override
-    public void close(Status status, Metadata trailers) {
+    public synchronized void sendMessage(O message) {
+      if (checkCaller()) {
+        super.sendMessage(message);
+      }
+    }
+
+    @Override
+    public synchronized void close(Status status, Metadata trailers) {
       if (!isRevoked) {
+        isClosed = true;
         super.close(shortenDescription(status), trailers);
       }
     }

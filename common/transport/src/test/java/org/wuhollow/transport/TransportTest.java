@@ -8,7 +8,10 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -226,6 +229,32 @@ class TransportTest {
 
     assertThatThrownBy(blocks::next).hasMessageStartingWith("UNAUTHENTICATED");
     assertThatThrownBy(() -> getIdentity(channel, false)).hasMessageStartingWith("UNAUTHENTICATED");
+  }
+
+  @Test
+  void requestOfARevokedCallerEndsItsCallWithTheCause() throws Exception {
+    startServer(issueNode(north, "orderer1"));
+    Channel channel = openTransport(issueNode(south, "south-peer1")).getChannel(1);
+    CompletableFuture<Status> status = new CompletableFuture<>();
+    var call = channel.newCall(DeliveryServiceGrpc.getDeliverMethod(), CallOptions.DEFAULT);
+    assertThat(getIdentity(channel, true).nodeId()).isEqualTo(3);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status closeStatus, Metadata trailers) {
+            status.complete(closeStatus);
+          }
+        },
+        new Metadata());
+    // The server starts the calls of one connection in order.
+    assertThat(getIdentity(channel, true).nodeId()).isEqualTo(3);
+
+    replaceRootOfSouth();
+    call.sendMessage(DeliverRequest.getDefaultInstance());
+    call.halfClose();
+
+    assertThat(status.get(60, SECONDS).getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);
+    assertThat(deliveryWriters).isEmpty();
   }
 
   @Test
