@@ -52,6 +52,7 @@ final class Election {
 
   private int lastLeaderId;
   private long lastLeaderTerm = -1;
+  private long firstLeaderContactMs;
   private long lastLeaderContactMs;
   private long suspectedTerm = -1;
   private boolean hasResigned;
@@ -89,13 +90,26 @@ final class Election {
   void onLeaderContact(int leaderId, long term) {
     observedTerm = term;
     lastLeaderId = leaderId;
+    if (lastLeaderTerm != term) {
+      firstLeaderContactMs = clockMs.getAsLong();
+    }
     lastLeaderTerm = term;
-    backoff.onLeaderContact();
     if (term != suspectedTerm) {
       preVoterIds.clear();
       lastLeaderContactMs = clockMs.getAsLong();
       isAwaitingOthers = true;
-      deadlineMs = lastLeaderContactMs + LEADER_TIMEOUT_MS + getRankDelayMs();
+      deadlineMs =
+          lastLeaderContactMs
+              + LEADER_TIMEOUT_MS
+              + backoff.getSilenceExtensionMs()
+              + getRankDelayMs();
+    }
+  }
+
+  /** Records the term of the last delivered decision. A leader that is only heard has not won. */
+  void recordDecisionTerm(long term) {
+    if (term == lastLeaderTerm && term == state.getTerm()) {
+      backoff.onDecidingTerm(Math.max(0, lastLeaderContactMs - firstLeaderContactMs));
     }
   }
 

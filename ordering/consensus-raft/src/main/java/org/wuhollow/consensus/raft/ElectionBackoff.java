@@ -14,15 +14,27 @@ final class ElectionBackoff {
   private long stallMs;
   private long stallTimeMs;
 
-  /** Counts an election as lost until a leader is heard, and returns the time that it gets. */
+  /** Counts an election as lost until its leader has lasted, and returns the time that it gets. */
   long startElection() {
     lostElectionCount = Math.min(lostElectionCount + 1, LINEAR_STEP_COUNT + MAX_DOUBLING_COUNT);
+    return getIntervalMs();
+  }
+
+  /** Returns how much longer a leader may be silent, after many terms without a decision. */
+  long getSilenceExtensionMs() {
+    return lostElectionCount > LINEAR_STEP_COUNT ? getIntervalMs() : 0;
+  }
+
+  private long getIntervalMs() {
     int linearCount = Math.min(lostElectionCount, LINEAR_STEP_COUNT);
     return (RETRY_INTERVAL_MS * linearCount) << (lostElectionCount - linearCount);
   }
 
-  void onLeaderContact() {
-    lostElectionCount = 0;
+  /** Records that a term has a decision, and that its leader has been heard for {@code ageMs}. */
+  void onDecidingTerm(long ageMs) {
+    if (ageMs >= getSilenceExtensionMs()) {
+      lostElectionCount = 0;
+    }
   }
 
   /** Records that a timer of this replica ran {@code delayMs} late. */

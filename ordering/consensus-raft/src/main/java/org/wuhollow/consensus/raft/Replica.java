@@ -237,6 +237,7 @@ final class Replica {
     replication.sendPending();
     messenger.recordState();
     deliverDecisions();
+    election.recordDecisionTerm(decisionReader.getLastRead().term());
     election.recordStall(context.scheduler().getMonotonicTimeMs() - nextTickMs);
     long electionDeadlineMs = election.checkDeadline();
     if (electionDeadlineMs < nextTickMs && electionDeadlineMs != scheduledElectionCheckMs) {

@@ -13,7 +13,10 @@ class ElectionBackoffTest {
     assertThat(LongStream.generate(backoff::startElection).limit(10))
         .containsExactly(
             300L, 600L, 900L, 1_200L, 2_400L, 4_800L, 9_600L, 19_200L, 38_400L, 38_400L);
-    backoff.onLeaderContact();
+    backoff.onDecidingTerm(38_399);
+    assertThat(backoff.getSilenceExtensionMs()).isEqualTo(38_400);
+    backoff.onDecidingTerm(38_400);
+    assertThat(backoff.getSilenceExtensionMs()).isZero();
     assertThat(backoff.startElection()).isEqualTo(300);
   }
 

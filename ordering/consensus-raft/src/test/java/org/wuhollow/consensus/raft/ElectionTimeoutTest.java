@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.orderer.consensus.ConsensusContext;
@@ -28,20 +31,6 @@ class ElectionTimeoutTest implements Scheduler, Replica.Listener {
   @Test
   void preVoteStartsAfterTheRankDelayAndWaitsForItsMarker(@TempDir Path directory)
       throws IOException {
-    var context =
-        new ConsensusContext(
-            0,
-            List.of(1, 2, 3),
-            2,
-            2,
-            null,
-            LocalFileSystem.INSTANCE,
-            directory,
-            this,
-            (_, bytes) -> sentMessages.add(RaftMessageCodec.decodeMessage(bytes)),
-            new SplittableRandom(1),
-            DecisionPosition.START,
-            /* isContinuation= */ true);
     DiskAttestor attestor =
         new DiskAttestor() {
           @Override
@@ -50,7 +39,7 @@ class ElectionTimeoutTest implements Scheduler, Replica.Listener {
             heldActions.add(action);
           }
         };
-    Replica replica = new Replica(context, 16, thread, attestor, this);
+    Replica replica = new Replica(createContext(directory), 16, thread, attestor, this);
     try {
       runAndWait(replica::start);
       runAndWait(replica::advance);
@@ -68,6 +57,66 @@ class ElectionTimeoutTest implements Scheduler, Replica.Listener {
     } finally {
       thread.stopAfter(replica::close).join();
     }
+  }
+
+  @Test
+  void leaderMayBeSilentLongerAfterManyTermsWithoutADecision(@TempDir Path directory)
+      throws Exception {
+    Replica replica =
+        new Replica(createContext(directory), 16, thread, new DiskAttestor() {}, this);
+    try {
+      runAndWait(replica::start);
+      for (long term = 1; term <= 9; term++) {
+        receiveMessage(replica, new RaftMessage.VoteRequest(1, term, LogPosition.EMPTY));
+        receiveMessage(replica, createHeartbeat(term));
+      }
+
+      // A jump of the clock counts as a stall, which extends a timeout by at most 20 s.
+      nowMs = 30_000;
+      runAndWait(replica::advance);
+      assertThat(sentMessages).doesNotHaveAnyElementsOfTypes(RaftMessage.PreVoteRequest.class);
+
+      nowMs = 60_000;
+      runAndWait(replica::advance);
+      assertThat(sentMessages).hasAtLeastOneElementOfType(RaftMessage.PreVoteRequest.class);
+    } finally {
+      thread.stopAfter(replica::close).join();
+    }
+  }
+
+  private void receiveMessage(Replica replica, RaftMessage message) {
+    runAndWait(() -> replica.onMessage(1, RaftMessageCodec.encodeMessage(message)));
+    runAndWait(replica::advance);
+  }
+
+  private static RaftMessage createHeartbeat(long term) {
+    return new RaftMessage.AppendRequest(
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(Membership.toPeerId(1).toByteString())
+                    .setReplyId(Membership.toPeerId(2).toByteString())
+                    .setRaftGroupId(
+                        RaftGroupIdProto.newBuilder().setId(RatisServer.GROUP_ID.toByteString())))
+            .setLeaderTerm(term)
+            .setLeaderCommit(-1)
+            .build());
+  }
+
+  private ConsensusContext createContext(Path directory) {
+    return new ConsensusContext(
+        0,
+        List.of(1, 2, 3),
+        2,
+        2,
+        null,
+        LocalFileSystem.INSTANCE,
+        directory,
+        this,
+        (_, bytes) -> sentMessages.add(RaftMessageCodec.decodeMessage(bytes)),
+        new SplittableRandom(1),
+        DecisionPosition.START,
+        /* isContinuation= */ true);
   }
 
   private void runAndWait(ReplicaThread.Task task) {
