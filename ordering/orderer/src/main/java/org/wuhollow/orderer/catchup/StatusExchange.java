@@ -20,6 +20,9 @@ public final class StatusExchange {
   private static final long MIN_ANSWER_INTERVAL_MS = 100;
   private static final long ISOLATION_TIMEOUT_MS = 15_000;
 
+  /** An orderer that has sent no status for this long does not run. */
+  private static final long SILENCE_TIMEOUT_MS = 5_000;
+
   /** How long after over f other orderers this one may finalize a block and still be current. */
   private static final long MAX_LAG_MS = 1_000;
 
@@ -30,6 +33,7 @@ public final class StatusExchange {
 
   private static final class Remote {
     final Deque<Report> unreachedReports = new ArrayDeque<>();
+    long statusTimeMs = Long.MIN_VALUE;
     long nonce;
     long nextAnswerTimeMs = Long.MIN_VALUE;
     boolean isDiskAccepted;
@@ -71,6 +75,7 @@ public final class StatusExchange {
     remote.height = status.getHeight();
     remote.lostBatchPhaseNumber = status.getLostBatchPhaseValue();
     receiveTimeMs = environment.scheduler().getMonotonicTimeMs();
+    remote.statusTimeMs = receiveTimeMs;
     remote.unreachedReports.removeIf(report -> report.height() > status.getHeight());
     if (remote.unreachedReports.isEmpty()
         || remote.unreachedReports.getLast().height() < status.getHeight()) {
@@ -159,6 +164,7 @@ public final class StatusExchange {
 
   /** Returns whether a correct orderer has been ahead of this one for too long. */
   public boolean isLagging() {
+    discardReportsOfSilentOrderers();
     long maxTimeMs = environment.scheduler().getMonotonicTimeMs() - MAX_LAG_MS;
     int aheadCount = 0;
     for (int ordererId : listOtherIds()) {
@@ -169,6 +175,24 @@ public final class StatusExchange {
       }
     }
     return aheadCount >= store.getConfigurations().getCurrent().getHeaderSignatureThreshold();
+  }
+
+  /**
+   * A running quorum either reaches the heights that the others have reported, or has given up
+   * their blocks. A minority keeps the reports, since it may be cut off.
+   */
+  private void discardReportsOfSilentOrderers() {
+    long minTimeMs = environment.scheduler().getMonotonicTimeMs() - SILENCE_TIMEOUT_MS;
+    long runningCount =
+        listOtherIds().stream()
+            .map(remotes::get)
+            .filter(remote -> remote != null && remote.statusTimeMs >= minTimeMs)
+            .count();
+    if (runningCount + 1 >= store.getConfigurations().getCurrent().getOrdererQuorum()) {
+      remotes.values().stream()
+          .filter(remote -> remote.statusTimeMs < minTimeMs)
+          .forEach(remote -> remote.unreachedReports.clear());
+    }
   }
 
   /** Returns the orderers that have not answered, or whose height the store has not reached. */
