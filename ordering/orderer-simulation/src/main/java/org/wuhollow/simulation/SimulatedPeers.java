@@ -74,6 +74,19 @@ public final class SimulatedPeers {
     blocks.putIfAbsent(height, block);
   }
 
+  /** Keeps the first {@code count} signatures of each block, as an earlier release wrote them. */
+  public void truncateSignatures(int count) {
+    blocks.replaceAll(
+        (_, block) ->
+            block.toBuilder()
+                .setSignedHeader(
+                    block.getSignedHeader().toBuilder()
+                        .clearSignatures()
+                        .addAllSignatures(
+                            block.getSignedHeader().getSignaturesList().subList(0, count)))
+                .build());
+  }
+
   /** Makes the peer one that has received no block above {@code height}. */
   public void setMaxHeight(int peerId, long height) {
     maxHeightsByPeer.put(peerId, height);

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.admission.Admission;
 import org.wuhollow.orderer.admission.LaneAllocator;
@@ -305,6 +306,10 @@ final class Epoch implements ConsensusApplication {
     }
     return new DecisionProgress(
         progress.acceptedSequence(), store.getTip().metadata().completedPosition().sequence());
+  }
+
+  @Nullable Hash findDecidedHash(long height) {
+    return finalizer.findDecidedHash(height);
   }
 
   boolean areDecidedBlocksFinal() {

@@ -131,7 +131,12 @@ public final class Orderer implements AutoCloseable {
     statusExchange = new StatusExchange(environment, store, admission.getLedgerQuota());
     lostBatch = new LostBatchAgreement(environment.scheduler(), store, statusExchange);
     fetcher =
-        new BlockFetcher(environment, store, () -> latestKnownConfiguration, this::commitBlock);
+        new BlockFetcher(
+            environment,
+            store,
+            () -> latestKnownConfiguration,
+            height -> epoch == null ? null : epoch.findDecidedHash(height),
+            this::commitBlock);
     server = new BlockServer(environment, store);
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
     equivocations = new EquivocationArchive(environment);

@@ -2,14 +2,22 @@ package org.wuhollow.orderer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.runtime.OrdererSettings;
+import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.replication.BlockResponse;
 import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.testsupport.InMemoryFileSystem;
 
 /** A network grows from 4 to 7 orderers, after which two liars can sign its first blocks again. */
 class ForgedHistoryTest {
@@ -18,18 +26,146 @@ class ForgedHistoryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void emptyOrdererCatchesUpWithoutTheForgedBlock(boolean arePrefixesPruned) {
+    growNetwork(arePrefixesPruned ? 700 : 200);
+    if (arePrefixesPruned) {
+      pruneBlocks();
+    }
+    serveFromLiars(forgeFirstBlock());
+    eraseThirdOrderer();
+
+    startOrderer(3, 2);
+
+    cluster.waitUntil(() -> cluster.getHeight(3) == cluster.chain.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyOrdererThatKnowsNoUpdateCatchesUpWithoutTheForgedBlock(boolean hasUnknownFormat) {
+    growNetwork(20);
+    serveFromLiars(hasUnknownFormat ? forgeBlockOfUnknownFormat() : forgeFirstBlock());
+    eraseThirdOrderer();
+
+    cluster.start(3);
+
+    cluster.waitUntil(() -> cluster.getHeight(3) == cluster.chain.size());
+  }
+
+  @Test
+  void replacedKeysAreNoWitnesses() {
+    cluster.startAll().orderBlocks(1, 1, 0);
+    NetworkConfiguration latest = cluster.genesis;
+    for (int id = 1; id <= 3; id++) {
+      int index = id - 1;
+      var orderer =
+          TestNetworks.createNode(id, id).toBuilder()
+              .setSigningKey(TestNetworks.createKey(3_000 + id).getVerifyingKey().getBytes());
+      latest =
+          latest.applyUpdate(
+              TestNetworks.createUpdate(latest, next -> next.setOrderers(index, orderer)));
+    }
+    Block forged = signBlock(forgeFirstBlock(), 1, 2, 3);
+    cluster.filter =
+        (senderId, recipientId, message) ->
+            recipientId != 1 || !answerRequest(senderId, recipientId, message, forged);
+    List.of(2, 4).forEach(cluster::crash);
+    eraseThirdOrderer();
+    cluster.start(3);
+    cluster.orderers.get(3).setLatestKnownConfiguration(latest);
+
+    cluster.events.runFor(10_000);
+
+    assertThat(cluster.getHeight(3)).isZero();
+  }
+
+  /** With 0 damaged headers a payload is damaged. With 2, no stored header has the block's hash. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void damagedBlockIsNotRepairedWithTheForgedOne(int damagedHeaderCount) throws IOException {
+    growNetwork(30);
+    cluster.events.runFor(2_000);
+    cluster.settings = new OrdererSettings(1, 4_000, 8_000, 100);
+    cluster.crash(3);
+    cluster.start(3);
+    cluster.events.runFor(2_000);
+    serveFromLiars(forgeFirstBlock());
+    var liars = cluster.filter;
+    cluster.filter =
+        (senderId, recipientId, message) ->
+            message.hasBlockResponse()
+                ? senderId <= 2
+                : liars.allows(senderId, recipientId, message);
+    if (damagedHeaderCount == 0) {
+      damageSegment("payloads", 0);
+    }
+    for (int index = 0; index < damagedHeaderCount; index++) {
+      damageSegment("headers", index);
+    }
+    BlockSource source = cluster.orderers.get(3).getBlockSource();
+    assertThat(source.readBlock(1)).isNull();
+
+    cluster.events.runFor(10_000);
+    assertThat(source.readBlock(1)).isNull();
+
+    cluster.filter = liars;
+    cluster.events.runFor(20_000);
+    assertThat(source.readBlock(1).getPayloadsList())
+        .isEqualTo(cluster.chain.get(1L).getPayloadsList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blocksOfTwoSignersNeedAThirdWitnessOrTheOwnDecision(boolean hasDecisions) {
+    cluster.startAll().crash(3);
+    cluster.orderBlocks(1, 100, 0);
+    cluster.filter =
+        (senderId, recipientId, message) -> {
+          List<Block> blocks = message.getBlockResponse().getBlocksList();
+          if (blocks.stream().allMatch(each -> each.getSignedHeader().getSignaturesCount() == 2)) {
+            return true;
+          }
+          OrdererMessage.Builder earlier = message.toBuilder();
+          earlier.getBlockResponseBuilder().clearBlocks();
+          blocks.forEach(
+              each -> earlier.getBlockResponseBuilder().addBlocks(signBlock(each, 1, 2)));
+          cluster.send(senderId, recipientId, earlier.build());
+          return false;
+        };
+    cluster.events.runFor(2_000);
+    cluster.crash(4);
+    if (!hasDecisions) {
+      cluster.agreement.deafIds.add(3);
+    }
+
+    cluster.start(3);
+
+    if (!hasDecisions) {
+      cluster.events.runFor(10_000);
+      assertThat(cluster.getHeight(3)).isZero();
+      cluster.start(4);
+    }
+    cluster.waitUntil(() -> cluster.getHeight(3) == cluster.chain.size());
+  }
+
+  private void damageSegment(String logName, int segmentIndex) throws IOException {
+    Path directory = SimulatedCluster.DATA_DIRECTORY.resolve(logName);
+    InMemoryFileSystem disk = cluster.disks.get(3);
+    List<String> names =
+        disk.listNames(directory).stream().filter(name -> name.endsWith(".log")).toList();
+    disk.flipBit(directory.resolve(names.get(segmentIndex)), 100);
+  }
+
+  private void growNetwork(int blockCount) {
     // Each keeps another number of blocks, so that their first ranges do not overlap.
     for (int id = 1; id <= 4; id++) {
       startOrderer(id, 40 * id);
     }
-    cluster.orderBlocks(1, arePrefixesPruned ? 700 : 200, 2_000);
+    cluster.orderBlocks(1, blockCount, 2_000);
     for (int id = 200; id < 203; id++) {
       addOrderer(id);
     }
-    if (arePrefixesPruned) {
-      pruneBlocks();
-    }
-    Block forged = forgeFirstBlock();
+  }
+
+  private void serveFromLiars(Block forged) {
     cluster.filter =
         (senderId, recipientId, message) -> {
           if (senderId <= 2 && message.getChainStatus().getFirstHeight() > 1) {
@@ -38,22 +174,24 @@ class ForgedHistoryTest {
             cluster.send(senderId, recipientId, lie.build());
             return false;
           }
-          if (recipientId <= 2 && message.hasBlockRequest()) {
-            BlockResponse.Builder lie =
-                BlockResponse.newBuilder().setRequest(message.getBlockRequest()).addBlocks(forged);
-            cluster.send(
-                recipientId, senderId, OrdererMessage.newBuilder().setBlockResponse(lie).build());
-            return false;
-          }
-          return true;
+          return recipientId > 2 || !answerRequest(senderId, recipientId, message, forged);
         };
+  }
+
+  /** Answers {@code message} with {@code block}. Returns false if it is no request for blocks. */
+  private boolean answerRequest(int requesterId, int liarId, OrdererMessage message, Block block) {
+    if (message.hasBlockRequest()) {
+      BlockResponse.Builder lie =
+          BlockResponse.newBuilder().setRequest(message.getBlockRequest()).addBlocks(block);
+      cluster.send(liarId, requesterId, OrdererMessage.newBuilder().setBlockResponse(lie).build());
+    }
+    return message.hasBlockRequest();
+  }
+
+  private void eraseThirdOrderer() {
     cluster.crash(3);
     cluster.disks.remove(3);
     cluster.agreement.deafIds.add(3);
-
-    startOrderer(3, 2);
-
-    cluster.waitUntil(() -> cluster.getHeight(3) == cluster.chain.size());
   }
 
   private void startOrderer(int id, int retainedSegmentCount) {
@@ -102,6 +240,41 @@ class ForgedHistoryTest {
     Block.Builder forged = other.chain.get(1L).toBuilder();
     forged.getSignedHeaderBuilder().removeSignatures(2);
     return forged.build();
+  }
+
+  private Block forgeBlockOfUnknownFormat() {
+    Block.Builder forged = forgeFirstBlock().toBuilder();
+    BlockHeader header = SimulatedCluster.decodeHeader(forged.build());
+    forged
+        .getSignedHeaderBuilder()
+        .setHeader(
+            new BlockHeader(
+                    header.kind(),
+                    header.height(),
+                    header.configurationNumber(),
+                    header.timeMs(),
+                    header.previousHash(),
+                    header.payloadDigests(),
+                    ByteString.fromHex("63"))
+                .encode());
+    return signBlock(forged.build(), 1, 2);
+  }
+
+  /** Replaces the signatures by those of {@code signerIds}, with their keys of the genesis. */
+  private Block signBlock(Block block, int... signerIds) {
+    Block.Builder signed = block.toBuilder();
+    signed.getSignedHeaderBuilder().clearSignatures();
+    for (int id : signerIds) {
+      signed
+          .getSignedHeaderBuilder()
+          .addSignatures(
+              BlockVerifier.signHeader(
+                  cluster.genesis.getNetworkId(),
+                  BlockHeader.computeHash(block.getSignedHeader().getHeader()),
+                  id,
+                  TestNetworks.createKey(id)));
+    }
+    return signed.build();
   }
 
   /** Has rules version 2, under which two of four signatures make a valid header. */

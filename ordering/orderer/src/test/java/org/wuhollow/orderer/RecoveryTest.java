@@ -1,6 +1,7 @@
 package org.wuhollow.orderer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +20,8 @@ import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.PayloadRequest;
 import org.wuhollow.storage.FileHandle;
+import org.wuhollow.storage.LogOptions;
+import org.wuhollow.storage.SegmentedLog;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class RecoveryTest {
@@ -223,6 +226,46 @@ class RecoveryTest {
     BlockSource source = cluster.orderers.get(2).getBlockSource();
     assertThat(source.readBlock(1)).isNull();
     cluster.events.runFor(2_000);
+    assertServesRetainedBlocks(cluster, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedHeaderThatNobodyReadsIsReplacedAfterAStart(boolean isPruned) throws IOException {
+    SimulatedCluster cluster = new SimulatedCluster("bft", 4, 1, limits -> limits);
+    cluster.settings = new OrdererSettings(8 << 20, 4_000, 27_000, 1);
+    cluster.startAll().orderBlocks(1, 60, BUNDLE_BYTES);
+    if (isPruned) {
+      List.of(1, 2, 3, 4).forEach(id -> cluster.orderers.get(2).reportPeerHeight(id, 41));
+    }
+    cluster.events.runFor(10_000);
+    long firstHeight = cluster.orderers.get(2).getBlockSource().getFirstHeight();
+    cluster.crash(2);
+    List<Path> segments = listSegments(cluster, "headers");
+    assertThat(segments).hasSizeGreaterThan(2);
+    // With pruning, the first damaged record is that of a pruned block.
+    assertThat(
+            Long.parseLong(segments.getFirst().getFileName().toString().replace(".log", ""))
+                < firstHeight)
+        .isEqualTo(isPruned);
+    for (Path segment : segments.subList(0, 2)) {
+      cluster.disks.get(2).flipBit(segment, 100);
+    }
+
+    cluster.start(2);
+    cluster.events.runFor(10_000);
+
+    cluster.crash(2);
+    Path directory = SimulatedCluster.DATA_DIRECTORY.resolve("headers");
+    try (var log = SegmentedLog.open(cluster.disks.get(2), directory, LogOptions.startingAt(1))) {
+      assertThat(log.getFirstIndex()).isLessThanOrEqualTo(firstHeight);
+      for (long height = log.getFirstIndex(); height <= 60; height++) {
+        long index = height;
+        assertThatCode(() -> log.read(index)).doesNotThrowAnyException();
+      }
+    }
+    cluster.start(2);
+    assertThat(cluster.orderers.get(2).getBlockSource().getFirstHeight()).isEqualTo(firstHeight);
     assertServesRetainedBlocks(cluster, 2);
   }
 

@@ -109,10 +109,14 @@ public final class BlockVerifier {
     return header;
   }
 
-  /** Checks that {@code signed} is the final header of a block that installs {@code update}. */
+  /**
+   * Checks that {@code signed} is the final header of a block that installs {@code update}. An
+   * unknown format version counts as malformed, since former orderers could have signed it.
+   */
   public static void verifyOrderedUpdate(
       NetworkConfiguration configuration, ByteString update, SignedHeader signed) {
-    BlockHeader header = verifyHeader(configuration, signed);
+    BlockHeader header = BlockHeader.decode(signed.getHeader());
+    verifyHeader(configuration, signed);
     if (header.kind() != BlockHeader.Kind.CONFIGURATION
         || !header.payloadDigests().equals(List.of(BlockHeader.computePayloadDigest(update)))) {
       throw new MalformedDataException("block " + header.height() + " does not install the update");

@@ -44,6 +44,15 @@ class BlockVerifierTest {
     assertRefused(createBlock(11, 12, 13).addPayloads(BATCH));
   }
 
+  @Test
+  void headerOfAnUnknownFormatProvesNoUpdateAndStopsNoNode() {
+    ByteString unknown = ByteString.fromHex("63").concat(header.encode().substring(1));
+    SignedHeader signed = signHeader(unknown, 11, 12, 13).build();
+
+    assertThatThrownBy(() -> BlockVerifier.verifyOrderedUpdate(network, BATCH, signed))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
   private void assertRefused(Block.Builder block) {
     assertThatThrownBy(() -> verifyBlock(block)).isInstanceOf(MalformedDataException.class);
   }
@@ -53,15 +62,21 @@ class BlockVerifierTest {
   }
 
   private Block.Builder createBlock(int... signerIds) {
-    SignedHeader.Builder signed = SignedHeader.newBuilder().setHeader(header.encode());
+    return Block.newBuilder()
+        .setSignedHeader(signHeader(header.encode(), signerIds))
+        .addPayloads(BATCH);
+  }
+
+  private SignedHeader.Builder signHeader(ByteString headerBytes, int... signerIds) {
+    SignedHeader.Builder signed = SignedHeader.newBuilder().setHeader(headerBytes);
     for (int id : signerIds) {
       signed.addSignatures(
           BlockVerifier.signHeader(
               network.getNetworkId(),
-              BlockHeader.computeHash(header.encode()),
+              BlockHeader.computeHash(headerBytes),
               id,
               ConfigurationFixture.createKey(id)));
     }
-    return Block.newBuilder().setSignedHeader(signed).addPayloads(BATCH);
+    return signed;
   }
 }

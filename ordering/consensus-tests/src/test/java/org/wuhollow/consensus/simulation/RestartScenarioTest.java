@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererWait.Reason;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 /** Scripted restarts and restores. */
@@ -357,24 +358,71 @@ class RestartScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  @ExpectedFailure("after a fork, a peer that shows the longer, discarded chain stops the orderers")
+  void orderersContinueTheKeptChainAlthoughAPeerShowsTheDiscardedOne() {
+    ScriptedScenario discarded = new ScriptedScenario() {};
+    discarded.startNetwork(4, Topology.Change.NONE);
+    discarded.orderBlocks(9);
+    startNetwork(4, Topology.Change.NONE);
+    stopOrderers(machines);
+    int peerId = listPeerIds().getLast();
+    discarded
+        .machines
+        .getFirst()
+        .call(orderer -> peers.setFalseHead(peerId, orderer.getBlockSource().getHeadHeader()));
+
+    machines.forEach(Machine::start);
+    continueFromPeers();
+
+    orderBlocks(1);
+  }
+
+  @Test
   void emptyOrderersFetchTheBlocksOfARemovedOrdererFromThePeers() {
-    startNetwork(4, Topology.Change.REPLACE_ORDERER);
+    startNetwork(Topology.createWithTwoReplacedOrderers());
+    // Only one signer of these blocks remains, so each needs a peer as a second witness.
     network.addRule(
         (sender, recipient, message, _) ->
             message.hasHeaderSignature()
-                    && !selectMachines(1, 2, 4).containsAll(List.of(sender, recipient))
+                    && !selectMachines(1, 3, 4).containsAll(List.of(sender, recipient))
                 ? SimulatedNetwork.Rule.DROP
                 : 0,
         FOREVER_MS);
     orderBlocks(5);
     network.clearFaults();
-    orderUpdate();
-    orderBlocks(1);
+    for (int count = 0; count < 2; count++) {
+      orderUpdate();
+      orderBlocks(1);
+    }
     stopOrderers(machines);
     machines.forEach(Machine::eraseDisk);
-    startOrderers(1, 2, 3);
+    List<Machine> quorum = selectMachines(1, 2, 5);
+    quorum.forEach(Machine::start);
 
     continueFromPeers();
+    // An added orderer takes a vouch only once it has fetched the block that adds it.
+    waitUntil(() -> quorum.stream().allMatch(machine -> machine.getEpoch() == 2));
+    events.runFor(100);
+    continueFromPeers(selectMachines(5));
+
+    orderBlocks(3);
+  }
+
+  @Test
+  void emptyOrderersFetchBlocksWithTooFewSignersOncePeersOfEnoughMembersRun() {
+    startNetwork(Topology.createWithFourOwnersOfSevenOrderers());
+    orderBlocks(300);
+    stopOrderers(machines);
+    machines.forEach(Machine::eraseDisk);
+    peers.truncateSignatures(3);
+    List.of(1, 2, 3, 4).forEach(this::stopOwnPeers);
+    peers.stopPeer(listOwnPeerIds(4).getFirst(), 0);
+    machines.forEach(Machine::start);
+    continueFromPeers();
+    events.runFor(TIMEOUT_MS);
+    assertThat(machines).allMatch(machine -> machine.getHeight() < workload.getFinalHeight());
+
+    peers.startAllPeers();
 
     orderBlocks(3);
   }

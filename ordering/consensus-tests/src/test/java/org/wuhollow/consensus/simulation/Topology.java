@@ -54,6 +54,32 @@ record Topology(
         List.of(NetworkConfiguration.fromGenesis(genesis.build().toByteString())), List.of());
   }
 
+  /** Returns four orderers, of which two updates replace first the fourth and then the third. */
+  static Topology createWithTwoReplacedOrderers() {
+    Topology topology = create(new Key(4, Change.REPLACE_ORDERER));
+    Configuration.Builder next = topology.configurations().getLast().getMessage().toBuilder();
+    next.removeOrderers(2);
+    SimulatedMembers.addMember(next, next.getNextNodeId());
+    topology.addUpdate(next.build());
+    return topology;
+  }
+
+  /** Returns seven orderers of four members, under rules version 2. */
+  static Topology createWithFourOwnersOfSevenOrderers() {
+    Genesis.Builder genesis = createGenesis(7).getGenesis().toBuilder();
+    Configuration.Builder configuration = genesis.getConfigurationBuilder().setRulesVersion(2);
+    for (int index = 4; index < 7; index++) {
+      configuration.getOrderersBuilder(index).setOrganizationId(index - 3);
+    }
+    List<NodeDefinition> peers =
+        configuration.getPeersList().stream()
+            .filter(peer -> peer.getOrganizationId() <= 4)
+            .toList();
+    configuration.clearPeers().addAllPeers(peers);
+    return new Topology(
+        List.of(NetworkConfiguration.fromGenesis(genesis.build().toByteString())), List.of());
+  }
+
   NetworkConfiguration getGenesis() {
     return configurations.getFirst();
   }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.orderer.chain.ChainTip;
@@ -97,6 +98,12 @@ public final class BlockFinalizer {
     scheduleCompletion();
     payloadFetcher.fetchMissingPayloads(block);
     retryTimer.scheduleWithin(SIGNATURE_CHECK_MS);
+  }
+
+  /** Returns null unless the block at {@code height} is decided and not yet final. */
+  public @Nullable Hash findDecidedHash(long height) {
+    Candidate candidate = candidates.get(height);
+    return candidate == null ? null : candidate.block.tip().blockHash();
   }
 
   /** Returns whether the next block has lacked a batch for {@link #BATCH_TIMEOUT_MS}. */

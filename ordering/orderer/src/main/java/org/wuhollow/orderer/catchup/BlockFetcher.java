@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
@@ -94,6 +96,7 @@ public final class BlockFetcher {
   private final OrdererEnvironment environment;
   private final BlockStore store;
   private final Supplier<NetworkConfiguration> latestKnownConfiguration;
+  private final LongFunction<@Nullable Hash> findDecidedHash;
   private final Consumer<Block> onFinal;
   private final Map<Integer, Source> sources = new TreeMap<>();
   private final BlockWitnesses witnesses = new BlockWitnesses();
@@ -104,12 +107,19 @@ public final class BlockFetcher {
   private long progressTimeMs;
   private long lastSeenHeight;
 
-  /** {@code onFinal} must append to {@code store}. */
+  /**
+   * Creates a fetcher without sources.
+   *
+   * @param findDecidedHash returns the hash of the block that this orderer has decided at a height
+   * @param onFinal must append to {@code store}
+   */
   public BlockFetcher(
       OrdererEnvironment environment,
       BlockStore store,
       Supplier<NetworkConfiguration> latestKnownConfiguration,
+      LongFunction<@Nullable Hash> findDecidedHash,
       Consumer<Block> onFinal) {
+    this.findDecidedHash = findDecidedHash;
     this.environment = environment;
     this.store = store;
     this.latestKnownConfiguration = latestKnownConfiguration;
@@ -240,8 +250,7 @@ public final class BlockFetcher {
   /** Skipping discards the local blocks, so it takes the word of more than the lying orderers. */
   private void requestAcrossGap(List<Source> prunedSources) {
     if (includesCorrectOrderer(prunedSources, store.getConfigurations().getCurrent())
-        || (isConfigurationSuperseded()
-            && includesCorrectOrderer(prunedSources, latestKnownConfiguration.get()))) {
+        || includesCorrectOrderer(prunedSources, getLatestConfiguration())) {
       long startHeight =
           prunedSources.stream().anyMatch(this::isUnconfirmed)
               ? findCommonHeight(prunedSources)
@@ -256,14 +265,22 @@ public final class BlockFetcher {
     }
   }
 
-  /** Returns the lowest height that enough of {@code prunedSources} hold to confirm its block. */
+  /**
+   * Returns the lowest height that enough of {@code prunedSources} hold to confirm its block. A
+   * first height that too few have reached can be false, and does not count.
+   */
   private long findCommonHeight(List<Source> prunedSources) {
+    NetworkConfiguration latest = getLatestConfiguration();
     return prunedSources.stream()
         .mapToLong(source -> source.firstHeight)
+        .filter(
+            height ->
+                prunedSources.stream().filter(source -> source.height >= height).count()
+                    >= latest.getHeaderSignatureThreshold())
         .sorted()
-        .limit(latestKnownConfiguration.get().getHeaderSignatureThreshold())
+        .limit(latest.getHeaderQuorum())
         .max()
-        .orElseThrow();
+        .orElse(store.getHeight() + 1);
   }
 
   private static boolean includesCorrectOrderer(
@@ -330,6 +347,8 @@ public final class BlockFetcher {
   }
 
   private void applyEarlyAnswers() {
+    // The operator may give up the blocks of a lost source, and others then take their heights.
+    earlyAnswersByHeight.values().removeIf(answer -> isSilent(answer.request().source()));
     while (!earlyAnswersByHeight.isEmpty()
         && earlyAnswersByHeight.firstKey() <= store.getHeight() + 1) {
       applyAnswer(earlyAnswersByHeight.pollFirstEntry().getValue());
@@ -340,7 +359,7 @@ public final class BlockFetcher {
     BlockResponse response = answer.response();
     boolean isComplete =
         response.getRequest().getIsRepair()
-            ? applyRepair(response)
+            ? applyRepair(answer.request().source(), response)
             : applyBlocks(response, answer.request());
     if (!isComplete) {
       backOff(answer.request().source());
@@ -360,7 +379,7 @@ public final class BlockFetcher {
       return false;
     }
     Source source = request.source();
-    response.getBlocksList().forEach(block -> recordWitness(source.ordererId, block));
+    response.getBlocksList().forEach(block -> witnesses.recordBlock(source.ordererId, block));
     long minHeight = request.minHeight();
     for (Block block : response.getBlocksList()) {
       BlockHeader header = verifyBlock(block);
@@ -381,29 +400,37 @@ public final class BlockFetcher {
     return isFull(response) || store.getHeight() >= request.sourceHeight();
   }
 
-  /** Takes a block from a peer. Returns false if it is invalid or follows a gap. */
+  /** Takes a block from a peer. Returns false if it is invalid or beyond any requested range. */
   public boolean applyBlock(int peerId, Block block) {
-    recordWitness(peerId, block);
+    witnesses.recordBlock(peerId, block);
     BlockHeader header = verifyBlock(block);
-    return header != null
-        && (lacksWitness(header, block) || appendBlock(header, block, /* allowsGap= */ false));
-  }
-
-  private void recordWitness(int senderId, Block block) {
-    if (isConfigurationSuperseded()) {
-      witnesses.recordBlock(senderId, block);
+    if (header == null) {
+      return false;
     }
+    if (header.height() > store.getHeight() + 1) {
+      // An earlier block lacks witnesses. The next peer's copy of this one may need this peer too.
+      return header.height() <= store.getHeight() + BlockServer.MAX_RESPONSE_BLOCKS;
+    }
+    return lacksWitness(header, block) || appendBlock(header, block, /* allowsGap= */ false);
   }
 
   private boolean lacksWitness(BlockHeader header, Block block) {
     return header.height() > store.getHeight()
-        && isConfigurationSuperseded()
-        && !witnesses.hasCorrectWitness(block, latestKnownConfiguration.get());
+        && !hasCorrectWitness(header, block)
+        && !BlockWitnesses.computeHash(block).equals(findDecidedHash.apply(header.height()));
   }
 
-  private boolean isConfigurationSuperseded() {
-    return latestKnownConfiguration.get().getNumber()
-        > store.getConfigurations().getCurrent().getNumber();
+  private boolean hasCorrectWitness(BlockHeader header, Block block) {
+    return witnesses.hasCorrectWitness(
+        block,
+        store.getConfigurations().getConfigurationAt(header.height()),
+        getLatestConfiguration());
+  }
+
+  private NetworkConfiguration getLatestConfiguration() {
+    NetworkConfiguration known = latestKnownConfiguration.get();
+    NetworkConfiguration stored = store.getConfigurations().getCurrent();
+    return known.getNumber() > stored.getNumber() ? known : stored;
   }
 
   private boolean appendBlock(BlockHeader header, Block block, boolean allowsGap) {
@@ -432,14 +459,22 @@ public final class BlockFetcher {
     return true;
   }
 
-  private boolean applyRepair(BlockResponse response) {
+  private boolean applyRepair(Source source, BlockResponse response) {
     BlockHeader header = response.getBlocksCount() == 1 ? verifyBlock(response.getBlocks(0)) : null;
     if (header == null || header.height() != response.getRequest().getStartHeight()) {
       return false;
     }
+    Block block = response.getBlocks(0);
+    witnesses.recordBlock(source.ordererId, block);
+    Hash storedHash = store.findBlockHash(header.height());
+    if (storedHash == null
+        ? !hasCorrectWitness(header, block)
+        : !storedHash.equals(BlockWitnesses.computeHash(block))) {
+      return false;
+    }
     environment.metrics().countEvent("block_repaired");
     damagedHeights.remove(header.height());
-    store.addRepairedBlock(header.height(), response.getBlocks(0));
+    store.addRepairedBlock(header.height(), block);
     return true;
   }
 

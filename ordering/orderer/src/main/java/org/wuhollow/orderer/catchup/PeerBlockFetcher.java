@@ -24,6 +24,10 @@ public final class PeerBlockFetcher {
   private long lastSeenHeight = -1;
   private long fetchTimeMs;
   private int failureCount;
+
+  /** The ranges that have ended since the head last moved. */
+  private int stalledRangeCount;
+
   private boolean isFetching;
   private boolean hasFetched;
 
@@ -78,11 +82,16 @@ public final class PeerBlockFetcher {
 
   private void finishRange(long endHeight) {
     isFetching = false;
+    stalledRangeCount = lastSeenHeight == store.getHeight() ? stalledRangeCount + 1 : 0;
     lastSeenHeight = store.getHeight();
     if (store.getHeight() >= endHeight) {
       fetchIfStalled();
     } else if (!store.isBacklogged()) {
       failureCount++;
+      // A block can need several peers as witnesses, so each is asked once without a delay.
+      if (stalledRangeCount < survey.listPeerIdsAhead().size()) {
+        fetchIfStalled();
+      }
     }
   }
 }

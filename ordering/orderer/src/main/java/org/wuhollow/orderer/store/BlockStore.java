@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.store;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.chain.LaneCursors;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
@@ -56,6 +58,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   private final CoalescingTimer flushTimer;
   private final ConcurrentNavigableMap<Long, Block> cache = new ConcurrentSkipListMap<>();
   private final RepairedBlocks repairedBlocks;
+  private final HeaderScrubber scrubber;
 
   /** A record is written only after the payloads that it points to are durable. */
   private final Deque<UnwrittenRecord> unwrittenRecords = new ArrayDeque<>();
@@ -82,6 +85,13 @@ public final class BlockStore implements BlockSource, AutoCloseable {
                 .withSegmentBytes(
                     1 + environment.settings().segmentBytes() / HEADER_SEGMENT_DIVISOR)
                 .withDamagedTailTruncation());
+    scrubber =
+        new HeaderScrubber(
+            environment.scheduler(),
+            headerLog,
+            repairedBlocks,
+            () -> firstHeight,
+            listener::onDamaged);
     try {
       recoverHead();
     } catch (MalformedDataException | ConfigurationException e) {
@@ -156,8 +166,12 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     }
   }
 
-  /** Reports the blocks whose payloads were found damaged at the start. */
+  /**
+   * Reports the blocks whose payloads were found damaged at the start, and later those whose
+   * headers are.
+   */
   public void reportDamagedBlocks() {
+    scrubber.queueAllSegments();
     NavigableSet<Long> indexes = new TreeSet<>(payloads.getLog().listSkippedIndexes());
     for (long height = getHeight(); height >= firstHeight && !indexes.isEmpty(); height--) {
       HeaderRecord record = findRecord(height);
@@ -329,9 +343,35 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   }
 
   private @Nullable HeaderRecord findRecord(long height) {
+    return HeaderScrubber.findRecord(headerLog, height);
+  }
+
+  /**
+   * Returns the hash of the block at {@code height}, or null if neither its header nor the next one
+   * can be read.
+   */
+  public @Nullable Hash findBlockHash(long height) {
+    ByteString header = findHeader(height);
+    if (header != null) {
+      return BlockHeader.computeHash(header);
+    }
+    ByteString nextHeader = findHeader(height + 1);
+    return nextHeader == null ? null : BlockHeader.decode(nextHeader).previousHash();
+  }
+
+  private @Nullable ByteString findHeader(long height) {
+    Block block = cache.containsKey(height) ? cache.get(height) : repairedBlocks.findBlock(height);
+    if (block != null) {
+      return block.getSignedHeader().getHeader();
+    }
+    HeaderRecord record = findRecord(height);
+    if (record == null) {
+      return null;
+    }
+    ByteString header = record.getSignedHeader().getHeader();
     try {
-      return headerLog.read(height, HeaderRecord::parseFrom);
-    } catch (DamagedFileException | IndexOutOfBoundsException _) {
+      return BlockHeader.decode(header).height() == height ? header : null;
+    } catch (MalformedDataException _) {
       return null;
     }
   }
@@ -339,6 +379,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   /** Serves a verified copy in place of a damaged block, until pruning removes the damage. */
   public void addRepairedBlock(long height, Block block) {
     repairedBlocks.addBlock(height, block);
+    scrubber.queueSegmentOf(height);
   }
 
   @Override

@@ -1,0 +1,16 @@
+# An orderer's damaged old header failed every audit
+
+**Found by.** The chaos runs. They hid it by reverting unread damage before their audit.
+
+**Cause.** Nobody reads an old header of an orderer, so its damage was not found. If it was, the copy went to `repaired/`, and the damaged record stayed in
+`headers/`, which the audit reads.
+
+**Fix.** After a start, `HeaderScrubber` reads the sealed segments in the background and reports damage to the existing repair. Once each damaged
+block of a segment has a copy, it rewrites the segment. It drops the records of pruned blocks, which no orderer may have.
+
+**Rejected.** Pruning up to the damage deletes intact blocks. Letting the audit read `repaired/` still leaves unread damage.
+
+**Cost.** One read of the retained headers per start, and a pause of the event loop for the rewrite of at most 4 MiB by default. Neither was measured.
+A single orderer has no source for the copy, and keeps the damage.
+
+**Test.** `RecoveryTest.damagedHeaderThatNobodyReadsIsReplacedAfterAStart`.
