@@ -127,7 +127,12 @@ final class DemoCommand implements Callable<Integer> {
     invokeGrain(
         "trader1",
         "offer_trade " + RECEIPT + " buyer=shipper1 bank=bank1 account=demo price=4064.97");
-    invokeGrain("shipper1", "settle_trade " + RECEIPT + " account=demo price=4064.97");
+    invokeGrain(
+        "shipper1",
+        "settle_trade "
+            + RECEIPT
+            + " account=demo price=4064.97"
+            + " quantity=50897.52 unit=lb commodity=corn grade=2 site=ames");
     queryGrain("shipper1", "get_account bank=bank1 owner=shipper1 account=demo");
     printHeading("shipper1 pledges the receipt, and cannot load out until the bank releases it");
     invokeGrain("shipper1", "pledge_receipt " + RECEIPT + " bank=bank1");

@@ -151,6 +151,13 @@ final class GrainState implements OrganizationNames {
     }
   }
 
+  /** Rejects a receipt whose guards have rewritten the goods that a request recorded. */
+  void requireGoods(Title.OfReceipt title, Receipt receipt, Goods requestedGoods) {
+    if (!receipt.goods().equals(requestedGoods)) {
+      throw new ContractRejection(describeTitle(title) + " has other goods than at the request");
+    }
+  }
+
   /** Returns a receipt that the caller may dispose of. */
   Receipt getOwnLiveReceipt(Title.OfReceipt title) {
     Receipt receipt = getReceipt(title);

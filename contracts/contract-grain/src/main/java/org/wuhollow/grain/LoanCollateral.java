@@ -18,8 +18,11 @@ record LoanCollateral(GrainState state, LoanId id) {
     List<LoanTerms.Collateral> items = new ArrayList<>();
     for (Title.OfReceipt title :
         arguments.getDistinctList("receipts", item -> item.getReceiptTitle("receipts"))) {
-      var item = new LoanTerms.Collateral(title, state.getReceipt(title).quantity());
-      if (!current.contains(item)) {
+      Receipt receipt = state.getReceipt(title);
+      var item = new LoanTerms.Collateral(title, receipt.quantity(), receipt.goods());
+      if (current.contains(item.withoutGoods())) {
+        item = item.withoutGoods();
+      } else if (!current.contains(item)) {
         var _ = getPledgeableReceipt(item);
       }
       items.add(item);
@@ -104,6 +107,9 @@ record LoanCollateral(GrainState state, LoanId id) {
     }
     state.requireIssuerRole(item.title());
     state.requireQuantity(item.title(), receipt, item.quantity());
+    if (item.goods() != null) {
+      state.requireGoods(item.title(), receipt, item.goods());
+    }
     return receipt;
   }
 }

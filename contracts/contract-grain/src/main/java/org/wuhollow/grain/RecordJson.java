@@ -259,8 +259,13 @@ record RecordJson(OrganizationNames names, JsonObject json) {
         "receipts",
         items,
         (collateral, item) -> {
-          new RecordJson(names, item).writeTitle(collateral.title());
-          item.putWeight("quantity", collateral.quantity());
+          var writer = new RecordJson(names, item);
+          writer.writeTitle(collateral.title());
+          if (collateral.goods() == null) {
+            item.putWeight("quantity", collateral.quantity());
+          } else {
+            writer.writeGoods(collateral.goods(), collateral.quantity());
+          }
         });
   }
 }

@@ -69,6 +69,7 @@ final class ShippingOperations {
     Receipt receipt = state.getReceipt(origin);
     state.requireLiveHolder(origin, receipt.holding(), shipment.holding().holderId());
     state.requireQuantity(origin, receipt, shipment.quantity());
+    state.requireGoods(origin, receipt, shipment.goods());
     state.putShipment(title, shipment.withStatus(TitleStatus.LIVE));
     state.putReceipt(origin, receipt.withStatus(TitleStatus.SHIPPED));
     state.addStock(origin.warehouseId(), receipt.goods(), -receipt.quantity());

@@ -1,6 +1,8 @@
 package org.wuhollow.grain;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
@@ -72,8 +74,8 @@ final class TradeOperations {
       throw new ContractRejection(
           state.describeTitle(title) + " has no open offer to " + state.getName(buyerId));
     }
-    checkAcceptance(request, title, receipt, offer);
-    checkAcceptedGoods(request, title, receipt.goods());
+    checkAcceptance(request, title, offer);
+    checkAcceptedGoods(request, title, receipt);
     state.requireIssuerRole(title);
     Payments.payForOffer(request, buyerId, receipt.holding().holderId(), offer);
     request.putReceiptWithNote(title, receipt.withHolding(Holding.ofHolder(buyerId)));
@@ -133,17 +135,29 @@ final class TradeOperations {
     return new Money(arguments.getCurrency(), total);
   }
 
-  /** The buyer does not guard the receipt yet, so only its own arguments say what it buys. */
-  private static void checkAcceptedGoods(Request request, Title title, Goods goods) {
+  /**
+   * The buyer does not guard the receipt yet, so only its own arguments say what it buys. No
+   * default can come from the receipt, which its guards can rewrite.
+   */
+  private static void checkAcceptedGoods(Request request, Title title, Receipt receipt) {
     GrainArguments arguments = request.arguments();
+    Goods goods = receipt.goods();
+    List<String> missingNames =
+        Stream.of("quantity", "site", "commodity", "grade", "unit")
+            .filter(name -> !arguments.isPresent(name))
+            .filter(name -> !name.equals("grade") || !goods.grade().isEmpty())
+            .toList();
+    if (!missingNames.isEmpty()) {
+      throw new ContractRejection(
+          "the buyer must state the goods that it accepts; the missing arguments are "
+              + String.join(", ", missingNames));
+    }
     Goods accepted =
         new Goods(
-            arguments.isPresent("site") ? arguments.getIdentifier("site") : goods.site(),
-            arguments.isPresent("commodity")
-                ? arguments.getConstant("commodity", Commodity.class)
-                : goods.commodity(),
-            arguments.getGradeOrDefault(goods.grade()),
-            arguments.isPresent("unit") ? arguments.getUnit() : goods.unit());
+            arguments.getIdentifier("site"),
+            arguments.getConstant("commodity", Commodity.class),
+            arguments.getGradeOrDefault(""),
+            arguments.getUnit());
     if (!accepted.equals(goods)) {
       throw new ContractRejection(
           request.state().describeTitle(title)
@@ -151,6 +165,14 @@ final class TradeOperations {
               + describeGoods(goods)
               + ", not for "
               + describeGoods(accepted));
+    }
+    if (arguments.getWeight("quantity", goods) != receipt.quantity()) {
+      throw new ContractRejection(
+          "%s is %sfor %s; accept that with the argument quantity"
+              .formatted(
+                  request.state().describeTitle(title),
+                  receipt.isPartlyRedeemed() ? "partly redeemed and now " : "",
+                  Weights.formatWeight(receipt.quantity())));
     }
   }
 
@@ -165,7 +187,7 @@ final class TradeOperations {
   }
 
   /** Checks that the buyer accepts this offer, and not one that the seller has since replaced. */
-  private static void checkAcceptance(Request request, Title title, Receipt receipt, Offer offer) {
+  private static void checkAcceptance(Request request, Title title, Offer offer) {
     GrainArguments arguments = request.arguments();
     request.requireBefore(
         offer.expiryMs(),
@@ -178,19 +200,6 @@ final class TradeOperations {
               + offer.price()
               + ", not at "
               + accepted);
-    }
-    // Only a partial redemption changes the quantity that a serial stands for.
-    boolean isQuantityAccepted =
-        arguments.isPresent("quantity")
-            ? arguments.getWeight("quantity", receipt.goods()) == receipt.quantity()
-            : !receipt.isPartlyRedeemed();
-    if (!isQuantityAccepted) {
-      throw new ContractRejection(
-          "%s is %sfor %s; accept that with the argument quantity"
-              .formatted(
-                  request.state().describeTitle(title),
-                  receipt.isPartlyRedeemed() ? "partly redeemed and now " : "",
-                  Weights.formatWeight(receipt.quantity())));
     }
   }
 }

@@ -85,11 +85,12 @@ functions:
   settle_trade:
     summary: Buy an offered receipt
     role: owner
-    required: [warehouse, serial, price, account]
+    required: [warehouse, serial, price, account, quantity, site, commodity, unit]
     parameters:
       account: {description: "The buyer's account."}
       bank: {description: "The buyer's bank. Default: the offer's."}
       unit: {description: "The receipt's unit as the buyer read it."}
+      grade: {description: "Required unless the receipt has no grade."}
   transfer_receipt:
     summary: Transfer a receipt
     role: owner
@@ -498,6 +499,11 @@ schemas:
       warehouse: {type: string}
       serial: {type: string}
       quantity: {type: string}
+      site: {type: string}
+      commodity: {type: string}
+      grade: {type: string}
+      unit: {type: string}
+      bushels: {type: string}
   Loan:
     type: object
     required: [bank, loan, borrower, status, principal, repayment, currency, maturity, account, receipts]

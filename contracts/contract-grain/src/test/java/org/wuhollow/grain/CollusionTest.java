@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.grain.model.Commodity;
+import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.WeightUnit;
 import org.wuhollow.testsupport.ExpectedFailure;
 
 /** A receipt's guards rewrite it together, at the cost of a member that is not one of them. */
@@ -82,7 +87,6 @@ class CollusionTest extends GrainTestBase {
   }
 
   @Test
-  @ExpectedFailure("a buyer that does not state the goods pays for a rewritten receipt")
   void receiptThatWasReducedAfterItsOfferDoesNotSettle() {
     invoke(seller, "offer_trade buyer=buyer bank=bank account=main price=100" + RECEIPT);
 
@@ -95,6 +99,58 @@ class CollusionTest extends GrainTestBase {
     assertThat(catchThrowable(() -> invoke(buyer, "settle_trade price=100 account=main" + RECEIPT)))
         .as("rejection of the settlement")
         .isInstanceOf(ContractRejection.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"quantity", "site", "commodity", "grade", "unit"})
+  void rewrittenGoodsSettleWithNoSubsetOfTheOfferedOnes(String field) {
+    invoke(seller, "offer_trade buyer=buyer bank=bank account=main price=100" + RECEIPT);
+    forgeReceiptWithout(buyer, receipt -> rewriteField(receipt, field));
+
+    String settlement = "settle_trade price=100 account=main" + RECEIPT;
+    assertRejected(buyer, settlement + GOODS, "receipt elevator/1 is for");
+    assertRejected(buyer, settlement + GOODS.replaceAll(" " + field + "=\\w+", ""), field);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"site", "commodity", "grade", "unit"})
+  void goodsThatWereRewrittenAfterARequestAreNotAccepted(String field) {
+    String loan = " bank=bank principal=100 account=main maturity=2030-06-01T00:00:00Z";
+    issueReceipt(2, "corn", "9");
+    invoke(seller, "request_loan loan=L1 receipts=elevator/1" + loan);
+    invoke(seller, "request_loan loan=L2 receipts=elevator/2" + loan);
+    invoke(bank, "open_loan borrower=seller loan=L2 bank_account=main");
+    invoke(seller, "request_collateral_change bank=bank loan=L2 receipts=elevator/1,elevator/2");
+    invoke(
+        seller,
+        "ship_lot shipper=barge destination=port destination_site=gulf shipment=B1" + RECEIPT);
+
+    forgeReceiptWithout(bank, receipt -> rewriteField(receipt, field));
+
+    String message = "has other goods than at the request";
+    assertRejected(bank, "open_loan borrower=seller loan=L1 bank_account=main", message);
+    assertRejected(bank, "approve_collateral_change borrower=seller loan=L2 amendment=1", message);
+    assertRejected(barge, "accept_shipment shipment=B1", message);
+    assertFields(
+        "get_loan bank=bank borrower=seller loan=L1",
+        "site=ames",
+        "commodity=corn",
+        "grade=2",
+        "unit=lb");
+  }
+
+  private static Receipt rewriteField(Receipt receipt, String field) {
+    Goods goods = receipt.goods();
+    return Receipt.ofLot(
+            new Goods(
+                field.equals("site") ? "boone" : goods.site(),
+                field.equals("commodity") ? Commodity.OATS : goods.commodity(),
+                field.equals("grade") ? "5" : goods.grade(),
+                field.equals("unit") ? WeightUnit.KG : goods.unit()),
+            field.equals("quantity") ? 1 : receipt.quantity(),
+            receipt.holding().holderId(),
+            receipt.ticket())
+        .withOffer(receipt.offer());
   }
 
   private Receipt giveToBank(Receipt receipt) {

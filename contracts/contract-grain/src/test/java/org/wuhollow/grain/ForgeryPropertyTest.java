@@ -91,7 +91,10 @@ class ForgeryPropertyTest {
       Stream.concat(
               OPENING_COMMANDS.stream(),
               Stream.of(
-                  "buyer settle_trade price=100 account=main bank=bank" + AT + 1,
+                  "buyer settle_trade price=100 account=main bank=bank"
+                      + GrainTestBase.GOODS
+                      + AT
+                      + 1,
                   "buyer withdraw_cash bank=bank account=main amount=1",
                   "seller cancel_offer" + AT + 1,
                   "seller redeem_receipt quantity=1" + AT + 9,

@@ -21,6 +21,7 @@ import org.wuhollow.grain.model.GrainKeys;
  */
 abstract class GrainTestBase {
   static final String RECEIPT = " warehouse=elevator serial=1";
+  static final String GOODS = " quantity=280000 site=ames commodity=corn grade=2 unit=lb";
   static final String RECEIPT_KEY = GrainKeys.buildReceiptKey(1, 1);
 
   final ContractHarness harness = new ContractHarness(new GrainContract());

@@ -16,7 +16,7 @@ import org.wuhollow.grain.model.Receipt;
 
 class TradeOperationsTest extends GrainTestBase {
   private static final String OFFER = "offer_trade buyer=buyer bank=bank account=main" + RECEIPT;
-  private static final String SETTLE = "settle_trade account=main" + RECEIPT;
+  private static final String SETTLE = "settle_trade account=main" + RECEIPT + GOODS;
 
   @Test
   void settlesTitleAgainstCashWithFourEndorsers() {

@@ -43,7 +43,9 @@ class VersionOneRecordsTest extends GrainTestBase {
   @Test
   void settlesAnOfferAndKeepsTheMemo() {
     assertFields("get_receipt" + RECEIPT, "memo=insured");
-    invoke(buyer, "settle_trade price=10 account=main memo=uninsured" + RECEIPT);
+    invoke(
+        buyer,
+        "settle_trade price=10 account=main memo=uninsured" + RECEIPT + GOODS + " quantity=1000");
     assertFields("get_receipt" + RECEIPT, "holder=buyer", "memo=insured", "note=uninsured");
     assertThat(runReport(buyer, "provenance" + RECEIPT)).contains("lot/elevator/t-001");
   }

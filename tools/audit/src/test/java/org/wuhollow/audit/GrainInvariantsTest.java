@@ -33,7 +33,9 @@ class GrainInvariantsTest extends AuditTestBase {
   private static final String OPEN_LOAN = "open_loan borrower=seller bank_account=main loan=";
   private static final String OFFER =
       "offer_trade buyer=buyer price=50 bank=bank account=main" + RECEIPT;
-  private static final String SETTLE = "settle_trade price=50 account=main" + RECEIPT;
+  private static final String SETTLE =
+      "settle_trade price=50 account=main quantity=1000 site=ames commodity=corn grade=2 unit=lb"
+          + RECEIPT;
 
   private Receipt getReceipt() {
     return Receipt.decode(network.state.get(CONTRACT_ID, RECEIPT_KEY.getBytes(UTF_8)).value());

@@ -2,6 +2,7 @@ package org.wuhollow.grain.model;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A borrower's request for a loan, and the loan's progress. Before the opening only the status can
@@ -24,15 +25,31 @@ public record LoanTerms(
   private static final long GRACE_PERIOD_MS = Duration.ofDays(14).toMillis();
   private static final long MAX_OPENING_MARGIN_MS = Duration.ofDays(14).toMillis();
 
-  /** A receipt and its quantity at the time of the request. */
-  public record Collateral(Title.OfReceipt title, long quantity) {
+  /**
+   * A receipt as it was at the time of the request.
+   *
+   * @param goods null before contract version 3
+   */
+  public record Collateral(Title.OfReceipt title, long quantity, @Nullable Goods goods) {
+    public Collateral withoutGoods() {
+      return new Collateral(title, quantity, null);
+    }
+
     private void write(ValueWriter writer) {
       title.write(writer);
       writer.writeNumber(quantity);
     }
 
     private static Collateral read(ValueReader reader) {
-      return new Collateral(Title.OfReceipt.read(reader), reader.readNumber());
+      return new Collateral(Title.OfReceipt.read(reader), reader.readNumber(), null);
+    }
+
+    private void writeGoods(ValueWriter writer) {
+      writer.writeOptional(goods, present -> present.write(writer));
+    }
+
+    private Collateral readGoods(ValueReader reader) {
+      return new Collateral(title, quantity, reader.readOptional(() -> Goods.read(reader)));
     }
   }
 
@@ -80,7 +97,7 @@ public record LoanTerms(
         interest,
         maturityMs,
         account,
-        collateral,
+        collateral.stream().map(Collateral::withoutGoods).toList(),
         servicing,
         amendment,
         0);
@@ -157,27 +174,41 @@ public record LoanTerms(
     writer.writeNumber(amendment.number());
     writer.writeList(amendment.collateral(), item -> item.write(writer));
     writer.writeNumber(requestTimeMs);
+    collateral.forEach(item -> item.writeGoods(writer));
+    amendment.collateral().forEach(item -> item.writeGoods(writer));
     return writer.toBytes();
   }
 
   public static LoanTerms decode(byte[] value) {
     ValueReader reader = new ValueReader(value);
-    return new LoanTerms(
-        reader.readEnum(TermsStatus.VALUES),
-        Money.read(reader),
-        reader.readNumber(),
-        reader.readNumber(),
-        reader.readText(),
-        reader.readList(() -> Collateral.read(reader)),
-        reader.hasMoreFields()
-            ? new Servicing(
-                reader.readText(),
-                reader.readNumber(),
-                reader.readList(() -> Title.OfReceipt.read(reader)))
-            : Servicing.NONE,
-        reader.hasMoreFields()
-            ? new Amendment(reader.readInt(), reader.readList(() -> Collateral.read(reader)))
-            : Amendment.NONE,
-        reader.hasMoreFields() ? reader.readNumber() : 0);
+    var terms =
+        new LoanTerms(
+            reader.readEnum(TermsStatus.VALUES),
+            Money.read(reader),
+            reader.readNumber(),
+            reader.readNumber(),
+            reader.readText(),
+            reader.readList(() -> Collateral.read(reader)),
+            reader.hasMoreFields()
+                ? new Servicing(
+                    reader.readText(),
+                    reader.readNumber(),
+                    reader.readList(() -> Title.OfReceipt.read(reader)))
+                : Servicing.NONE,
+            reader.hasMoreFields()
+                ? new Amendment(reader.readInt(), reader.readList(() -> Collateral.read(reader)))
+                : Amendment.NONE,
+            reader.hasMoreFields() ? reader.readNumber() : 0);
+    return reader.hasMoreFields() ? terms.readGoods(reader) : terms;
+  }
+
+  private LoanTerms readGoods(ValueReader reader) {
+    return withProgress(
+        status,
+        collateral.stream().map(item -> item.readGoods(reader)).toList(),
+        servicing,
+        new Amendment(
+            amendment.number(),
+            amendment.collateral().stream().map(item -> item.readGoods(reader)).toList()));
   }
 }

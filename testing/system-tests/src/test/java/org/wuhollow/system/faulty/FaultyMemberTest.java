@@ -84,7 +84,9 @@ class FaultyMemberTest {
                 "--dir=" + cluster.getDirectory().getOrganizationPath(FAULTY_MEMBER),
                 "--peer-dir=" + cluster.getDirectory().getNode(FAULTY_MEMBER + "-peer1").path(),
                 "--duration-s=" + FAULT_DURATION.toSeconds(),
-                "--call=settle_trade " + RECEIPT + " price=4000 account=main"))
+                "--call=settle_trade "
+                    + RECEIPT
+                    + " price=4000 account=main quantity=56000 site=ames commodity=corn grade=2 unit=lb"))
         .redirectErrorStream(true)
         .redirectOutput(log.toFile())
         .start();

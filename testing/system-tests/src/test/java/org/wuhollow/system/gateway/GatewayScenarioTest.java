@@ -75,7 +75,9 @@ class GatewayScenarioTest {
     assertThat(shipper.readGrain("reports/offers").at("/rows/0/offer/price").asText())
         .isEqualTo("22362.50");
 
-    String settlement = "settle_trade warehouse=warehouse1 serial=1 price=22362.50 account=sale";
+    String settlement =
+        "settle_trade warehouse=warehouse1 serial=1 price=22362.50 account=sale"
+            + " quantity=5000bu site=ames commodity=corn grade=2 unit=lb";
     shipper.submitCall(settlement).join().assertProblem(422, "rejected", "insufficient funds");
     assertReceipt(1, "trader1", "live");
     bank.commitCall("deposit_cash owner=shipper1 account=sale amount=5000");

@@ -85,7 +85,8 @@ class SettlementScenarioTest {
 
   private void settleBetweenBanks() throws IOException {
     String settlement =
-        "settle_trade warehouse=warehouse1 serial=1 price=4000 bank=shipper1 account=main";
+        "settle_trade warehouse=warehouse1 serial=1 price=4000 bank=shipper1 account=main"
+            + " quantity=56000 site=ames commodity=corn grade=2 unit=lb";
     commitCall(
         "trader1",
         "offer_trade warehouse=warehouse1 serial=1 buyer=warehouse1 bank=bank1 account=main price=4000");

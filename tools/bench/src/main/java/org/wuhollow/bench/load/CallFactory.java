@@ -181,10 +181,10 @@ final class CallFactory {
 
   private ReceiptState addSettlement(Map<String, String> arguments, ReceiptState state, int slot) {
     addPayment(arguments, slot, state.buyer(), state.bank());
-    // The buyer of a partly redeemed receipt must state what remains.
-    if (state.quantity() != population.deriveReceipt(slot).state().quantity()) {
-      arguments.put("quantity", Weights.formatWeight(state.quantity()));
-    }
+    arguments.putAll(nameStock(population, population.getBalance(slot)));
+    arguments.put("grade", GrainRecords.GRADE);
+    arguments.put("unit", "lb");
+    arguments.put("quantity", Weights.formatWeight(state.quantity()));
     return state.assignTo(state.buyer());
   }
 
