@@ -7,13 +7,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.math.BigInteger;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -70,7 +70,7 @@ final class HistoricalState implements StateReader {
   private final long height;
   private final BlockSource blocks;
   private final InitialValues initialValues;
-  private final HistoryCache cache;
+  private final ReportProgress progress;
   private final long startNanos = System.nanoTime();
   private int blockReadCount;
 
@@ -81,14 +81,14 @@ final class HistoricalState implements StateReader {
       long height,
       BlockSource blocks,
       InitialValues initialValues,
-      HistoryCache cache) {
+      ReportProgress progress) {
     this.snapshot = snapshot;
     this.contract = contract;
     this.indexer = indexer;
     this.height = height;
     this.blocks = blocks;
     this.initialValues = initialValues;
-    this.cache = cache;
+    this.progress = progress;
   }
 
   static BundleEntry.@Nullable Transaction findValidEntry(StoredBlock block, int index) {
@@ -102,7 +102,7 @@ final class HistoricalState implements StateReader {
 
   HistoricalState toCurrent() {
     return new HistoricalState(
-        snapshot, contract, indexer, snapshot.getHeight(), blocks, initialValues, cache);
+        snapshot, contract, indexer, snapshot.getHeight(), blocks, initialValues, progress);
   }
 
   /** Returns a superset of the keys with {@code prefix} at the height, from {@code startKey} on. */
@@ -137,6 +137,13 @@ final class HistoricalState implements StateReader {
     blockReadCount = 0;
   }
 
+  /** Call this once a reduction has passed {@code key}. */
+  void releaseHistory(ByteString key) {
+    if (!isCurrent()) {
+      progress.releaseSearches(StateKeys.create(contract.getId(), key), height);
+    }
+  }
+
   boolean isCurrent() {
     return height == snapshot.getHeight();
   }
@@ -147,10 +154,9 @@ final class HistoricalState implements StateReader {
     if (isCurrent() || currentSums.isEmpty()) {
       return currentSums;
     }
-    var target =
-        new HistoryCache.TotalsTarget(contract.getId(), namePrefix, startMs, endMs, height);
+    var target = new ReportProgress.TotalsTarget(namePrefix, startMs, endMs, height);
     TotalsRollback totals =
-        cache.getTotals(
+        progress.getTotals(
             target,
             () -> new TotalsRollback(contract, indexer, target, currentSums, snapshot.getHeight()));
     totals.readRemainingBlocks(blocks, this::isRollbackBudgetSpent);
@@ -161,7 +167,7 @@ final class HistoricalState implements StateReader {
    * Returns by how much the blocks above the height, up to {@code endHeight}, changed an invariant.
    */
   BigInteger sumInvariantChanges(String name, long endHeight, RangeSet<Long> unchangedHeights) {
-    return cache
+    return progress
         .getInvariantChanges(
             new HistoryCache.InvariantTarget(contract.getId(), endHeight, height),
             () -> new InvariantRollback(contract, indexer, endHeight, height))
@@ -217,7 +223,7 @@ final class HistoricalState implements StateReader {
     if (isCurrent() || Arrays.compareUnsigned(startKey, endKey) >= 0) {
       return Map.of();
     }
-    return cache
+    return progress
         .getDeletedKeys(contract.getId())
         .findDeletions(
             blocks,
@@ -234,7 +240,7 @@ final class HistoricalState implements StateReader {
     var target = new HistoryCache.Target(toStateKey(key), height, current == null);
     HistoryCache.Search search =
         Objects.requireNonNullElse(
-            cache.findSearch(target),
+            progress.findSearch(target),
             new HistoryCache.Search(
                 newestVersion, Versions.ABSENT, null, current == null ? null : current.guards()));
     while (search.nextVersion() != Versions.ABSENT) {
@@ -250,15 +256,14 @@ final class HistoricalState implements StateReader {
         if (current == null) {
           throw rejectVersion(key, search.nextVersion());
         }
-        IntegerRollback rollback = rollBackRange(key, createSuccessor(key), List.of(current));
-        if (!rollback.hasResult(key)) {
-          throw rejectVersion(key, search.nextVersion());
-        }
-        return rollback.findRow(key);
+        search = rollBackInteger(target, current, search.nextVersion());
+      } else {
+        search = advanceSearch(key, search, linked);
       }
-      search = advanceSearch(key, search, linked);
-      cache.putSearch(target, search);
+      progress.putSearch(target, search);
     }
+    // The result can be from the shared cache, which may evict it before the next request.
+    progress.putSearch(target, search);
     return search.value() == null
         ? null
         : new StateReader.Row(
@@ -266,6 +271,23 @@ final class HistoricalState implements StateReader {
             search.version(),
             Objects.requireNonNullElse(search.guards(), List.of()),
             search.value().toByteArray());
+  }
+
+  /** Ends a search that has reached the delta with {@code version}. */
+  private HistoryCache.Search rollBackInteger(
+      HistoryCache.Target target, Row current, long version) {
+    IntegerRollback rollback =
+        progress.getKeyRollback(
+            target, () -> new IntegerRollback(contract, indexer, List.of(current), height));
+    rollback.readRemainingBlocks(blocks, this::isRollbackBudgetSpent);
+    if (!rollback.hasResult(current.key())) {
+      throw rejectVersion(current.key(), version);
+    }
+    Row row = rollback.findRow(current.key());
+    return row == null
+        ? new HistoryCache.Search(Versions.ABSENT, Versions.ABSENT, null, null)
+        : new HistoryCache.Search(
+            Versions.ABSENT, row.version(), ByteString.copyFrom(row.value()), row.guards());
   }
 
   private HistoryCache.Search advanceSearch(
@@ -290,39 +312,71 @@ final class HistoricalState implements StateReader {
 
   @Override
   public List<StateReader.Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
-    var currentState = new SnapshotStateReader(snapshot, contract.getId());
-    List<Row> rows = new ArrayList<>();
-    byte[] pageStartKey = startKey;
-    while (rows.size() < rowLimit) {
-      List<Row> page = currentState.scan(pageStartKey, endKey, rowLimit);
-      boolean isLastPage = page.size() < rowLimit;
-      byte[] pageEndKey = isLastPage ? endKey : createSuccessor(page.getLast().key());
-      IntegerRollback rollback =
-          page.stream().anyMatch(row -> hasChanged(row) && IntegerRollback.isInteger(row))
-              ? rollBackRange(pageStartKey, pageEndKey, page)
-              : null;
-      NavigableMap<byte[], Supplier<@Nullable Row>> readersByKey =
-          new TreeMap<>(Arrays::compareUnsigned);
-      for (ByteString stateKey : findDeletions(pageStartKey, pageEndKey, rowLimit).keySet()) {
-        byte[] key = StateKeys.getContractKey(stateKey).toByteArray();
-        readersByKey.put(key, () -> get(key));
-      }
-      if (readersByKey.size() == rowLimit) {
-        isLastPage = false;
-        pageEndKey = createSuccessor(readersByKey.lastKey());
-      }
-      page.forEach(row -> readersByKey.putIfAbsent(row.key(), () -> findEarlierRow(row, rollback)));
-      readersByKey.headMap(pageEndKey).values().stream()
-          .map(Supplier::get)
-          .filter(Objects::nonNull)
-          .limit(rowLimit - rows.size())
-          .forEach(rows::add);
-      if (isLastPage) {
-        break;
-      }
-      pageStartKey = pageEndKey;
+    if (isCurrent()) {
+      return new SnapshotStateReader(snapshot, contract.getId()).scan(startKey, endKey, rowLimit);
     }
-    return rows;
+    byte[] rangeEndKey = endKey.length == 0 ? createEndKey(ByteString.EMPTY) : endKey;
+    RangeScan scan =
+        progress.getScan(
+            new ReportProgress.ScanTarget(
+                ByteString.copyFrom(startKey), ByteString.copyFrom(endKey), rowLimit, height));
+    while (!scan.isComplete) {
+      if (scan.page == null) {
+        scan.page = readPage(scan.nextKey, rangeEndKey, rowLimit);
+      }
+      advanceScan(scan, scan.page, rowLimit);
+      if (!scan.isComplete && isRollbackBudgetSpent()) {
+        throw new IndexNotReadyException(
+            "reading the state at height " + height + ": at " + new String(scan.nextKey, UTF_8));
+      }
+    }
+    return List.copyOf(scan.rows);
+  }
+
+  private RangeScan.Page readPage(byte[] startKey, byte[] endKey, int rowLimit) {
+    List<Row> rows =
+        new SnapshotStateReader(snapshot, contract.getId()).scan(startKey, endKey, rowLimit);
+    boolean isLast = rows.size() < rowLimit;
+    return new RangeScan.Page(
+        rows,
+        isLast ? endKey : createSuccessor(rows.getLast().key()),
+        isLast,
+        rows.stream().anyMatch(row -> hasChanged(row) && IntegerRollback.isInteger(row))
+            ? new IntegerRollback(contract, indexer, rows, height)
+            : null);
+  }
+
+  /** Passes the rest of {@code page}, or the first {@code rowLimit} deleted keys in its range. */
+  private void advanceScan(RangeScan scan, RangeScan.Page page, int rowLimit) {
+    IntegerRollback rollback = page.rollback();
+    if (rollback != null) {
+      rollback.readRemainingBlocks(blocks, this::isRollbackBudgetSpent);
+    }
+    NavigableMap<byte[], Supplier<@Nullable Row>> readersByKey =
+        new TreeMap<>(Arrays::compareUnsigned);
+    for (ByteString stateKey : findDeletions(scan.nextKey, page.endKey(), rowLimit).keySet()) {
+      byte[] key = StateKeys.getContractKey(stateKey).toByteArray();
+      readersByKey.put(key, () -> get(key));
+    }
+    boolean hasMoreDeletions = readersByKey.size() == rowLimit;
+    byte[] endKey = hasMoreDeletions ? createSuccessor(readersByKey.lastKey()) : page.endKey();
+    page.rows()
+        .forEach(row -> readersByKey.putIfAbsent(row.key(), () -> findEarlierRow(row, rollback)));
+    for (var reader : readersByKey.subMap(scan.nextKey, endKey).entrySet()) {
+      Optional.ofNullable(reader.getValue().get()).ifPresent(scan.rows::add);
+      progress.releaseSearches(toStateKey(reader.getKey()), height);
+      scan.nextKey = createSuccessor(reader.getKey());
+      if (scan.rows.size() == rowLimit) {
+        scan.page = null;
+        scan.isComplete = true;
+        return;
+      }
+    }
+    scan.nextKey = endKey;
+    if (Arrays.equals(endKey, page.endKey())) {
+      scan.page = null;
+      scan.isComplete = page.isLast();
+    }
   }
 
   private @Nullable Row findEarlierRow(Row current, @Nullable IntegerRollback rollback) {
@@ -332,15 +386,6 @@ final class HistoricalState implements StateReader {
     return rollback != null && rollback.hasResult(current.key())
         ? rollback.findRow(current.key())
         : get(current.key());
-  }
-
-  private IntegerRollback rollBackRange(byte[] startKey, byte[] endKey, List<Row> currentRows) {
-    IntegerRollback rollback =
-        cache.getRollback(
-            new HistoryCache.RangeTarget(toStateKey(startKey), toStateKey(endKey), height),
-            () -> new IntegerRollback(contract, indexer, currentRows, height));
-    rollback.readRemainingBlocks(blocks, this::isRollbackBudgetSpent);
-    return rollback;
   }
 
   private boolean hasChanged(Row current) {

@@ -13,8 +13,8 @@ import org.wuhollow.peer.index.BlockSummary;
 import org.wuhollow.peer.index.DeletedKeys;
 
 /**
- * Remembers how far the history of a key or a range has been followed toward a height, so that a
- * search that exceeds one request's block reads continues in the next. Thread-safe.
+ * Shares the history of keys and invariants among the pages and calls of reports. No report relies
+ * on it for its {@linkplain ReportProgress progress}. Thread-safe.
  */
 final class HistoryCache {
   private static final long MAX_BYTES = 16 << 20;
@@ -38,21 +38,9 @@ final class HistoryCache {
   record Search(
       long nextVersion, long version, @Nullable ByteString value, @Nullable List<Integer> guards) {}
 
-  private final Cache<Target, Search> searches =
-      CacheBuilder.newBuilder()
-          .maximumWeight(MAX_BYTES)
-          .weigher(HistoryCache::estimateBytes)
-          .build();
-
-  /** The range from {@code startKey} up to but excluding {@code endKey}, both state keys. */
-  record RangeTarget(ByteString startKey, ByteString endKey, long height) {}
-
   record InvariantTarget(int contractId, long startHeight, long height) {}
 
-  record TotalsTarget(int contractId, String namePrefix, long startMs, long endMs, long height) {}
-
-  private final Cache<RangeTarget, IntegerRollback> rollbacks = createRollbackCache();
-  private final Cache<TotalsTarget, TotalsRollback> totals = createRollbackCache();
+  private final Cache<Target, Search> searches = createSearchCache();
   private final Cache<InvariantTarget, InvariantRollback> invariantChanges =
       CacheBuilder.newBuilder().maximumSize(MAX_INVARIANT_ROLLBACK_COUNT).build();
   private final Map<Integer, DeletedKeys> deletedKeysByContractId = new ConcurrentHashMap<>();
@@ -75,20 +63,12 @@ final class HistoryCache {
     return invariantChanges.asMap().computeIfAbsent(target, _ -> factory.get());
   }
 
-  IntegerRollback getRollback(RangeTarget target, Supplier<IntegerRollback> factory) {
-    return rollbacks.asMap().computeIfAbsent(target, _ -> factory.get());
-  }
-
-  TotalsRollback getTotals(TotalsTarget target, Supplier<TotalsRollback> factory) {
-    return totals.asMap().computeIfAbsent(target, _ -> factory.get());
-  }
-
-  private static <K, V extends BlockRollback> Cache<K, V> createRollbackCache() {
-    // Each segment has its own share of the weight, which one large range could exceed.
+  static Cache<Target, Search> createSearchCache() {
+    // Each segment has its own share of the weight.
     return CacheBuilder.newBuilder()
         .concurrencyLevel(1)
         .maximumWeight(MAX_BYTES)
-        .<K, V>weigher((_, rollback) -> rollback.estimateBytes())
+        .weigher(HistoryCache::estimateBytes)
         .build();
   }
 
@@ -100,7 +80,7 @@ final class HistoryCache {
     searches.put(target, search);
   }
 
-  private static int estimateBytes(Target target, Search search) {
+  static int estimateBytes(Target target, Search search) {
     return ENTRY_OVERHEAD_BYTES
         + target.stateKey().size()
         + (search.value() == null ? 0 : search.value().size());

@@ -174,6 +174,7 @@ final class PageSource implements ReportSource {
   }
 
   private void advanceReduction(Reduction start, String term, ByteString key) {
+    state.releaseHistory(key);
     reduction =
         new Reduction(
             start.accumulator(),

@@ -59,16 +59,15 @@ final class ReportRunner implements AutoCloseable {
   private static final int MAX_INTERRUPTED_REDUCTION_COUNT = 256;
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
 
-  private record ReportTarget(ReportCall call, long height, ByteString cursor, int rowLimit) {}
-
   private final IndexEnvironment environment;
   private final InitialValues initialValues;
   private final InstantSource clock;
   private final Cache<Long, OrganizationDirectory> directoriesByConfigurationNumber =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_DIRECTORY_COUNT).build();
-  private final Cache<ReportTarget, PageSource.Reduction> interruptedReductions =
-      CacheBuilder.newBuilder().maximumSize(MAX_INTERRUPTED_REDUCTION_COUNT).build();
-  private final HistoryCache historyCache;
+  private final InterruptedReports interruptedReports;
+
+  /** Is separate, since any member may ask for an attestation. */
+  private final InterruptedReports interruptedAnswers;
 
   /** By request without its timestamp, the height and time at which a reduction continues. */
   private final Cache<ReportRequest, PageCursor> interruptedCursors =
@@ -90,7 +89,9 @@ final class ReportRunner implements AutoCloseable {
     this.environment = environment;
     this.initialValues = initialValues;
     this.clock = clock;
-    historyCache = new HistoryCache(environment.summary(), environment.directory());
+    var historyCache = new HistoryCache(environment.summary(), environment.directory());
+    interruptedReports = new InterruptedReports(historyCache);
+    interruptedAnswers = new InterruptedReports(historyCache);
     contracts.forEach(contract -> contractsByName.put(contract.getDescriptor().name(), contract));
   }
 
@@ -125,6 +126,10 @@ final class ReportRunner implements AutoCloseable {
     ContractDefinition definition = resolveDefinition(snapshot, call);
     Contract contract = resolveContract(snapshot, definition);
     ContractIndexes indexes = getIndexes(definition, contract);
+    var target =
+        new InterruptedReports.Target(
+            call, cursor.height(), request.getCursor(), request.getRowLimit());
+    ReportProgress progress = interruptedReports.getProgress(target);
     var state =
         new HistoricalState(
             snapshot,
@@ -133,12 +138,11 @@ final class ReportRunner implements AutoCloseable {
             cursor.height(),
             environment.blocks(),
             initialValues,
-            historyCache);
+            progress);
     var source = new PageSource(state, indexes, cursor, request.getRowLimit());
-    var target =
-        new ReportTarget(call, cursor.height(), request.getCursor(), request.getRowLimit());
-    source.resumeReduction(interruptedReductions.asMap().remove(target));
+    source.resumeReduction(progress.reduction);
     ByteString value;
+    boolean canContinue = false;
     try {
       value =
           invokeHandler(
@@ -150,13 +154,15 @@ final class ReportRunner implements AutoCloseable {
               state,
               source);
     } catch (IndexNotReadyException e) {
-      Optional.ofNullable(source.getReduction())
-          .ifPresent(reduction -> interruptedReductions.put(target, reduction));
-      if (request.getCallId() != 0
-          && (interruptedCursor.isPresent() || source.isReductionTimedOut())) {
+      progress.reduction = source.getReduction();
+      boolean keepsHeight = interruptedCursor.isPresent() || source.isReductionTimedOut();
+      if (request.getCallId() != 0 && keepsHeight) {
         interruptedCursors.put(retryKey, cursor);
       }
+      canContinue = keepsHeight || request.hasHeight() || !request.getCursor().isEmpty();
       throw e;
+    } finally {
+      interruptedReports.endRequest(target, progress, canContinue);
     }
     PageCursor nextCursor = source.getNextCursor();
     return ReportResponse.newBuilder()
@@ -223,9 +229,12 @@ final class ReportRunner implements AutoCloseable {
             number -> OrganizationDirectories.createDirectory(snapshot.getConfiguration(), number));
   }
 
-  /** Returns the whole answer, which is the same on every peer. Thread-safe. */
+  /** Returns the whole answer, which is the same on every peer. For one thread only. */
   ByteString computeAnswer(LedgerSnapshot snapshot, ReportCall call, HeightContext context) {
     ContractDefinition definition = resolveDefinition(snapshot, call);
+    var target =
+        new InterruptedReports.Target(call, context.height(), ByteString.EMPTY, MAX_ROW_LIMIT);
+    ReportProgress progress = interruptedAnswers.getProgress(target);
     var state =
         new HistoricalState(
             snapshot,
@@ -234,22 +243,31 @@ final class ReportRunner implements AutoCloseable {
             context.height(),
             environment.blocks(),
             initialValues,
-            historyCache);
+            progress);
     var source =
         new PageSource(
             state,
             null,
             PageCursor.ofFirstPage(context.height(), context.blockTimeMs()),
             MAX_ROW_LIMIT);
-    ByteString value =
-        invokeHandler(
-            getOrganizations(snapshot, context.configurationNumber()),
-            resolveReport(resolveContract(snapshot, definition), call),
-            call,
-            Invocation.NO_CALLER,
-            context.blockTimeMs(),
-            state,
-            source);
+    ByteString value;
+    boolean canContinue = false;
+    try {
+      value =
+          invokeHandler(
+              getOrganizations(snapshot, context.configurationNumber()),
+              resolveReport(resolveContract(snapshot, definition), call),
+              call,
+              Invocation.NO_CALLER,
+              context.blockTimeMs(),
+              state,
+              source);
+    } catch (IndexNotReadyException e) {
+      canContinue = true;
+      throw e;
+    } finally {
+      interruptedAnswers.endRequest(target, progress, canContinue);
+    }
     if (source.getNextCursor() != null) {
       throw new ContractRejection("the answer has more than one page, so it has no proof");
     }

@@ -21,13 +21,13 @@ final class TotalsRollback extends BlockRollback {
 
   private final ContractDefinition contract;
   private final Indexer indexer;
-  private final HistoryCache.TotalsTarget target;
+  private final ReportProgress.TotalsTarget target;
   private final Map<String, BigInteger> sums;
 
   TotalsRollback(
       ContractDefinition contract,
       Indexer indexer,
-      HistoryCache.TotalsTarget target,
+      ReportProgress.TotalsTarget target,
       Map<String, BigInteger> currentSums,
       long currentHeight) {
     super(currentHeight, target.height());

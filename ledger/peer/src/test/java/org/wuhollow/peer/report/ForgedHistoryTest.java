@@ -394,6 +394,7 @@ class ForgedHistoryTest {
   private <T> T readPage(
       TestLedger ledger, ContractIndexes indexes, long height, Function<PageSource, T> handler) {
     var contract = chain.getConfiguration().findContract(TestChain.CONTRACT_ID);
+    var progress = new ReportProgress(cache);
     for (int attempt = 0; attempt < 20; attempt++) {
       try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot();
           var initialValues =
@@ -407,7 +408,7 @@ class ForgedHistoryTest {
                 height,
                 createBlockSource(ledger),
                 initialValues,
-                cache);
+                progress);
         var source = new PageSource(state, indexes, PageCursor.ofFirstPage(height, 0), 99);
         T answer = handler.apply(source);
         if (source.getNextCursor() == null) {

@@ -156,7 +156,7 @@ class HistoricalStateTest {
               height,
               new BlockSource(() -> 1, ledger.get()::readBlock),
               initialValues,
-              cache));
+              new ReportProgress(cache)));
     }
   }
 

@@ -234,7 +234,7 @@ class PageSourceTest {
                 cursor.height(),
                 createBlockSource(),
                 initialValues,
-                new HistoryCache(() -> BlockSummary.EMPTY, directory));
+                new ReportProgress(new HistoryCache(() -> BlockSummary.EMPTY, directory)));
         source = new PageSource(state, indexes, cursor, KEY_COUNT);
         source.resumeReduction(interrupted);
         handler.accept(source);

@@ -77,7 +77,7 @@ class UnindexedHeightTest {
             () -> false);
     var indexes = new ContractIndexes(environment, TestChain.CONTRACT_ID, SINGLE_TERM_INDEXER);
     var contract = chain.getConfiguration().findContract(TestChain.CONTRACT_ID);
-    var cache = new HistoryCache(() -> BlockSummary.EMPTY, directory);
+    var progress = new ReportProgress(new HistoryCache(() -> BlockSummary.EMPTY, directory));
     PageSource source = null;
     for (int attempt = 0; ; attempt++) {
       PageSource.Reduction interrupted = source == null ? null : source.getReduction();
@@ -87,7 +87,7 @@ class UnindexedHeightTest {
           LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
         var state =
             new HistoricalState(
-                snapshot, contract, SINGLE_TERM_INDEXER, height, blocks, initialValues, cache);
+                snapshot, contract, SINGLE_TERM_INDEXER, height, blocks, initialValues, progress);
         source = new PageSource(state, indexes, PageCursor.ofFirstPage(height, 0), 1);
         source.resumeReduction(interrupted);
         return source
