@@ -10,4 +10,9 @@
 
 **Open.** A block that the monitor missed is read as before (`sumBelowAnUnmonitoredBlockNeedsNoOfflineBlock`, expected to fail). Once it is missed, no right answer is possible: the replaced value is only in the offline block. For blocks of an earlier release or a snapshot that cannot be avoided. Checking on the commit path would cover overload and crashes; it was not tried.
 
+**A second review** (a model; on paper) found no fix for that test. Take two ledgers whose offline block 1 gives the record different quantities. Their
+state, their online blocks and their indexes are equal but for hashes, and their sums at height 2 differ. An answer would be a guess, and a
+forger chooses when it is wrong. The `receipt` report at that height needs the same block. The peer refuses with `UNAVAILABLE`, so the SDK asks the member's other peers.
+Validators read no values, so a check on the commit path would add one state read for each changed receipt, and still not cover earlier releases and snapshots.
+
 **Tests.** `ForgedHistoryTest.sumAtAnOnlineHeightNeedsNoOfflineBlock`, `monitorHidesNoChangeOfASum`.

@@ -1,9 +1,5 @@
 package org.wuhollow.grain;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -16,7 +12,6 @@ import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
-import org.wuhollow.grain.model.Weights;
 
 /**
  * Indexes the titles that are in force, and sums the movements of stock.
@@ -34,8 +29,6 @@ final class GrainIndexer implements Indexer {
   static final String RECEIPT_PREFIX = "receipt/";
   static final String HOLDING_PREFIX = "holding/";
   static final String SHIPMENT_HOLDING_PREFIX = HOLDING_PREFIX + "~";
-
-  private static final JsonFactory JSON = new JsonFactory();
 
   /** The reasons for which a stock changes. */
   enum Movement {
@@ -70,7 +63,7 @@ final class GrainIndexer implements Indexer {
 
   @Override
   public int getVersion() {
-    return 3;
+    return 4;
   }
 
   @Override
@@ -143,14 +136,14 @@ final class GrainIndexer implements Indexer {
             () -> totals.accept(buildUnknownCountName(effect.key()), 1));
   }
 
-  private OptionalLong findStockChange(KeyEffect effect) {
+  private static OptionalLong findStockChange(KeyEffect effect) {
     byte[] value = effect.value();
     if (value == null) {
       return effect.isReplacement() ? OptionalLong.empty() : OptionalLong.of(effect.deltaSum());
     }
     try {
       OptionalLong replaced =
-          effect.isReplacement() ? findReplacedInteger(effect) : OptionalLong.of(0);
+          effect.isReplacement() ? effect.replacedInteger() : OptionalLong.of(0);
       return replaced.stream()
           .map(stock -> Math.subtractExact(IntegerValues.decode(value), stock))
           .findFirst();
@@ -158,18 +151,6 @@ final class GrainIndexer implements Indexer {
       // The balance's guards can endorse a result that the contract would not produce.
       return OptionalLong.empty();
     }
-  }
-
-  @Override
-  public OptionalLong findReplacedInteger(KeyEffect write) {
-    byte[] value = write.value();
-    if (write.replacedInteger().isPresent() || write.contractVersion() > 2) {
-      return write.replacedInteger();
-    }
-    // Earlier versions recorded only the difference, of the balance and of its adjustments alike.
-    return value != null && write.function().equals("adjust_stock")
-        ? OptionalLong.of(IntegerValues.decode(value) - parseDifference(write.returnValue()))
-        : OptionalLong.empty();
   }
 
   @Override
@@ -201,15 +182,5 @@ final class GrainIndexer implements Indexer {
   static int parseIssuerId(String key) {
     int start = key.indexOf('/') + 1;
     return Integer.parseInt(key, start, key.indexOf('/', start), 10);
-  }
-
-  private static long parseDifference(byte[] returnValue) {
-    try (JsonParser parser = JSON.createParser(returnValue)) {
-      parser.nextToken();
-      parser.nextFieldName();
-      return new BigDecimal(parser.nextTextValue()).movePointRight(Weights.SCALE).longValueExact();
-    } catch (IOException e) {
-      throw new IllegalArgumentException("the return value of adjust_stock is not JSON", e);
-    }
   }
 }

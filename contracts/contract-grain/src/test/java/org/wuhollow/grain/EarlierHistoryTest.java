@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.contract.IntegerValues;
@@ -48,23 +50,20 @@ class EarlierHistoryTest extends GrainTestBase {
   }
 
   @Test
-  void forgedDifferenceDoesNotChangeTheEarlierStock() {
-    byte[] returnValue =
-        commit(elevator, "adjust_stock site=ames commodity=corn measured=279999 reason=count")
-            .result()
-            .returnValue();
+  void forgedDifferenceDoesNotChangeTheAdjustedAmount() {
     var forged =
         new Indexer.KeyEffect(
             "adjust_stock",
             "balance/1/ames/corn",
             IntegerValues.encode(5),
             0,
-            returnValue,
-            3,
+            "{\"difference\":\"1\"}".getBytes(UTF_8),
             true,
-            OptionalLong.empty());
+            OptionalLong.of(8));
+    Map<String, Long> totals = new HashMap<>();
 
-    assertThat(new GrainIndexer().findReplacedInteger(forged))
-        .isIn(OptionalLong.empty(), OptionalLong.of(280_000_000));
+    new GrainIndexer().addTotals(forged, totals::put);
+
+    assertThat(totals).isEqualTo(Map.of("balance/1/ames/corn/ADJUSTED", -3L));
   }
 }

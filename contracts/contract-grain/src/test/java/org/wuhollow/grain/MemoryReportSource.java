@@ -62,7 +62,6 @@ final class MemoryReportSource implements ReportSource {
                 value,
                 delta,
                 result.returnValue(),
-                3,
                 !(access.change() instanceof Change.Add) && access.readVersion() != 0,
                 access.readBounds() == null
                     ? OptionalLong.empty()

@@ -20,7 +20,7 @@ public interface Indexer {
    *
    * @param value null unless the key was written
    * @param isReplacement whether a write or deletion can have replaced a value
-   * @param replacedInteger the earlier integer, if validators checked it
+   * @param replacedInteger the earlier integer, if validators checked it or earlier blocks show it
    */
   @SuppressWarnings("ArrayRecordComponent")
   record KeyEffect(
@@ -29,7 +29,6 @@ public interface Indexer {
       byte @Nullable [] value,
       long deltaSum,
       byte[] returnValue,
-      int contractVersion,
       boolean isReplacement,
       OptionalLong replacedInteger) {}
 
@@ -66,12 +65,4 @@ public interface Indexer {
    * change. The amounts of an integer must be proportional to it, whatever its guards.
    */
   default void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {}
-
-  /**
-   * Returns the integer that a write replaced. Without it, a key that both writes and deltas change
-   * cannot be read below its last write.
-   */
-  default OptionalLong findReplacedInteger(KeyEffect write) {
-    return write.replacedInteger();
-  }
 }

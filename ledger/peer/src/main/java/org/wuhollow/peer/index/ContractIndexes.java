@@ -1,6 +1,7 @@
 package org.wuhollow.peer.index;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.math.BigInteger;
@@ -11,9 +12,12 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.core.transaction.StateKeys;
 
 /**
  * Searches the indexes of one contract, on one thread. The searches throw {@link
@@ -42,23 +46,28 @@ public final class ContractIndexes implements AutoCloseable {
   private final LazyIndex totals;
   private final LazyIndex invariants;
 
-  public ContractIndexes(IndexEnvironment environment, int contractId, Indexer indexer) {
+  /** {@code initialValues} returns the value of a state key at height 0, on any thread. */
+  public ContractIndexes(
+      IndexEnvironment environment,
+      int contractId,
+      Indexer indexer,
+      UnaryOperator<ByteString> initialValues) {
     tracker = new InvariantTracker(environment, indexer);
     monitor = new InvariantMonitor(environment, contractId, indexer);
     blocks = environment.blocks();
     this.indexer = indexer;
-    terms =
-        new LazyIndex(
-            environment,
-            new IndexDefinition(IndexDefinition.Kind.TERMS, contractId, indexer, tracker));
-    totals =
-        new LazyIndex(
-            environment,
-            new IndexDefinition(IndexDefinition.Kind.TOTALS, contractId, indexer, tracker));
-    invariants =
-        new LazyIndex(
-            environment,
-            new IndexDefinition(IndexDefinition.Kind.INVARIANTS, contractId, indexer, tracker));
+    Function<IndexDefinition.Kind, LazyIndex> factory =
+        kind ->
+            new LazyIndex(
+                environment,
+                new IndexDefinition(kind, contractId, indexer, tracker, initialValues));
+    terms = factory.apply(IndexDefinition.Kind.TERMS);
+    totals = factory.apply(IndexDefinition.Kind.TOTALS);
+    invariants = factory.apply(IndexDefinition.Kind.INVARIANTS);
+  }
+
+  public Indexer getIndexer() {
+    return indexer;
   }
 
   /** Thread-safe. */
@@ -141,14 +150,63 @@ public final class ContractIndexes implements AutoCloseable {
       throw totals.createNotReadyException();
     }
     if (startMs < generation.getMinTimeMs()) {
-      if (blocks.getFirstHeight() < generation.getMinHeight()) {
-        throw totals.startRebuild();
-      }
-      throw new HistoryUnavailableException(
+      throw refuseTotals(
+          generation,
           "the peer lacks blocks with times before "
               + Instant.ofEpochMilli(generation.getMinTimeMs()));
     }
-    return totals.runSearch(() -> sumPostings(generation, namePrefix, startMs, endMs));
+    String missingPrefix = ReplacedIntegers.MISSING_PREFIX + namePrefix;
+    if (!totals.runSearch(() -> generation.sumPostings(missingPrefix, startMs, endMs)).isEmpty()) {
+      throw refuseTotals(generation, describeMissingHistory("a write in the period", generation));
+    }
+    return Maps.filterKeys(
+        totals.runSearch(() -> generation.sumPostings(namePrefix, startMs, endMs)),
+        name -> !name.startsWith(ReplacedIntegers.RESERVED_PREFIX));
+  }
+
+  /** Returns the integer that {@code change} replaced, as the totals have it. */
+  public OptionalLong findReplacedInteger(KeyChange change) {
+    if (!isFollowedWrite(change)) {
+      return change.findValidatedInteger();
+    }
+    Generation generation = totals.acquireGeneration(change.height());
+    return totals.runSearch(() -> generation.getReplacedIntegers().findInteger(change));
+  }
+
+  /** Like {@link #findReplacedInteger}, but throws if a peer with all blocks could know more. */
+  public OptionalLong requireReplacedInteger(KeyChange change) {
+    if (isFollowedWrite(change)) {
+      Generation generation = totals.acquireGeneration(change.height());
+      if (totals.runSearch(() -> generation.getReplacedIntegers().isMissing(change))) {
+        throw refuseTotals(
+            generation, describeMissingHistory("a write in block " + change.height(), generation));
+      }
+    }
+    return findReplacedInteger(change);
+  }
+
+  private boolean isFollowedWrite(KeyChange change) {
+    ByteString key = StateKeys.getContractKey(change.entry().stateKey());
+    return change.hidesReplacedInteger()
+        && indexer.getTotalKeyPrefixes().stream()
+            .map(ByteString::copyFromUtf8)
+            .anyMatch(key::startsWith);
+  }
+
+  /** Starts a rebuild instead if earlier blocks have come online. */
+  private RuntimeException refuseTotals(Generation generation, String message) {
+    return blocks.getFirstHeight() < generation.getMinHeight()
+        ? totals.startRebuild()
+        : new HistoryUnavailableException(message);
+  }
+
+  private static String describeMissingHistory(String write, Generation generation) {
+    return "the integer that "
+        + write
+        + " replaced is unknown without "
+        + (generation.getMinHeight() > 1
+            ? "the blocks below " + generation.getMinHeight()
+            : "initial-state.bin; restore it, and delete data/report-index");
   }
 
   /** Returns the sum at {@code height}, or at the start of the index if that is higher. */
@@ -158,7 +216,7 @@ public final class ContractIndexes implements AutoCloseable {
     return new Invariant(
         sumHeight,
         invariants
-            .runSearch(() -> sumPostings(generation, name, 0, sumHeight + 1))
+            .runSearch(() -> generation.sumPostings(name, 0, sumHeight + 1))
             .getOrDefault(name, BigInteger.ZERO));
   }
 
@@ -167,27 +225,6 @@ public final class ContractIndexes implements AutoCloseable {
   public void close() {
     tracker.close();
     monitor.close();
-  }
-
-  private static Map<String, BigInteger> sumPostings(
-      Generation generation, String namePrefix, long startPosition, long endPosition) {
-    Map<String, BigInteger> sums = new TreeMap<>();
-    for (PostingSource source : generation.listSources()) {
-      for (Iterator<PostingSource.Term> names = source.iterateTerms(namePrefix);
-          names.hasNext(); ) {
-        PostingSource.Term total = names.next();
-        if (!total.name().startsWith(namePrefix)) {
-          break;
-        }
-        for (byte[] posting : total.postings()) {
-          long position = TotalBuffer.decodePosition(posting);
-          if (position >= startPosition && position < endPosition) {
-            sums.merge(total.name(), TotalBuffer.decodeSum(posting), BigInteger::add);
-          }
-        }
-      }
-    }
-    return sums;
   }
 
   private static boolean visitKeys(

@@ -1,13 +1,19 @@
 package org.wuhollow.peer.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.wuhollow.core.block.StoredTransaction;
@@ -153,6 +159,31 @@ final class Generation {
     return sources;
   }
 
+  ReplacedIntegers getReplacedIntegers() {
+    return new ReplacedIntegers(this, definition);
+  }
+
+  /** Sums by name the postings from {@code startPosition} up to but excluding the end. */
+  Map<String, BigInteger> sumPostings(String namePrefix, long startPosition, long endPosition) {
+    Map<String, BigInteger> sums = new TreeMap<>();
+    for (PostingSource source : listSources()) {
+      for (Iterator<PostingSource.Term> names = source.iterateTerms(namePrefix);
+          names.hasNext(); ) {
+        PostingSource.Term total = names.next();
+        if (!total.name().startsWith(namePrefix)) {
+          break;
+        }
+        for (byte[] posting : total.postings()) {
+          long position = TotalBuffer.decodePosition(posting);
+          if (position >= startPosition && position < endPosition) {
+            sums.merge(total.name(), TotalBuffer.decodeSum(posting), BigInteger::add);
+          }
+        }
+      }
+    }
+    return sums;
+  }
+
   /** After an exception, the buffer can hold a part of the block and must not be used. */
   void addNextBlock() throws IOException {
     environment.checkOpen();
@@ -164,8 +195,10 @@ final class Generation {
           .tracker()
           .addBlock(block, contract)
           .forEach((name, change) -> sums.addAmount(name, height + 1, change));
-    } else {
-      addTransactions(block, contract);
+    } else if (buffer instanceof TotalBuffer totals) {
+      addTotals(block, contract, totals);
+    } else if (buffer instanceof TermBuffer terms) {
+      addTerms(block, contract, terms);
     }
     height++;
     bufferedTransactionCount += block.getFlags().size();
@@ -178,17 +211,22 @@ final class Generation {
     }
   }
 
-  private void addTransactions(StoredBlock block, ContractDefinition contract) {
+  private void addTotals(StoredBlock block, ContractDefinition contract, TotalBuffer totals) {
     long timeMs = BlockSource.decodeHeader(block).timeMs();
+    ReplacedIntegers integers = getReplacedIntegers();
+    for (String keyPrefix : definition.indexer().getTotalKeyPrefixes()) {
+      KeyChange.streamChanges(block, contract, keyPrefix.getBytes(UTF_8))
+          .forEach(change -> integers.addChange(change, timeMs, totals));
+    }
+  }
+
+  private static void addTerms(StoredBlock block, ContractDefinition contract, TermBuffer terms) {
     for (StoredTransaction stored : StoredTransaction.decodeAll(block)) {
       BundleEntry.Transaction entry = stored.findValidEntry();
-      if (entry != null && buffer.mayCover(entry.result())) {
+      if (entry != null) {
         Proposal proposal = Proposal.decode(entry.proposal());
         if (proposal.contractId() == contract.getId()) {
-          buffer.addTransaction(
-              KeyChange.getFunctionName(contract, proposal),
-              TransactionResult.decode(proposal, entry.result()),
-              timeMs);
+          terms.addTransaction(TransactionResult.decode(proposal, entry.result()));
         }
       }
     }
@@ -248,7 +286,7 @@ final class Generation {
 
   private void sumRows(LedgerSnapshot snapshot, Consumer<String> progress) throws IOException {
     var amounts = new InvariantAmounts(definition.indexer());
-    var sums = new TotalBuffer(definition.contractId(), definition.indexer());
+    var sums = new TotalBuffer(definition.indexer());
     long keyCount = 0;
 
     for (String keyPrefix : definition.indexer().getInvariantKeyPrefixes()) {
@@ -272,7 +310,7 @@ final class Generation {
         progress.accept("summed " + keyCount + " keys of the state");
         if (sums.getPostingCount() >= environment.runPostingCount()) {
           sealBuffer(sums);
-          sums = new TotalBuffer(definition.contractId(), definition.indexer());
+          sums = new TotalBuffer(definition.indexer());
         }
         rows =
             snapshot.scan(

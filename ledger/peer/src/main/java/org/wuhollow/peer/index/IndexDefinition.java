@@ -1,10 +1,20 @@
 package org.wuhollow.peer.index;
 
+import com.google.protobuf.ByteString;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import org.wuhollow.contract.report.Indexer;
 
-/** One of a contract's three indexes. Only the invariants use {@code tracker}. */
-record IndexDefinition(Kind kind, int contractId, Indexer indexer, InvariantTracker tracker) {
+/**
+ * One of a contract's three indexes. Only the invariants use {@code tracker}, and only the totals
+ * {@code initialValues}.
+ */
+record IndexDefinition(
+    Kind kind,
+    int contractId,
+    Indexer indexer,
+    InvariantTracker tracker,
+    UnaryOperator<ByteString> initialValues) {
   enum Kind {
     /** Starts from a scan of the state, and starts again when the log has doubled it. */
     TERMS,
@@ -18,9 +28,7 @@ record IndexDefinition(Kind kind, int contractId, Indexer indexer, InvariantTrac
   }
 
   IndexBuffer createBuffer() {
-    return kind == Kind.TERMS
-        ? new TermBuffer(contractId, indexer)
-        : new TotalBuffer(contractId, indexer);
+    return kind == Kind.TERMS ? new TermBuffer(contractId, indexer) : new TotalBuffer(indexer);
   }
 
   String getDirectoryName() {

@@ -21,7 +21,7 @@ import org.wuhollow.protocol.StoredBlock;
 
 /** The change of one key by a valid transaction. */
 public record KeyChange(
-    int transactionIndex, String function, KeyEntry entry, TransactionResult result) {
+    long height, int transactionIndex, String function, KeyEntry entry, TransactionResult result) {
   /** Returns, in order, the block's changes of the contract's keys with {@code keyPrefix}. */
   public static List<KeyChange> listChanges(
       StoredBlock block, ContractDefinition contract, byte[] keyPrefix) {
@@ -32,6 +32,7 @@ public record KeyChange(
   static Stream<KeyChange> streamChanges(
       StoredBlock block, ContractDefinition contract, byte[] keyPrefix) {
     ByteString stateKeyPrefix = StateKeys.create(contract.getId(), ByteString.copyFrom(keyPrefix));
+    long height = BlockSource.decodeHeader(block).height();
     return StoredTransaction.decodeAll(block).stream()
         .mapMulti(
             (stored, changes) -> {
@@ -47,43 +48,56 @@ public record KeyChange(
                 if (entry.change() != null && entry.stateKey().startsWith(stateKeyPrefix)) {
                   changes.accept(
                       new KeyChange(
-                          stored.index(), getFunctionName(contract, proposal), entry, result));
+                          height,
+                          stored.index(),
+                          getFunctionName(contract, proposal),
+                          entry,
+                          result));
                 }
               }
             });
   }
 
   /** Returns an empty string if {@code contract} has no function with the proposal's ID. */
-  static String getFunctionName(ContractDefinition contract, Proposal proposal) {
+  private static String getFunctionName(ContractDefinition contract, Proposal proposal) {
     return proposal.functionId() < contract.getFunctionsCount()
         ? contract.getFunctions(proposal.functionId()).getName()
         : "";
   }
 
-  public Indexer.KeyEffect toEffect() {
-    return createEffect(function, entry, result);
+  /** Returns the version that the change gave its key. */
+  long getPosition() {
+    return Versions.of(height, transactionIndex);
   }
 
-  static Indexer.KeyEffect createEffect(String function, KeyEntry entry, TransactionResult result) {
-    ReadBounds bounds = entry.readBounds();
+  public Indexer.KeyEffect toEffect(OptionalLong replacedInteger) {
     return new Indexer.KeyEffect(
         function,
         StateKeys.getContractKey(entry.stateKey()).toStringUtf8(),
         entry.change() instanceof Change.Write write ? write.value().toByteArray() : null,
-        sumDeltas(entry),
+        sumDeltas(),
         result.returnValue().toByteArray(),
-        result.contractVersion(),
         !(entry.change() instanceof Change.Add) && entry.readVersion() != Versions.ABSENT,
-        bounds != null && bounds.minimum() == bounds.maximum()
-            ? OptionalLong.of(bounds.minimum())
-            : OptionalLong.empty());
+        replacedInteger);
+  }
+
+  /** Returns the key's integer before the transaction, if validators checked it. */
+  public OptionalLong findValidatedInteger() {
+    ReadBounds bounds = entry.readBounds();
+    return bounds != null && bounds.minimum() == bounds.maximum()
+        ? OptionalLong.of(bounds.minimum())
+        : OptionalLong.empty();
+  }
+
+  /** Returns whether this write replaced a value of which validators checked only the version. */
+  boolean hidesReplacedInteger() {
+    return entry.change() instanceof Change.Write
+        && entry.isRead()
+        && entry.readVersion() != Versions.ABSENT
+        && findValidatedInteger().isEmpty();
   }
 
   public long sumDeltas() {
-    return sumDeltas(entry);
-  }
-
-  private static long sumDeltas(KeyEntry entry) {
     return entry.change() instanceof Change.Add add
         ? add.deltas().stream().mapToLong(Delta::amount).sum()
         : 0;

@@ -170,10 +170,21 @@ final class LazyIndex {
         hasRescanned = true;
       } else {
         progress = "read block " + generation.getHeight() + " of " + target;
-        generation.addNextBlock();
+        generation = addNextBlock(generation);
       }
     }
     return generation;
+  }
+
+  /** Returns a new generation if the block needs a posting from a malformed run. */
+  private Generation addNextBlock(Generation generation) throws IOException {
+    try {
+      generation.addNextBlock();
+      return generation;
+    } catch (MalformedRunException e) {
+      LOG.warn("Rebuilding the index in {}: {}", directory, e.getMessage());
+      return createGeneration();
+    }
   }
 
   private Generation loadOrCreateGeneration() throws IOException {

@@ -65,8 +65,8 @@ final class TermBuffer implements IndexBuffer {
     }
   }
 
-  @Override
-  public void addTransaction(String function, TransactionResult result, long blockTimeMs) {
+  /** Adds the changes of a valid transaction of the index's contract. */
+  void addTransaction(TransactionResult result) {
     for (KeyEntry entry : result.keys()) {
       if (entry.change() instanceof Change.Write write
           && IndexBuffer.hasAnyPrefix(entry.stateKey(), keyPrefixes)) {

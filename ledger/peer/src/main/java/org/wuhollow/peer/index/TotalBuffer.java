@@ -1,24 +1,17 @@
 package org.wuhollow.peer.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Iterators;
-import com.google.common.primitives.Bytes;
-import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.ReportSource;
-import org.wuhollow.core.transaction.KeyEntry;
-import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.core.transaction.TransactionResult;
 
 /**
  * Buffers sums by name and position, which is an interval's start for a total, and a height for an
@@ -28,19 +21,11 @@ final class TotalBuffer implements IndexBuffer {
   private static final Logger LOG = LoggerFactory.getLogger(TotalBuffer.class);
 
   private final Indexer indexer;
-  private final List<ByteString> keyPrefixes;
   private final NavigableMap<String, NavigableMap<Long, BigInteger>> sumsByName = new TreeMap<>();
-  private final List<byte[]> encodedPrefixes;
   private int postingCount;
 
-  TotalBuffer(int contractId, Indexer indexer) {
+  TotalBuffer(Indexer indexer) {
     this.indexer = indexer;
-    encodedPrefixes =
-        indexer.getTotalKeyPrefixes().stream().map(prefix -> prefix.getBytes(UTF_8)).toList();
-    keyPrefixes =
-        indexer.getTotalKeyPrefixes().stream()
-            .map(prefix -> StateKeys.create(contractId, prefix))
-            .toList();
   }
 
   static long decodePosition(byte[] posting) {
@@ -54,36 +39,29 @@ final class TotalBuffer implements IndexBuffer {
     return new BigInteger(posting, Long.BYTES, posting.length - Long.BYTES);
   }
 
-  /** Few transactions change a total, and searching for a prefix costs less than decoding. */
-  @Override
-  public boolean mayCover(ByteString encodedResult) {
-    byte[] bytes = encodedResult.toByteArray();
-    for (byte[] prefix : encodedPrefixes) {
-      if (Bytes.indexOf(bytes, prefix) >= 0) {
-        return true;
-      }
-    }
-    return false;
+  void addEffect(Indexer.KeyEffect effect, long blockTimeMs) {
+    visitTotals(effect, (name, amount) -> addTotal(name, blockTimeMs, amount));
   }
 
-  @Override
-  public void addTransaction(String function, TransactionResult result, long blockTimeMs) {
+  /** Adds 1 under {@code namePrefix} and the name of each total that {@code effect} changes. */
+  void countEffect(Indexer.KeyEffect effect, String namePrefix, long blockTimeMs) {
+    visitTotals(effect, (name, _) -> addTotal(namePrefix + name, blockTimeMs, 1));
+  }
+
+  private void addTotal(String name, long blockTimeMs, long amount) {
     long intervalStartMs = blockTimeMs - blockTimeMs % ReportSource.TOTAL_INTERVAL_MS;
-    for (KeyEntry entry : result.keys()) {
-      if (entry.change() != null && IndexBuffer.hasAnyPrefix(entry.stateKey(), keyPrefixes)) {
-        var effect = KeyChange.createEffect(function, entry, result);
-        try {
-          indexer.addTotals(
-              effect,
-              (name, amount) -> addAmount(name, intervalStartMs, BigInteger.valueOf(amount)));
-        } catch (RuntimeException e) {
-          LOG.warn(
-              "The totals leave out a change of {} by {}: {}",
-              effect.key(),
-              function,
-              e.toString());
-        }
-      }
+    addAmount(name, intervalStartMs, BigInteger.valueOf(amount));
+  }
+
+  private void visitTotals(Indexer.KeyEffect effect, ObjLongConsumer<String> visitor) {
+    try {
+      indexer.addTotals(effect, visitor);
+    } catch (RuntimeException e) {
+      LOG.warn(
+          "The totals leave out a change of {} by {}: {}",
+          effect.key(),
+          effect.function(),
+          e.toString());
     }
   }
 

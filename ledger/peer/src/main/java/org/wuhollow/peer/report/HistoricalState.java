@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
-import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.Revision;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.block.StoredTransaction;
@@ -34,6 +34,7 @@ import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.endorse.SnapshotStateReader;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.ContractIndexes;
 import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.index.KeyChange;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
@@ -66,7 +67,7 @@ final class HistoricalState implements StateReader {
 
   private final LedgerSnapshot snapshot;
   private final ContractDefinition contract;
-  private final Indexer indexer;
+  private final @Nullable ContractIndexes indexes;
   private final long height;
   private final BlockSource blocks;
   private final InitialValues initialValues;
@@ -74,17 +75,18 @@ final class HistoricalState implements StateReader {
   private final long startNanos = System.nanoTime();
   private int blockReadCount;
 
+  /** {@code indexes} is null for an attestation. */
   HistoricalState(
       LedgerSnapshot snapshot,
       ContractDefinition contract,
-      Indexer indexer,
+      @Nullable ContractIndexes indexes,
       long height,
       BlockSource blocks,
       InitialValues initialValues,
       ReportProgress progress) {
     this.snapshot = snapshot;
     this.contract = contract;
-    this.indexer = indexer;
+    this.indexes = indexes;
     this.height = height;
     this.blocks = blocks;
     this.initialValues = initialValues;
@@ -102,7 +104,7 @@ final class HistoricalState implements StateReader {
 
   HistoricalState toCurrent() {
     return new HistoricalState(
-        snapshot, contract, indexer, snapshot.getHeight(), blocks, initialValues, progress);
+        snapshot, contract, indexes, snapshot.getHeight(), blocks, initialValues, progress);
   }
 
   /** Returns a superset of the keys with {@code prefix} at the height, from {@code startKey} on. */
@@ -158,7 +160,13 @@ final class HistoricalState implements StateReader {
     TotalsRollback totals =
         progress.getTotals(
             target,
-            () -> new TotalsRollback(contract, indexer, target, currentSums, snapshot.getHeight()));
+            () ->
+                new TotalsRollback(
+                    contract,
+                    Objects.requireNonNull(indexes),
+                    target,
+                    currentSums,
+                    snapshot.getHeight()));
     totals.readRemainingBlocks(blocks, this::isRollbackBudgetSpent);
     return totals.getSums();
   }
@@ -170,7 +178,9 @@ final class HistoricalState implements StateReader {
     return progress
         .getInvariantChanges(
             new HistoryCache.InvariantTarget(contract.getId(), endHeight, height),
-            () -> new InvariantRollback(contract, indexer, endHeight, height))
+            () ->
+                new InvariantRollback(
+                    contract, Objects.requireNonNull(indexes).getIndexer(), endHeight, height))
         .computeChange(name, blocks, this, unchangedHeights);
   }
 
@@ -185,9 +195,7 @@ final class HistoricalState implements StateReader {
     }
     LinkedRevision linked = findRevision(key, version);
     if (linked == null) {
-      long integer =
-          IntegerRollback.findReplacedInteger(indexer, change)
-              .orElseThrow(() -> rejectVersion(key, version));
+      long integer = findReplacedInteger(change).orElseThrow(() -> rejectVersion(key, version));
       return new Row(key, version, List.of(), IntegerValues.encode(integer));
     }
     byte[] value = linked.revision().entry().value();
@@ -197,6 +205,14 @@ final class HistoricalState implements StateReader {
       guards = linked.guards();
     }
     return new Row(key, version, Objects.requireNonNullElse(guards, List.of()), value);
+  }
+
+  /** Returns nothing for a change that may have replaced the guards too. */
+  private OptionalLong findReplacedInteger(KeyChange change) {
+    if (!(change.entry().change() instanceof Change.Write write) || write.guards() != null) {
+      return OptionalLong.empty();
+    }
+    return indexes == null ? change.findValidatedInteger() : indexes.requireReplacedInteger(change);
   }
 
   private boolean isRollbackBudgetSpent() {
@@ -278,7 +294,9 @@ final class HistoricalState implements StateReader {
       HistoryCache.Target target, Row current, long version) {
     IntegerRollback rollback =
         progress.getKeyRollback(
-            target, () -> new IntegerRollback(contract, indexer, List.of(current), height));
+            target,
+            () ->
+                new IntegerRollback(contract, this::findReplacedInteger, List.of(current), height));
     rollback.readRemainingBlocks(blocks, this::isRollbackBudgetSpent);
     if (!rollback.hasResult(current.key())) {
       throw rejectVersion(current.key(), version);
@@ -342,7 +360,7 @@ final class HistoricalState implements StateReader {
         isLast ? endKey : createSuccessor(rows.getLast().key()),
         isLast,
         rows.stream().anyMatch(row -> hasChanged(row) && IntegerRollback.isInteger(row))
-            ? new IntegerRollback(contract, indexer, rows, height)
+            ? new IntegerRollback(contract, this::findReplacedInteger, rows, height)
             : null);
   }
 

@@ -1,11 +1,13 @@
 package org.wuhollow.peer.report;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.peer.index.HistoryUnavailableException;
@@ -28,7 +30,7 @@ final class InitialValues implements AutoCloseable {
   private final ByteString expectedHash;
   private final Executor builder;
   private final BooleanSupplier isClosed;
-  private @Nullable CompletableFuture<Directory> directory;
+  private @Nullable FutureTask<Directory> directory;
 
   private record Directory(StateFileReader reader, StateFileIndex index) {}
 
@@ -43,6 +45,18 @@ final class InitialValues implements AutoCloseable {
     this.expectedHash = expectedHash;
     this.builder = builder;
     this.isClosed = isClosed;
+  }
+
+  /** Checks the file on this thread if need be, since it can be the builder's. */
+  ByteString awaitValue(ByteString stateKey) {
+    FutureTask<Directory> task = startLoading();
+    task.run();
+    try {
+      var _ = Uninterruptibles.getUninterruptibly(task);
+    } catch (ExecutionException _) {
+      // The read reports it.
+    }
+    return readRecord(stateKey).value();
   }
 
   StateRecord readRecord(ByteString stateKey) {
@@ -69,23 +83,29 @@ final class InitialValues implements AutoCloseable {
     }
   }
 
-  private synchronized Directory acquireDirectory() {
+  private synchronized FutureTask<Directory> startLoading() {
     if (directory == null) {
       if (!Files.exists(file)) {
         throw new HistoryUnavailableException(
             "the answer needs " + file + ", which the peer lacks");
       }
-      directory = CompletableFuture.supplyAsync(this::loadDirectory, builder);
+      directory = new FutureTask<>(this::loadDirectory);
+      builder.execute(directory);
     }
-    if (!directory.isDone()) {
+    return directory;
+  }
+
+  private synchronized Directory acquireDirectory() {
+    FutureTask<Directory> task = startLoading();
+    if (!task.isDone()) {
       throw new IndexNotReadyException("building the index: checking the initial state file");
     }
-    if (directory.isCompletedExceptionally()) {
-      String cause = directory.exceptionNow().getMessage();
+    if (task.state() == Future.State.FAILED) {
       directory = null;
-      throw new HistoryUnavailableException("cannot use " + file + ": " + cause);
+      throw new HistoryUnavailableException(
+          "cannot use " + file + ": " + task.exceptionNow().getMessage());
     }
-    return directory.resultNow();
+    return task.resultNow();
   }
 
   private Directory loadDirectory() {

@@ -8,12 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.IntegerValues;
-import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.spi.StateReader.Row;
 import org.wuhollow.core.transaction.Change;
-import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.index.KeyChange;
@@ -28,7 +27,7 @@ final class IntegerRollback extends BlockRollback {
   private static final int ROW_OVERHEAD_BYTES = 200;
 
   private final ContractDefinition contract;
-  private final Indexer indexer;
+  private final Function<KeyChange, OptionalLong> replacedIntegers;
   private final byte[] keyPrefix;
   private final int sizeBytes;
 
@@ -39,12 +38,15 @@ final class IntegerRollback extends BlockRollback {
 
   /** {@code currentRows} are all rows of a range. One has changed above {@code targetHeight}. */
   IntegerRollback(
-      ContractDefinition contract, Indexer indexer, List<Row> currentRows, long targetHeight) {
+      ContractDefinition contract,
+      Function<KeyChange, OptionalLong> replacedIntegers,
+      List<Row> currentRows,
+      long targetHeight) {
     super(
         Versions.getHeight(currentRows.stream().mapToLong(Row::version).max().orElseThrow()),
         targetHeight);
     this.contract = contract;
-    this.indexer = indexer;
+    this.replacedIntegers = replacedIntegers;
     byte[] firstKey = currentRows.getFirst().key();
     int prefixLength = Arrays.mismatch(firstKey, currentRows.getLast().key());
     keyPrefix = prefixLength < 0 ? firstKey : Arrays.copyOf(firstKey, prefixLength);
@@ -79,21 +81,27 @@ final class IntegerRollback extends BlockRollback {
 
   @Override
   void undoBlock(StoredBlock block) {
-    KeyChange.listChanges(block, contract, keyPrefix).reversed().forEach(this::undoChange);
+    List<KeyChange> changes =
+        KeyChange.listChanges(block, contract, keyPrefix).stream()
+            .filter(change -> rows.containsKey(StateKeys.getContractKey(change.entry().stateKey())))
+            .toList();
+    // This can end the request, so it precedes every change of the rows.
+    List<OptionalLong> replaced = changes.stream().map(replacedIntegers).toList();
+    for (int index = changes.size() - 1; index >= 0; index--) {
+      undoChange(changes.get(index), replaced.get(index));
+    }
   }
 
-  private void undoChange(KeyChange change) {
+  private void undoChange(KeyChange change, OptionalLong replaced) {
     ByteString key = StateKeys.getContractKey(change.entry().stateKey());
-    if (!rows.containsKey(key)) {
-      return;
-    }
     if (change.entry().readVersion() == Versions.ABSENT) {
       rows.put(key, null);
       unknownKeys.remove(key);
       return;
     }
     Row row = rows.get(key);
-    OptionalLong previous = row == null ? OptionalLong.empty() : findPreviousValue(row, change);
+    OptionalLong previous =
+        row == null ? OptionalLong.empty() : findPreviousValue(row, change, replaced);
     if (row == null || previous.isEmpty()) {
       unknownKeys.add(key);
     } else {
@@ -104,22 +112,9 @@ final class IntegerRollback extends BlockRollback {
     }
   }
 
-  private OptionalLong findPreviousValue(Row row, KeyChange change) {
-    if (change.entry().change() instanceof Change.Add add) {
-      return OptionalLong.of(
-          IntegerValues.decode(row.value()) - add.deltas().stream().mapToLong(Delta::amount).sum());
-    }
-    return findReplacedInteger(indexer, change);
-  }
-
-  static OptionalLong findReplacedInteger(Indexer indexer, KeyChange change) {
-    try {
-      return change.entry().change() instanceof Change.Write write && write.guards() == null
-          ? indexer.findReplacedInteger(change.toEffect())
-          : OptionalLong.empty();
-    } catch (RuntimeException _) {
-      // The key's guards can endorse a result that the contract would not produce.
-      return OptionalLong.empty();
-    }
+  private static OptionalLong findPreviousValue(Row row, KeyChange change, OptionalLong replaced) {
+    return change.entry().change() instanceof Change.Add
+        ? OptionalLong.of(IntegerValues.decode(row.value()) - change.sumDeltas())
+        : replaced;
   }
 }

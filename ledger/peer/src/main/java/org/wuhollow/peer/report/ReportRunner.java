@@ -134,7 +134,7 @@ final class ReportRunner implements AutoCloseable {
         new HistoricalState(
             snapshot,
             definition,
-            contract.getIndexer(),
+            indexes,
             cursor.height(),
             environment.blocks(),
             initialValues,
@@ -198,7 +198,9 @@ final class ReportRunner implements AutoCloseable {
 
   private ContractIndexes getIndexes(ContractDefinition definition, Contract contract) {
     return indexesByContractId.computeIfAbsent(
-        definition.getId(), id -> new ContractIndexes(environment, id, contract.getIndexer()));
+        definition.getId(),
+        id ->
+            new ContractIndexes(environment, id, contract.getIndexer(), initialValues::awaitValue));
   }
 
   /**
@@ -239,7 +241,7 @@ final class ReportRunner implements AutoCloseable {
         new HistoricalState(
             snapshot,
             definition,
-            resolveContract(snapshot, definition).getIndexer(),
+            null,
             context.height(),
             environment.blocks(),
             initialValues,

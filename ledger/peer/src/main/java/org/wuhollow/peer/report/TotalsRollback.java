@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.index.ContractIndexes;
 import org.wuhollow.peer.index.KeyChange;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.StoredBlock;
@@ -20,19 +22,19 @@ final class TotalsRollback extends BlockRollback {
   private static final int SUM_BYTES = 250;
 
   private final ContractDefinition contract;
-  private final Indexer indexer;
+  private final ContractIndexes indexes;
   private final ReportProgress.TotalsTarget target;
   private final Map<String, BigInteger> sums;
 
   TotalsRollback(
       ContractDefinition contract,
-      Indexer indexer,
+      ContractIndexes indexes,
       ReportProgress.TotalsTarget target,
       Map<String, BigInteger> currentSums,
       long currentHeight) {
     super(currentHeight, target.height());
     this.contract = contract;
-    this.indexer = indexer;
+    this.indexes = indexes;
     this.target = target;
     sums = new HashMap<>(currentSums);
   }
@@ -52,17 +54,25 @@ final class TotalsRollback extends BlockRollback {
     if (timeMs < target.startMs() || timeMs >= target.endMs()) {
       return;
     }
-    for (String keyPrefix : indexer.getTotalKeyPrefixes()) {
-      KeyChange.listChanges(block, contract, keyPrefix.getBytes(UTF_8)).forEach(this::undoChange);
-    }
+    // This can end the request, so it precedes every change of the sums.
+    List<Indexer.KeyEffect> effects =
+        indexes.getIndexer().getTotalKeyPrefixes().stream()
+            .flatMap(
+                prefix -> KeyChange.listChanges(block, contract, prefix.getBytes(UTF_8)).stream())
+            .map(change -> change.toEffect(indexes.findReplacedInteger(change)))
+            .toList();
+    effects.forEach(this::undoEffect);
   }
 
-  private void undoChange(KeyChange change) {
+  private void undoEffect(Indexer.KeyEffect effect) {
     try {
-      indexer.addTotals(
-          change.toEffect(),
-          (name, amount) ->
-              sums.computeIfPresent(name, (_, sum) -> sum.subtract(BigInteger.valueOf(amount))));
+      indexes
+          .getIndexer()
+          .addTotals(
+              effect,
+              (name, amount) ->
+                  sums.computeIfPresent(
+                      name, (_, sum) -> sum.subtract(BigInteger.valueOf(amount))));
     } catch (RuntimeException _) {
       // The index also leaves this change out, and logs it.
     }

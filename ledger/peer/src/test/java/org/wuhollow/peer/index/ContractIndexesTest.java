@@ -336,7 +336,8 @@ class ContractIndexesTest {
                 builds::add,
                 () -> false),
             TestChain.CONTRACT_ID,
-            INDEXER);
+            INDEXER,
+            _ -> ByteString.EMPTY);
   }
 
   private void commitRandomBlock() throws Exception {

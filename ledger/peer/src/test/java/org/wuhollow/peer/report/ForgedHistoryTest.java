@@ -383,7 +383,8 @@ class ForgedHistoryTest {
             Runnable::run,
             () -> false),
         TestChain.CONTRACT_ID,
-        INDEXER);
+        INDEXER,
+        _ -> ByteString.EMPTY);
   }
 
   private BlockSource createBlockSource(TestLedger ledger) {
@@ -404,7 +405,7 @@ class ForgedHistoryTest {
             new HistoricalState(
                 snapshot,
                 contract,
-                INDEXER,
+                indexes,
                 height,
                 createBlockSource(ledger),
                 initialValues,

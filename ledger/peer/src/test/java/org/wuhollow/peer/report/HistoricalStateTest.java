@@ -15,7 +15,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Change;
@@ -152,7 +151,7 @@ class HistoricalStateTest {
           new HistoricalState(
               snapshot,
               chain.getConfiguration().findContract(TestChain.CONTRACT_ID),
-              Indexer.NONE,
+              null,
               height,
               new BlockSource(() -> 1, ledger.get()::readBlock),
               initialValues,

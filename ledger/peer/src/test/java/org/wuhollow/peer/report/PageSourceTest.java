@@ -190,7 +190,8 @@ class PageSourceTest {
                 Runnable::run,
                 () -> false),
             TestChain.CONTRACT_ID,
-            INDEXER);
+            INDEXER,
+            _ -> ByteString.EMPTY);
   }
 
   private BlockSource createBlockSource() {
@@ -230,7 +231,7 @@ class PageSourceTest {
             new HistoricalState(
                 snapshot,
                 chain.getConfiguration().findContract(TestChain.CONTRACT_ID),
-                INDEXER,
+                indexes,
                 cursor.height(),
                 createBlockSource(),
                 initialValues,

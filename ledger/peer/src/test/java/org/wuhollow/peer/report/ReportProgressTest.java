@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,9 +46,12 @@ import org.wuhollow.protocol.ValidityFlag;
  * number of block reads, as it does after its time.
  */
 class ReportProgressTest {
-  private static final int MAX_ATTEMPT_COUNT = 300;
+  /** Counts requests of the full number of reads, since a busy machine ends them earlier. */
+  private static final int MAX_REQUEST_COUNT = 150;
+
   private static final String KEY_PADDING = "x".repeat(480);
-  private static final Change INTEGER = new Change.Write(ByteString.copyFrom(IntegerValues.encode(7)), null);
+  private static final Change INTEGER =
+      new Change.Write(ByteString.copyFrom(IntegerValues.encode(7)), null);
   private static final Change RECORD = new Change.Write(ByteString.fromHex("07"), null);
 
   private static final class ListingContract implements Contract {
@@ -97,6 +101,7 @@ class ReportProgressTest {
   private ReportRunner runner;
   private int maxReadCount = 40;
   private int readCount;
+  private int totalReadCount;
   private int keyCount;
 
   @BeforeEach
@@ -167,7 +172,7 @@ class ReportProgressTest {
     commitKeys(11, INTEGER);
 
     Optional<String> answer = Optional.empty();
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && answer.isEmpty(); attempt++) {
+    for (int attempt = 0; hasRequestsLeft(1) && answer.isEmpty(); attempt++) {
       commitKey(createKey(0) + attempt);
       answer = sendRequest(() -> runReport("list", 1));
     }
@@ -195,7 +200,7 @@ class ReportProgressTest {
     commitKeys(9, INTEGER);
     List<Integer> heights = new ArrayList<>(IntStream.rangeClosed(1, 30).boxed().toList());
 
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !heights.isEmpty(); attempt++) {
+    while (hasRequestsLeft(30) && !heights.isEmpty()) {
       heights.removeIf(
           height -> sendRequest(() -> runReport("list", height)).equals(Optional.of("[open/z=5]")));
     }
@@ -204,10 +209,15 @@ class ReportProgressTest {
   }
 
   private StoredBlock readBlock(long height) {
+    totalReadCount++;
     if (++readCount > maxReadCount) {
       throw new IndexNotReadyException("the request has read " + maxReadCount + " blocks");
     }
     return ledger.get().readBlock(height);
+  }
+
+  private boolean hasRequestsLeft(int callCount) {
+    return totalReadCount < callCount * MAX_REQUEST_COUNT * maxReadCount;
   }
 
   private static String createKey(int index) {
@@ -254,8 +264,9 @@ class ReportProgressTest {
   }
 
   private String repeatRequest(Supplier<ByteString> request) {
-    return IntStream.range(0, MAX_ATTEMPT_COUNT)
-        .mapToObj(_ -> sendRequest(request))
+    totalReadCount = 0;
+    return Stream.generate(() -> sendRequest(request))
+        .takeWhile(_ -> hasRequestsLeft(1))
         .flatMap(Optional::stream)
         .findFirst()
         .orElseThrow(() -> new AssertionError("the report never completed"));

@@ -75,7 +75,9 @@ class UnindexedHeightTest {
             () -> BlockSummary.EMPTY,
             Runnable::run,
             () -> false);
-    var indexes = new ContractIndexes(environment, TestChain.CONTRACT_ID, SINGLE_TERM_INDEXER);
+    var indexes =
+        new ContractIndexes(
+            environment, TestChain.CONTRACT_ID, SINGLE_TERM_INDEXER, _ -> ByteString.EMPTY);
     var contract = chain.getConfiguration().findContract(TestChain.CONTRACT_ID);
     var progress = new ReportProgress(new HistoryCache(() -> BlockSummary.EMPTY, directory));
     PageSource source = null;
@@ -87,7 +89,7 @@ class UnindexedHeightTest {
           LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
         var state =
             new HistoricalState(
-                snapshot, contract, SINGLE_TERM_INDEXER, height, blocks, initialValues, progress);
+                snapshot, contract, indexes, height, blocks, initialValues, progress);
         source = new PageSource(state, indexes, PageCursor.ofFirstPage(height, 0), 1);
         source.resumeReduction(interrupted);
         return source
