@@ -98,7 +98,8 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
     long required = terms.computeOutstanding().minorUnits();
     for (String earlierName : queue.subList(0, queue.indexOf(id.name()))) {
       // Each needless read or bound would let the borrower invalidate an enforcement.
-      if (!isOverdue(earlierName) && !hasBalance(account, required)) {
+      if (!hasGraceEnded(new LoanId(id.bankId(), id.borrowerId(), earlierName), 0)
+          && !hasBalance(account, required)) {
         return false;
       }
       long amount = getTenderedAmount(earlierName, account);
@@ -110,13 +111,13 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
     return hasBalance(account, required);
   }
 
-  /** Records no read, since the answer only selects the reads of {@link #isCoveredBy}. */
-  private boolean isOverdue(String name) {
-    String key = new LoanId(id.bankId(), id.borrowerId(), name).buildTermsKey();
+  /** Records no read, since a maturity never changes. An unknown loan has no tender to protect. */
+  private boolean hasGraceEnded(LoanId loan, long marginMs) {
+    ContractContext context = request.context();
     return GrainState.decodeRecord(
-            request.context().getSnapshotKeys().findEntry(key), LoanTerms::decode)
-        .filter(loanTerms -> request.hasPassed(loanTerms.computeGraceEndMs()))
-        .isPresent();
+            context.getSnapshotKeys().findEntry(loan.buildTermsKey()), LoanTerms::decode)
+        .map(loanTerms -> context.getTimestampMs() - marginMs >= loanTerms.computeGraceEndMs())
+        .orElse(true);
   }
 
   /** Returns 0 for a loan that has ended, or whose tender now names another account. */
@@ -135,7 +136,7 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
 
   /** Bounds a value that the borrower's guard could otherwise use to block enforcement. */
   private List<String> readQueue(String account) {
-    return findText(buildQueueKey(account)).stream()
+    return findText(buildQueueKey(account), id).stream()
         .flatMap(text -> Arrays.stream(text.split(",", MAX_QUEUE_LENGTH)))
         .filter(GrainArguments::isIdentifier)
         .toList();
@@ -154,12 +155,13 @@ record LoanTenders(Request request, LoanId id, LoanTerms terms) {
   }
 
   private Optional<String> findAccount(LoanId loan) {
-    return findText(loan.buildTenderKey()).filter(GrainArguments::isIdentifier);
+    return findText(loan.buildTenderKey(), loan).filter(GrainArguments::isIdentifier);
   }
 
-  private Optional<String> findText(String key) {
+  /** Records a read while the tender of {@code loan} can still change. */
+  private Optional<String> findText(String key, LoanId loan) {
     ContractContext context = request.context();
-    boolean isFinal = context.getTimestampMs() - FINALITY_MARGIN_MS >= terms.computeGraceEndMs();
+    boolean isFinal = hasGraceEnded(loan, FINALITY_MARGIN_MS);
     return GrainState.decodeRecord(
         isFinal ? context.getSnapshotKeys().findEntry(key) : context.get(key),
         value -> new String(value, UTF_8));

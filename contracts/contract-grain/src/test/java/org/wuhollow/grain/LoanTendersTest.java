@@ -159,6 +159,26 @@ class LoanTendersTest extends GrainTestBase {
   }
 
   @Test
+  void enforcementConflictsWithTheMoveOfAnEarlierTenderThatIsNotFinal() {
+    issueReceipt(3, "corn", "5000bu");
+    invoke(
+        seller,
+        "request_loan bank=bank principal=1000 account=main receipts=elevator/3 loan=L3 maturity="
+            + YEAR_LATER);
+    invoke(bank, "open_loan borrower=seller bank_account=main loan=L3");
+    invoke(seller, "withdraw_cash bank=bank account=main amount=1100");
+    invoke(seller, "tender_repayment bank=bank loan=L3");
+    invoke(seller, "tender_repayment bank=bank loan=L1");
+    harness.setTime(MATURITY.plus(Duration.ofDays(16)));
+
+    assertThat(commit(bank, "enforce_loan loan=L1").result().keys())
+        .filteredOn(access -> access.readVersion() != SimulationResult.NOT_READ)
+        .extracting(access -> new String(access.key(), UTF_8))
+        .contains("tender/2/4/L3")
+        .doesNotContain("tender/2/4/L1");
+  }
+
+  @Test
   void enforcementDependsOnlyOnTheCashBeingBelowAllTenders() {
     invoke(seller, "tender_repayment bank=bank loan=L2");
     invoke(seller, "tender_repayment bank=bank loan=L1");

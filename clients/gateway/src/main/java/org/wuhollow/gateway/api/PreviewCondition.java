@@ -93,8 +93,13 @@ final class PreviewCondition implements AttemptListener {
     new TreeMap<>(operation.arguments()).forEach(call.putObject("arguments")::put);
     List<KeyEntry> reads =
         result.keys().stream()
-            .filter(entry -> entry.isRead() && entry.readVersion() != Versions.ABSENT)
-            .map(entry -> new KeyEntry(entry.stateKey(), entry.readVersion(), null))
+            .filter(
+                entry ->
+                    entry.readBounds() != null
+                        || (entry.isRead() && entry.readVersion() != Versions.ABSENT))
+            .map(
+                entry ->
+                    new KeyEntry(entry.stateKey(), entry.readVersion(), null, entry.readBounds()))
             .toList();
     return hashResult(
         new TransactionResult(
