@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.FakeNetwork.Completion;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Bundle;
@@ -134,6 +136,32 @@ class PeerFaultTest extends SimulatedClientTest {
     runExpecting(Outcome.Committed.class, createIncrement("a"));
     assertThat(ledger.getEndorsers(ledger.orderedBundles.getLast(), 0))
         .isEqualTo(OrganizationSet.of(1, 4, 6));
+  }
+
+  /** The operation needs any two of the organizations 2 to 6. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6})
+  void resumesWhenAnyWitnessReturns(int returningId) {
+    IntStream.rangeClosed(3, 6).forEach(id -> network.getPeers(id).forEach(FakePeer::kill));
+    loop.schedule(3_000, () -> network.getPeers(returningId).forEach(FakePeer::restart));
+    assertAllCommitted(List.of(network.run(client, createIncrement("a"))), 4_500);
+  }
+
+  /** A peer that got its blocks from a killed one lags for a moment. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void deadWitnessFailsNoOperationWhileAnotherIsBrieflyUnavailable(int deadId) {
+    List.of(5, 6).forEach(id -> network.getPeers(id).forEach(FakePeer::kill));
+    List<FakePeer> otherPeers = network.getPeers(deadId == 3 ? 4 : 3);
+    loop.schedule(
+        1_000,
+        () -> {
+          network.getPeers(deadId).forEach(FakePeer::kill);
+          otherPeers.forEach(peer -> peer.requestFailure = Failure.Code.UNAVAILABLE);
+        });
+    loop.schedule(1_300, () -> otherPeers.forEach(peer -> peer.requestFailure = null));
+    assertAllCommitted(
+        network.runLoad(client, 300, 100, index -> createIncrement("k" + index)), 2_000);
   }
 
   @Test

@@ -170,7 +170,10 @@ final class EndorsementCollector {
   private void dropAttempt(int index, RetryCause cause) {
     if (incomplete.get(index)) {
       incomplete.clear(index);
-      listener.retry(endorsedSet.getAttempt(index).operation, cause);
+      Attempt attempt = endorsedSet.getAttempt(index);
+      listener.retry(
+          attempt.operation,
+          cause.withRequiredOrganizations(attempt.result.requiredOrganizations()));
     }
   }
 

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.internal.routing.PeerGroup;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.Failure;
 
@@ -12,8 +13,15 @@ import org.wuhollow.protocol.Failure;
  *
  * @param organizationId the organization whose answer, or silence, was the cause, or 0
  * @param queuedId for {@link Kind#KEY_BUSY}, the transaction ID under which the endorser queued it
+ * @param requiredOrganizations those of the transaction's result, if it has one. If they lack
+ *     {@code organizationId}, other witnesses can replace that organization.
  */
-record RetryCause(Kind kind, String message, int organizationId, @Nullable Hash queuedId) {
+record RetryCause(
+    Kind kind,
+    String message,
+    int organizationId,
+    @Nullable Hash queuedId,
+    @Nullable OrganizationSet requiredOrganizations) {
   enum Kind {
     /** Another peer, witness or height is available, so waiting gains nothing. */
     REROUTE,
@@ -29,13 +37,13 @@ record RetryCause(Kind kind, String message, int organizationId, @Nullable Hash 
   }
 
   RetryCause(Kind kind, String message, int organizationId) {
-    this(kind, message, organizationId, null);
+    this(kind, message, organizationId, null, null);
   }
 
   static RetryCause createConflict(
       Failure.Code code, String message, int organizationId, Hash transactionId) {
     return code == Failure.Code.KEY_BUSY
-        ? new RetryCause(Kind.KEY_BUSY, message, organizationId, transactionId)
+        ? new RetryCause(Kind.KEY_BUSY, message, organizationId, transactionId, null)
         : new RetryCause(Kind.CONFLICT, message, organizationId);
   }
 
@@ -56,6 +64,10 @@ record RetryCause(Kind kind, String message, int organizationId, @Nullable Hash 
 
   boolean isConflict() {
     return kind == Kind.KEY_BUSY || kind == Kind.CONFLICT;
+  }
+
+  RetryCause withRequiredOrganizations(OrganizationSet organizations) {
+    return new RetryCause(kind, message, organizationId, queuedId, organizations);
   }
 
   RetryCause toReroute() {

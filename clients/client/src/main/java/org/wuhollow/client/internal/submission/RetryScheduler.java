@@ -1,10 +1,14 @@
 package org.wuhollow.client.internal.submission;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.wuhollow.client.internal.routing.HeightWaiter;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.Backoff;
 import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.protocol.Organization;
 
 /** Decides whether and when an operation gets another transaction. */
 final class RetryScheduler {
@@ -61,7 +65,7 @@ final class RetryScheduler {
       long briefEndMs = loop.getTimeMs() + MAX_BRIEF_OUTAGE_MS;
       awaitAvailability(
           operation,
-          cause.organizationId(),
+          cause,
           retryCount,
           () -> (loop.getTimeMs() < briefEndMs ? retry : backlogRetry).run());
     } else {
@@ -71,18 +75,40 @@ final class RetryScheduler {
 
   /** Waiting for an organization costs no signature and takes no capacity from other operations. */
   private void awaitAvailability(
-      OpenOperation operation, int organizationId, int pollCount, Runnable callback) {
+      OpenOperation operation, RetryCause cause, int pollCount, Runnable callback) {
     loop.schedule(
         Backoff.RETRY.drawDelayMs(pollCount, random),
         () -> {
           if (operation.isDone()) {
             return;
           }
-          if (topology.getGroup(organizationId).checkAvailability()) {
+          if (topology.getGroup(cause.organizationId()).checkAvailability()
+              || hasOtherWitnesses(operation, cause)) {
             callback.run();
           } else {
-            awaitAvailability(operation, organizationId, pollCount + 1, callback);
+            awaitAvailability(operation, cause, pollCount + 1, callback);
           }
         });
+  }
+
+  /**
+   * Returns whether the available organizations suffice without the one that {@code cause} names.
+   */
+  private boolean hasOtherWitnesses(OpenOperation operation, RetryCause cause) {
+    OrganizationSet required = cause.requiredOrganizations();
+    if (required == null || required.contains(cause.organizationId())) {
+      return false;
+    }
+    NetworkConfiguration configuration = topology.getConfiguration();
+    var contract = configuration.findContract(operation.getCall().contractId());
+    List<Integer> availableIds =
+        configuration.getOrganizations().stream()
+            .map(Organization::getId)
+            .filter(id -> topology.getGroup(id).checkAvailability())
+            .toList();
+    // If a required organization has failed too, the next attempt waits for that one.
+    return contract == null
+        || configuration.isSatisfied(
+            contract.getPolicy(), required.union(OrganizationSet.copyOf(availableIds)));
   }
 }
