@@ -489,6 +489,84 @@ test("an unsettled repayment is recognized with its default account", async () =
   assert.match(await reviewForm(page, { amount: "1", account: "main" }), /submitted this before/);
 });
 
+/** Leaves the submission listed, as a reload does before the outcome arrives. */
+function submitAndReload(page: Page) {
+  return runWhilePaused(/orderer/, async () => {
+    await clickButton(page, "Submit");
+    await page.reload();
+  });
+}
+
+async function reviewLoanAction(
+  page: Page,
+  button: string,
+  loan: string,
+  values: Record<string, string>,
+) {
+  await clickButton(page, button, loan);
+  return reviewForm(page, values);
+}
+
+test("a repayment from another account is no duplicate", async () => {
+  await openLoan("L9010", 9010, "2099-01-01T00:00:00Z");
+  await commitCalls("bank1", "open_account", { owner: "trader1", account: "reserve" });
+  await commitCalls("bank1", "deposit_cash", { owner: "trader1", account: "reserve", amount: "9" });
+  const page = await openConsole("trader1", "Loans");
+  const reviewRepayment = (values: Record<string, string>) =>
+    reviewLoanAction(page, "Repay", "L9010", values);
+  await reviewRepayment({ amount: "1" });
+  await submitAndReload(page);
+  await findSubmissions(page).getByText("Committed in block").waitFor();
+  assert.match(await reviewRepayment({ amount: "1", account: "reserve" }), /in addition to/);
+  await confirmForm(page);
+  assert.equal(await fetchBalance("reserve"), "8.00");
+
+  await reviewRepayment({ amount: "2", account: "reserve" });
+  await submitAndReload(page);
+  assert.match(await reviewRepayment({ amount: "2" }), /in addition to/);
+  await reviewForm(page, { amount: "1", account: "main" });
+  assert.match(await page.locator("dialog .messages").innerText(), /submitted this before/);
+});
+
+test("an unsettled repayment is recognized without its account or its amount", async () => {
+  await openLoan("L9011", 9011, "2099-01-01T00:00:00Z");
+  const page = await openConsole("trader1", "Loans");
+  await reviewLoanAction(page, "Repay", "L9011", { amount: "10", account: "main" });
+  await page.route("**/transactions/repay_loan", (route) => route.abort());
+  await submitAndReload(page);
+  assert.match(await reviewLoanAction(page, "Repay", "L9011", {}), /submitted this before/);
+});
+
+test("a tender from another account is no duplicate", async () => {
+  await openLoan("L9012", 9012, "2099-01-01T00:00:00Z");
+  await commitCalls("bank1", "open_account", { owner: "trader1", account: "tender" });
+  await commitCalls("bank1", "deposit_cash", { owner: "trader1", account: "tender", amount: "10" });
+  const page = await openConsole("trader1", "Loans");
+  await reviewLoanAction(page, "Tender", "L9012", {});
+  await page.route("**/transactions/tender_repayment", (route) => route.abort());
+  await submitAndReload(page);
+  assert.match(
+    await reviewLoanAction(page, "Tender", "L9012", { account: "tender" }),
+    /in addition to/,
+  );
+});
+
+test("a search finds a key with a slash, also beside a receipt of that name", async () => {
+  await issueReceipts([9013]);
+  const page = await openTellerConsole("keys");
+  for (const key of ["invoice/2030/7", "bank1/2030", "warehouse1/9013"]) {
+    const { transaction_id } = await expectSuccess(
+      createGatewayClient("bank1").POST("/v1/contracts/grain/transactions/deposit_cash", {
+        body: { owner: "trader1", account: "keys", amount: "1" },
+        params: { header: { "Idempotency-Key": key } },
+      }),
+    );
+    await searchFor(page, key);
+    await waitForText(page, transaction_id ?? assert.fail("the commit has no transaction_id"));
+  }
+  await waitForText(page, "corn", "warehouse1/9013");
+});
+
 test("an action follows a change that its row does not show", async () => {
   await openLoan("L8", 8, "2099-01-01T00:00:00Z");
   await issueReceipts([9]);

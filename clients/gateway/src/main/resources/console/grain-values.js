@@ -60,22 +60,39 @@ function normalizeDecimal(text) {
   return whole === undefined ? text : whole.replaceAll(",", "") + fraction + unit;
 }
 
+/** @typedef {{values: Record<string, string>, review?: {deltas: string}, isSubmitted?: boolean}} ComparedRequest */
+
 /**
- * Returns one notation for equal normalized values. It is only compared, and never sent: the
- * contract must see the amount "1.000" to refuse it.
- * @param {string} path @param {Record<string, string>} values
- * @param {TextValues} otherValues those of the compared request. An omitted account is the loan's,
- *   which can be the one that they name.
+ * Returns the values of `request` in a form that is equal for both requests if they are the same.
+ * It is only compared, and never sent: the contract must see the amount "1.000" to refuse it.
+ * @param {string} path @param {ComparedRequest} request @param {ComparedRequest} other
  */
-export function canonicalizeValues(path, values, { account = "" }) {
-  return isGrainPath(path)
-    ? Object.fromEntries(
-        Object.entries({ ...DEFAULT_VALUES, account, ...values }).map(([name, value]) => [
-          name,
-          canonicalizeValue(name, value),
-        ]),
-      )
-    : values;
+export function canonicalizeValues(path, request, other) {
+  if (!isGrainPath(path)) {
+    return request.values;
+  }
+  const deltas = request.review?.deltas;
+  const values = {
+    ...DEFAULT_VALUES,
+    ...(path.endsWith("/repay_loan") && { account: findDebitedAccount(request, other) }),
+    ...request.values,
+    // Equal deltas show that these are the same, even if one is omitted or in another unit.
+    ...(deltas && deltas === other.review?.deltas && { quantity: "", amount: "" }),
+  };
+  return Object.fromEntries(
+    Object.entries(values).map(([name, value]) => [name, canonicalizeValue(name, value)]),
+  );
+}
+
+/**
+ * Returns the account that a repayment without `account` debits, or "" if both omit it. That is
+ * the loan's, which only a review shows.
+ * @param {ComparedRequest} request @param {ComparedRequest} other
+ */
+function findDebitedAccount({ review, isSubmitted }, { values: { account = "" } }) {
+  const debitedAccount = /\/([^/ ]+) -\d/.exec(review?.deltas ?? "")?.[1];
+  // A new request is compared again after its review. A stored one without a debit may be the same.
+  return account && (debitedAccount ?? (isSubmitted ? account : ""));
 }
 
 /** @param {string} name @param {string} value */

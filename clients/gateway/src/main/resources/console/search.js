@@ -10,32 +10,27 @@ const RECEIPT_PATH = "/v1/contracts/grain/queries/get_receipt";
 /** @typedef {{rows: Schemas["Receipt"][], next_cursor?: string}} ReceiptPage */
 
 /**
- * A number can be a serial, a ticket, a height and a reference at once, so all matches are listed.
+ * A number can be a serial, a ticket, a height and a reference at once, and
+ * `warehouse/serial` a reference, so all matches are listed.
  * @param {PageContext} context
  */
 export async function renderSearch(context) {
   const {
     parameters: { text = "" },
-    session,
     signal,
   } = context;
   const [, warehouse, serial] = /^([^/]+)\/(\d+)$/.exec(text) ?? [];
-  const isMember = session.members.some((member) => member.name === warehouse);
-  if (
-    isMember ||
-    (warehouse && (await findMatch(RECEIPT_PATH, { warehouse, serial }, signal)).value)
-  ) {
-    return redirectTo("receipt", { warehouse, serial });
-  }
   const height = /^[1-9][\d,]*$/.test(text) && text.replaceAll(",", "");
-  /** @type {[Match<ReceiptPage>, Match<Schemas["Block"]>, Match<Schemas["Transaction"]>, Match<Schemas["Commit"]>]} */
-  const [receipts, block, transaction, reference] = await Promise.all([
+  /** @type {[Match<ReceiptPage>, Match<Schemas["Block"]>, Match<Schemas["Transaction"]>, Match<Schemas["Commit"]>, Match<{result: Schemas["Receipt"]}>]} */
+  const [receipts, block, transaction, reference, namedReceipt] = await Promise.all([
     findMatch(SEARCH_PATH, { text }, signal),
     height ? findMatch(`/v1/blocks/${height}`, { limit: "1" }, signal) : {},
     /^[0-9a-f]{64}$/i.test(text) ? findMatch(`/v1/transactions/${text}`, {}, signal) : {},
     findMatch("/v1/references", { key: text }, signal),
+    warehouse ? findMatch(RECEIPT_PATH, { warehouse, serial }, signal) : {},
   ]);
-  const rows = receipts.value?.rows ?? [];
+  const rows = namedReceipt.value ? [namedReceipt.value.result] : [];
+  rows.push(...(receipts.value?.rows ?? []));
   for (let cursor = receipts.value?.next_cursor; cursor;) {
     /** @type {ReceiptPage} */
     const page = await fetchJson(SEARCH_PATH, { text, cursor }, signal);

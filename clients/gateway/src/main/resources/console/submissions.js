@@ -1,6 +1,6 @@
 import { ApiError, fetchJson, postJson } from "./api.js";
 import { encodeQuery } from "./dom.js";
-import { canonicalizeValues, isGrainPath } from "./grain-values.js";
+import { canonicalizeValues } from "./grain-values.js";
 
 const SETTLE_INTERVAL_MS = 2_000;
 const ATTEMPT_HEADERS = { "Timeout-Seconds": "10" };
@@ -104,15 +104,15 @@ export class Submissions extends EventTarget {
   /**
    * Returns those of `listSimilar` that have the same values, in any notation.
    * @param {string} path @param {Record<string, string>} values @param {number} sinceMs
-   * @param {Review} [review] shows whether a quantity in another unit is the same
+   * @param {Review} [review] shows what omitted values and other units stand for
    */
   listDuplicates(path, values, sinceMs, review) {
-    return this.listSimilar(path, sinceMs).filter((other) => {
-      const hasSameDeltas = review?.deltas && review.deltas === other.review?.deltas;
-      const ignored = isGrainPath(path) && hasSameDeltas ? { quantity: "" } : {};
+    const request = { values, review };
+    return this.listSimilar(path, sinceMs).filter((submission) => {
+      const other = { ...submission, isSubmitted: true };
       return isSameRequest(
-        { ...canonicalizeValues(path, values, other.values), ...ignored },
-        { ...canonicalizeValues(path, other.values, values), ...ignored },
+        canonicalizeValues(path, request, other),
+        canonicalizeValues(path, other, request),
       );
     });
   }

@@ -1,0 +1,16 @@
+# The console took a repayment from another account as a duplicate
+
+Found by a tester (a model). While a repayment without `account` was listed, one of the same amount from another account got
+"You have submitted this before", and Submit paid nothing.
+
+**Cause.** The [earlier fix](bug-console-default-account.md) let an omitted `account` match every named one, in `tender_repayment` too.
+
+**Fix.** An omitted `account` of `repay_loan` stands for the account that its review debits. Only a submission that 0.2.0 stored, without a review,
+still matches any. A second tender moves no cash, so tenders are compared as entered.
+
+**The other forms.** A developer (a model) went through the optional arguments of all functions. Only deposits, withdrawals, load-outs and repayments
+can apply twice; every other function uses up a name or a state, or sets a value. Of these four, a repayment without `amount` was not
+recognized as one of the whole amount. It now is, by its deltas. A load-out with another `memo` stays a separate one.
+
+**Tests.** In `console-answers.test.ts`: "a repayment from another account is no duplicate", "a tender from another account is no duplicate" and
+"an unsettled repayment is recognized without its account or its amount".
