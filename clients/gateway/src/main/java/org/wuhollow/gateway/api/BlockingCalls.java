@@ -1,6 +1,7 @@
 package org.wuhollow.gateway.api;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
@@ -31,13 +32,20 @@ final class BlockingCalls {
     Thread call = startCall(action, replaceable);
     Thread.startVirtualThread(
         () -> {
+          var callEnd = new CompletableFuture<Void>();
           try {
-            if (!call.join(timeout.plus(TIMEOUT_MARGIN))
-                && replaceable.trySendResponse(createTimeoutProblem(timeout).toResponse())) {
-              call.interrupt();
+            if (!call.join(timeout.plus(TIMEOUT_MARGIN))) {
+              // An interrupt does not end a wait for the SDK, and the action holds the request.
+              responder.deferRelease(callEnd);
+              if (replaceable.trySendResponse(createTimeoutProblem(timeout).toResponse())) {
+                call.interrupt();
+              }
+              call.join();
             }
           } catch (InterruptedException _) {
             call.interrupt();
+          } finally {
+            callEnd.complete(null);
           }
         });
   }

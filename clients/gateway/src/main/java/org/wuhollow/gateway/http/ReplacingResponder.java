@@ -2,6 +2,7 @@ package org.wuhollow.gateway.http;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Lets another response replace a route's, until the route has started its own. */
@@ -51,6 +52,11 @@ public class ReplacingResponder implements Responder {
       throw new IOException("another response has replaced the stream");
     }
     delegate.awaitWrites();
+  }
+
+  @Override
+  public final void deferRelease(CompletionStage<?> workEnd) {
+    delegate.deferRelease(workEnd);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.wuhollow.gateway.http;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.concurrent.CompletionStage;
 
 /**
  * Answers one request, with a complete response or with a stream. Thread-safe. No method but {@link
@@ -23,4 +24,10 @@ public interface Responder {
   void awaitWrites() throws IOException;
 
   void endStream();
+
+  /**
+   * Keeps the request's reservation, if it has one, beyond the response until {@code workEnd}
+   * completes. Call it before the response ends.
+   */
+  default void deferRelease(CompletionStage<?> workEnd) {}
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.gateway.http.Endpoint;
@@ -67,6 +68,7 @@ final class Exchange implements Responder {
   private boolean hasHead;
   private boolean hasEnded;
   private @Nullable ChannelFuture lastWrite;
+  private @Nullable CompletionStage<?> workEnd;
 
   Exchange(Connection connection, Framing framing) {
     this.connection = connection;
@@ -217,6 +219,11 @@ final class Exchange implements Responder {
     loop.enqueueWrite(() -> writeContent(List.of(), true));
   }
 
+  @Override
+  public void deferRelease(CompletionStage<?> workEnd) {
+    loop.enqueueWrite(() -> this.workEnd = workEnd);
+  }
+
   private List<ByteString> takeChunks() {
     synchronized (queuedChunks) {
       List<ByteString> chunks = List.copyOf(queuedChunks);
@@ -267,11 +274,20 @@ final class Exchange implements Responder {
 
   private void releaseResources() {
     hasEnded = true;
-    loop.getLimits().requestMemory().releaseBytes(reservedBytes);
-    loop.getPublicRequestMemory().releaseBytes(publicReservedBytes);
+    if (workEnd == null) {
+      releaseReservation();
+    } else {
+      var _ = workEnd.whenComplete((_, _) -> releaseReservation());
+    }
     if (isRunning) {
       connection.recordRequestEnd();
     }
+  }
+
+  /** Can run on any thread, since the reservation no longer changes. */
+  private void releaseReservation() {
+    loop.getLimits().requestMemory().releaseBytes(reservedBytes);
+    loop.getPublicRequestMemory().releaseBytes(publicReservedBytes);
   }
 
   private static long estimateCallBytes(
