@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.load.BenchOptions;
 import org.wuhollow.bench.load.Benchmark;
 import org.wuhollow.bench.report.Report;
+import org.wuhollow.bench.workload.Workload;
+import org.wuhollow.bench.workload.WorkloadParser;
 import org.wuhollow.cli.cluster.ExitHooks;
 import org.wuhollow.cli.cluster.LocalGateways;
 import org.wuhollow.cli.logging.LoggingConfigurator;
@@ -108,22 +110,28 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (workloadFile == null) {
+    Path file = workloadFile;
+    if (file == null) {
       throw new UsageException("--workload is required; see wuhollow bench --help");
     }
-    reportOptions.checkWritable(workloadFile, historyFile);
+    reportOptions.checkWritable(file, historyFile);
+    Workload workload = WorkloadParser.parseFile(file);
+    var _ = UsageException.callWithArguments(() -> workload.scale(rateScale, timeScale));
+    var peers = target.listPeers();
     var options =
-        new BenchOptions(
-            target.listOrganizationDirectories(),
-            workloadFile,
-            rateScale,
-            timeScale,
-            sdkInstances,
-            startTime,
-            Duration.ofSeconds(timeoutSeconds),
-            historyFile,
-            target.listPeers(),
-            affectedOrganizations);
+        UsageException.callWithArguments(
+            () ->
+                new BenchOptions(
+                    target.listOrganizationDirectories(),
+                    file,
+                    rateScale,
+                    timeScale,
+                    sdkInstances,
+                    startTime,
+                    Duration.ofSeconds(timeoutSeconds),
+                    historyFile,
+                    peers,
+                    affectedOrganizations));
     if (options.peers().isEmpty()) {
       output.printProgress("no node directory or --metrics-url: the peers' figures will be null");
     }

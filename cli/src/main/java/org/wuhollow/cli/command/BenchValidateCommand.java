@@ -56,8 +56,10 @@ final class BenchValidateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     var options =
-        new ValidationOptions(
-            peerDirectory, scratchDirectory, warmupTransactions, maxTransactions, rate);
+        UsageException.callWithArguments(
+            () ->
+                new ValidationOptions(
+                    peerDirectory, scratchDirectory, warmupTransactions, maxTransactions, rate));
     ValidationReport report = new ValidationBenchmark(options, output::printProgress).run();
     List<List<String>> rows = new ArrayList<>();
     addRows("", Output.JSON.valueToTree(report), rows);

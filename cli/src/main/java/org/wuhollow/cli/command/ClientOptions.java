@@ -59,6 +59,7 @@ final class ClientOptions {
   }
 
   ClientIdentity loadIdentity(String name) throws IOException {
-    return new ClientIdentity(name, loadOrganization().loadIdentityKey(name));
+    return UsageException.callWithArguments(
+        () -> new ClientIdentity(name, loadOrganization().loadIdentityKey(name)));
   }
 }

@@ -46,8 +46,10 @@ final class ClusterInitCommand implements Callable<Integer> {
         HostsFile.assignAddresses(
             hostsFile, specification.getNodeNames(), networkOptions.getBasePort(DEFAULT_PORT));
     ClusterDirectory directory =
-        NetworkGenerator.generate(
-            clusterOption.getDirectory().path(), specification.setAddresses(addresses));
+        UsageException.callWithArguments(
+            () ->
+                NetworkGenerator.generate(
+                    clusterOption.getDirectory().path(), specification.setAddresses(addresses)));
     List<Placement> placements = new ArrayList<>();
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("NAME", "ADDRESS", "DIRECTORY"));

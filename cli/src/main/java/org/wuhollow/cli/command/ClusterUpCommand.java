@@ -39,7 +39,9 @@ final class ClusterUpCommand implements Callable<Integer> {
       NetworkSpecification specification =
           networkOptions.createSpecification(output::printProgress);
       output.printProgress("Creating a network in " + directory.path());
-      networkOptions.preloadReferences(NetworkGenerator.generate(directory.path(), specification));
+      networkOptions.preloadReferences(
+          UsageException.callWithArguments(
+              () -> NetworkGenerator.generate(directory.path(), specification)));
     }
     LocalCluster cluster = clusterOption.openCluster();
     cluster.startAll(Duration.ofSeconds(timeoutSeconds), output::printProgress);

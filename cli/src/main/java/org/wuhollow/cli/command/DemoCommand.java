@@ -167,8 +167,13 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private void runCommand(String command, String... arguments) throws IOException {
-    if (executeCommand(command, arguments) != ExitCodes.SUCCESS) {
-      throw new IOException("the demo stopped at '" + command + "'; its files are in " + directory);
+    int exitCode = executeCommand(command, arguments);
+    String message = "the demo stopped at '" + command + "'; its files are in " + directory;
+    if (exitCode == ExitCodes.INVALID_REQUEST) {
+      throw new UsageException(message);
+    }
+    if (exitCode != ExitCodes.SUCCESS) {
+      throw new IOException(message);
     }
   }
 

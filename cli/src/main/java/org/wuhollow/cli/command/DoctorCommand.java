@@ -3,7 +3,6 @@ package org.wuhollow.cli.command;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -108,7 +107,7 @@ final class DoctorCommand implements Callable<Integer> {
     try {
       findings.addAll(
           NetworkDoctor.checkNetwork(
-              directory, credentialFile, Duration.ofSeconds(timeoutSeconds)));
+              directory, credentialFile, SignerOptions.checkTimeout(timeoutSeconds)));
     } catch (IOException e) {
       findings.add(
           new Finding(

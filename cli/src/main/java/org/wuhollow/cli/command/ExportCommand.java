@@ -59,16 +59,19 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new IllegalArgumentException("--output " + file + " must be a regular file");
+      throw new UsageException("--output " + file + " must be a regular file");
     }
     if (!Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
-      throw new IllegalArgumentException("the directory of --output " + file + " does not exist");
+      throw new UsageException("the directory of --output " + file + " does not exist");
     }
     Path temporaryFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
     Summary summary;
     try {
       try (Writer writer = Files.newBufferedWriter(temporaryFile)) {
-        summary = writePages(new ReportWriter(report, decimalSeparator, writer));
+        summary =
+            writePages(
+                UsageException.callWithArguments(
+                    () -> new ReportWriter(report, decimalSeparator, writer)));
       }
       PublicFiles.forceToDisk(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -89,9 +92,11 @@ final class ExportCommand implements Callable<Integer> {
 
   private Summary writePages(ReportWriter writer) throws IOException {
     ReportQuery query =
-        reportOptions
-            .createQuery(GrainContract.NAME, report, assignments)
-            .withRowLimit(PAGE_ROW_COUNT);
+        UsageException.callWithArguments(
+            () ->
+                reportOptions
+                    .createQuery(GrainContract.NAME, report, assignments)
+                    .withRowLimit(PAGE_ROW_COUNT));
     long rowCount = 0;
     ReportPage page;
     try (LedgerReader reader = clientOptions.openReader(identityOption)) {

@@ -62,7 +62,8 @@ final class GatewayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    GatewaySettings settings = new GatewaySettings(address, port, getTlsFiles());
+    GatewaySettings settings =
+        UsageException.callWithArguments(() -> new GatewaySettings(address, port, getTlsFiles()));
     OrganizationDirectory organization = clientOptions.loadOrganization();
     Gateway gateway = Gateway.start(organization, settings, this::warmSdk);
     LoggingConfigurator.configureForNode();

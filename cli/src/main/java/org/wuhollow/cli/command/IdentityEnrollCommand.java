@@ -46,7 +46,7 @@ final class IdentityEnrollCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClientIdentity admin = clientOptions.loadIdentity(ClientIdentity.ADMIN_NAME);
-    VerifyingKey publicKey = getPublicKey();
+    VerifyingKey publicKey = UsageException.callWithArguments(() -> getPublicKey());
     try (LedgerClient client = clientOptions.openClient()) {
       return new OutcomePrinter(output, "")
           .printOutcome(

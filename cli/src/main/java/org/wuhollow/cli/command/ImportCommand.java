@@ -2,7 +2,6 @@ package org.wuhollow.cli.command;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -82,7 +81,7 @@ final class ImportCommand implements Callable<Integer> {
               reader,
               clientOptions.loadIdentity(identityOption.identity),
               kind,
-              Duration.ofSeconds(timeoutSeconds));
+              SignerOptions.checkTimeout(timeoutSeconds));
       ImportPlanner.Plan plan = ImportPlanner.createPlan(table, options, ledger.fetchWarehouse());
       errors.addAll(plan.errors());
       List<ControlTotal> totals = List.of();

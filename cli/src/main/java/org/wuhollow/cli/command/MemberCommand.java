@@ -49,7 +49,10 @@ final class MemberCommand {
       @Mixin Output output)
       throws IOException {
     Path bundleFile =
-        Member.create(path, name, roles, nodeOptions.createRequests(), publicDirectory.path);
+        UsageException.callWithArguments(
+            () ->
+                Member.create(
+                    path, name, roles, nodeOptions.createRequests(), publicDirectory.path));
     output.printResult(
         Map.of("bundle", bundleFile.toString()),
         "Wrote " + bundleFile + "; send it to the other members");

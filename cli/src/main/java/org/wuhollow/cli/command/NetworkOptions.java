@@ -109,6 +109,7 @@ public final class NetworkOptions {
       int blockCount = expiryWindowBlocks;
       specification.updateLimits(limits -> limits.setExpiryWindowBlocks(blockCount));
     }
+    checkCount("--keys", keyCount, 1, 1, Workload.MAX_KEY_COUNT);
     nodeSettings.forEach(specification::setNodeSetting);
     if (workloadFile != null || keyCount != null) {
       specification.setInitialStateWriter(Preloader.create(workloadFile, keyCount, progress));

@@ -65,8 +65,8 @@ final class ProofExportCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private byte[] exportProof(LedgerReader reader) {
-    Duration timeout = Duration.ofSeconds(timeoutSeconds);
+  private byte[] exportProof(LedgerReader reader) throws IOException {
+    Duration timeout = SignerOptions.checkTimeout(timeoutSeconds);
     if (transactionId != null && receipt == null && height == null) {
       return reader.exportTransactionProof(
           UsageException.parseArgument("--transaction", transactionId, Hash::fromHex), timeout);
@@ -82,6 +82,7 @@ final class ProofExportCommand implements Callable<Integer> {
     ReportQuery query =
         ReportQuery.of("grain", "receipt", Map.of("warehouse", parts[0], "serial", parts[1]))
             .withTimeout(timeout);
-    return reader.exportReportProof(height == null ? query : query.withHeight(height));
+    return reader.exportReportProof(
+        UsageException.callWithArguments(() -> height == null ? query : query.withHeight(height)));
   }
 }

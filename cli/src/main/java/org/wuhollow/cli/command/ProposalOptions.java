@@ -44,7 +44,12 @@ final class ProposalOptions {
     NetworkConfiguration base = earlier == null ? member.fetchConfiguration(0) : earlier.base();
     member.checkNetwork(base);
     var draft = new ConfigurationDraft(earlier == null ? base.getMessage() : earlier.getNext());
-    change.applyTo(draft, member);
-    ConfigCommand.printProposal(output, proposalFile.writeProposal(base, draft.build()));
+    ConfigCommand.printProposal(
+        output,
+        UsageException.callWithArguments(
+            () -> {
+              change.applyTo(draft, member);
+              return proposalFile.writeProposal(base, draft.build());
+            }));
   }
 }

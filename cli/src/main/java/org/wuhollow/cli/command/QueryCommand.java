@@ -20,13 +20,15 @@ final class QueryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Query query =
-        Query.of(
-                clientOptions.loadIdentity(signer.identity),
-                call.contract,
-                call.function,
-                call.parseArguments())
-            .withMinHeight(call.minHeight)
-            .withTimeout(signer.getTimeout());
+        UsageException.callWithArguments(
+            () ->
+                Query.of(
+                        clientOptions.loadIdentity(signer.identity),
+                        call.contract,
+                        call.function,
+                        call.parseArguments())
+                    .withMinHeight(call.minHeight)
+                    .withTimeout(signer.getTimeout()));
     try (LedgerClient client = clientOptions.openClient()) {
       printQueryResult(output, client.evaluate(query).join());
     }

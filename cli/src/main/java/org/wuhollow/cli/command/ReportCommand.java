@@ -50,10 +50,12 @@ final class ReportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ReportQuery query =
-        reportOptions
-            .createQuery(contract, report, assignments)
-            .withRowLimit(rowLimit)
-            .withCursor(cursor);
+        UsageException.callWithArguments(
+            () ->
+                reportOptions
+                    .createQuery(contract, report, assignments)
+                    .withRowLimit(rowLimit)
+                    .withCursor(cursor));
     ReportPage page;
     try (LedgerReader reader = clientOptions.openReader(identityOption)) {
       page = reader.runReport(query, output::printPeriodicProgress);

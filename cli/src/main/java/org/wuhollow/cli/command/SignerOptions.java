@@ -13,6 +13,11 @@ final class SignerOptions extends IdentityOption {
   private int timeoutSeconds = 30;
 
   Duration getTimeout() {
-    return Duration.ofSeconds(timeoutSeconds);
+    return checkTimeout(timeoutSeconds);
+  }
+
+  /** Returns the value of {@code --timeout-s}, which the SDK limits to a day. */
+  static Duration checkTimeout(int seconds) {
+    return Duration.ofSeconds(NetworkOptions.checkCount("--timeout-s", seconds, 0, 1, 86_400));
   }
 }

@@ -59,7 +59,7 @@ final class StatusCommand implements Callable<Integer> {
     Hash id = UsageException.parseArgument("TRANSACTION_ID", transactionId, Hash::fromHex);
     TransactionStatus status;
     try (LedgerClient client = clientOptions.openClient()) {
-      status = client.getStatus(id, expiryHeight).join();
+      status = UsageException.callWithArguments(() -> client.getStatus(id, expiryHeight)).join();
     }
     String state = status.getState().name().toLowerCase(Locale.ROOT);
     ObjectNode document =

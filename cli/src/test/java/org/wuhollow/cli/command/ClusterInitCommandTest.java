@@ -51,9 +51,9 @@ class ClusterInitCommandTest {
     "'a:7000\nA:7001', --orgs=4, both need a:7001, 1",
     "a, --orgs=2, --orgs is 2, 2",
     "a, --orderers=0, --orderers is 0, 2",
-    "a, --ordering=paxos, paxos, 1",
-    "a, --set=colour=red, colour, 1",
-    "a, --set=memory_budget_mib=1, memory_budget_mib is 1, 1"
+    "a, --ordering=paxos, paxos, 2",
+    "a, --set=colour=red, colour, 2",
+    "a, --set=memory_budget_mib=1, memory_budget_mib is 1, 2"
   })
   void badInputIsNamedAndCreatesNoNetwork(
       String hosts, String option, String expectedMessage, int expectedExitCode)

@@ -47,6 +47,7 @@ final class ChaosTest {
   void refusesBadOptionsBeforeCreatingANetwork() {
     runChaos("--rounds 0").assertInvalidRequest("--rounds is 0");
     runChaos("--orgs 14 --peers-per-org 9").assertInvalidRequest("--peers-per-org is 9");
+    runChaos("--ordering paxos").assertInvalidRequest("paxos");
     assertThat(runChaos("--faults flood").error()).contains("flood", "old-disk");
     assertThat(directory).isEmptyDirectory();
   }

@@ -13,6 +13,7 @@ import org.wuhollow.cli.command.ExitCodes;
 import org.wuhollow.cli.command.ExtensionCommand;
 import org.wuhollow.cli.command.NetworkOptions;
 import org.wuhollow.cli.command.Output;
+import org.wuhollow.cli.command.UsageException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.storage.LocalFileSystem;
@@ -72,7 +73,9 @@ public final class ChaosCommand implements ExtensionCommand {
     long seed =
         Objects.requireNonNullElse(requestedSeed, ThreadLocalRandom.current().nextLong(1_000_000));
     Path directory = path == null ? Files.createTempDirectory("wuhollow-chaos") : path;
-    ChaosNetwork network = ChaosNetwork.create(directory, specification, seed, rate);
+    ChaosNetwork network =
+        UsageException.callWithArguments(
+            () -> ChaosNetwork.create(directory, specification, seed, rate));
     Schedule schedule =
         network.createGenerator(seed, kinds).generateScheduleWithGateways(roundCount);
     output.printProgress("Seed " + seed + ", in " + directory + "\n" + schedule.formatText());

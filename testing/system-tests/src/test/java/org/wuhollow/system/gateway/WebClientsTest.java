@@ -192,7 +192,9 @@ class WebClientsTest {
   @Test
   void commandServesTlsAndRefusesPlainHttpBeyondLoopback()
       throws IOException, InterruptedException {
-    cluster.runCommand("gateway --as bank1 --host 0.0.0.0").assertFailure("--tls-certificate");
+    cluster
+        .runCommand("gateway --as bank1 --host 0.0.0.0")
+        .assertInvalidRequest("--tls-certificate");
     cluster
         .runCommand("gateway --as bank1 --port " + URI.create(bankUrl).getPort())
         .assertFailure("--port");
