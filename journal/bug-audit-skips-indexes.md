@@ -2,16 +2,21 @@
 
 **Found by** a model, by reading.
 
-**Symptom.** The audit said nothing about a damaged file of the duplicate, status or report index.
+**Symptom.** The audit said nothing about a damaged file of the duplicate, status or report index. Once it verified their checksums, an intact
+file from another ledger still passed.
 
 **Cause.** It had no reader for them.
 
 **Fix.** It verifies their checksums. Damage is a warning: report indexes are never synced, so a good peer can have a torn file
-after a power loss, and the peer verifies each read and rebuilds the index.
+after a power loss, and the peer verifies each read and rebuilds the index. `IndexComparison` compares the sum of the hashes of a status or
+decision file's entries with the replay's.
 
-**Open.** An entry that is wrong under a correct checksum, as in a file from another ledger, passes. No comparison was attempted,
-for lack of time; for reports it needs a second implementation of the contract's indexes. A summary omits these files.
+**Wrong test.** That comparison was first given up. Its test's two ledgers differed only in their writes, which no transaction ID covers, so
+their indexes were equal. They now have different salts.
 
-**Cost.** Each audit reads these files once; the time was not measured.
+**Open.** The entries of report indexes, and the duplicate index's hash tables, subjects and references, are not compared. For reports that
+needs a second implementation of the contract's indexes. A summary omits all these files.
 
-**Test.** `IndexAuditTest`, with an expected failure for the open part.
+**Cost.** Each audit reads these files once, and computes two hashes per transaction and one per entry; the time was not measured.
+
+**Test.** `IndexAuditTest`, with an expected failure for the report indexes.

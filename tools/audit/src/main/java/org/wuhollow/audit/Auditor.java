@@ -164,7 +164,8 @@ public final class Auditor {
             ? null
             : new Checkpoint(checkpointDirectory, networkId, store, delegationStore, invariants);
     var references = new ReferenceComparison(findings);
-    List<AuditObserver> observers = new ArrayList<>(List.of(invariants, references));
+    var indexes = new IndexComparison(findings);
+    List<AuditObserver> observers = new ArrayList<>(List.of(invariants, references, indexes));
     observers.addAll(options.observers());
     var delegations = new DelegationHistory(new ReplayState(delegationStore));
     Replay replay =
@@ -194,6 +195,9 @@ public final class Auditor {
     remoteSpans.stream()
         .filter(span -> span.firstHeight() > startHeight)
         .forEach(references::addSpan);
+    for (PeerLedger peer : peers) {
+      new IndexChecksums(peer, findings, span -> indexes.addSpan(span, startHeight)).checkIndexes();
+    }
     var comparison =
         new PeerComparison(peers, remotePeers, startHeight, verifier, findings, executor);
     var ordererComparison = new OrdererComparison(allOrderers, findings);
@@ -205,7 +209,6 @@ public final class Auditor {
     SortedMap<String, Long> peerHeights = comparison.finishComparison(end.height());
     for (PeerLedger peer : peers) {
       checkRequiredHeight(peer);
-      new IndexChecksums(peer, findings).checkIndexes();
       for (Path file : peer.listShortOffsetFiles()) {
         findings.addWarning(
             peer.name(), file + " lacks entries, which a peer rebuilds from the segment");

@@ -1,7 +1,9 @@
 package org.wuhollow.audit;
 
 import static org.wuhollow.audit.format.BadDataException.require;
+import static org.wuhollow.audit.state.StateValue.VERSIONS_PER_BLOCK;
 
+import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -11,6 +13,7 @@ import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -22,14 +25,17 @@ import org.wuhollow.audit.log.PeerLedger;
 
 /**
  * Verifies the checksums of a peer's duplicate, status and report indexes. Damage is a warning,
- * since a power loss can cause it and the peer rebuilds the file.
+ * since a power loss can cause it and the peer rebuilds the file. {@code spans} gets each intact
+ * file of decisions or statuses.
  */
-record IndexChecksums(PeerLedger peer, Findings findings) {
+record IndexChecksums(PeerLedger peer, Findings findings, Consumer<IndexSpan> spans) {
   private static final Pattern STATUS_NAME = Pattern.compile("00([0-9]{18})-00([0-9]{18})\\.idx");
   private static final long STATUS_MAGIC_AND_VERSION = 0x57485458_00000002L; // "WHTX"
   private static final int STATUS_HEADER_BYTES = 12;
   private static final int MIN_PARTITION_COUNT = 1_024;
   private static final int MAX_SPLIT_BITS = 12;
+  private static final int STATUS_ENTRY_BYTES = 10;
+  private static final int ID_BYTES = 32;
   private static final int DECISION_BYTES = 69;
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -39,8 +45,8 @@ record IndexChecksums(PeerLedger peer, Findings findings) {
 
   void checkIndexes() {
     Path data = peer.directory().resolve("data");
-    checkTree(data.resolve("duplicate-index"), IndexChecksums::checkDuplicateFile);
-    checkTree(data.resolve("status-index"), IndexChecksums::checkStatusFile);
+    checkTree(data.resolve("duplicate-index"), this::checkDuplicateFile);
+    checkTree(data.resolve("status-index"), this::checkStatusFile);
     checkTree(data.resolve("report-index"), IndexChecksums::checkReportFile);
   }
 
@@ -64,23 +70,42 @@ record IndexChecksums(PeerLedger peer, Findings findings) {
   }
 
   /** A generation's decisions are complete only once it has tables. */
-  private static void checkDuplicateFile(Path file) throws IOException {
+  private void checkDuplicateFile(Path file) throws IOException {
     String name = file.getFileName().toString();
     if (name.endsWith(".tables")) {
       AtomicFiles.readPayload(file);
     } else if (name.endsWith(".decisions")
         && Files.exists(file.resolveSibling(name.replace(".decisions", ".tables")))) {
-      try (DataInputStream input = openFile(file)) {
-        long decisionCount = Math.ceilDiv(Files.size(file), DECISION_BYTES);
-        for (int index = 0; index < decisionCount; index++) {
-          int checksum = computeChecksum(new byte[0], input, DECISION_BYTES - Integer.BYTES);
-          require(input.readInt() == (checksum ^ index), "a decision fails its checksum");
-        }
-      }
+      checkDecisions(file);
     }
   }
 
-  private static void checkStatusFile(Path file) throws IOException {
+  private void checkDecisions(Path file) throws IOException {
+    try (DataInputStream input = openFile(file)) {
+      long decisionCount = Math.ceilDiv(Files.size(file), DECISION_BYTES);
+      long startPosition = 0;
+      long position = 0;
+      long entrySum = 0;
+      for (int index = 0; index < decisionCount; index++) {
+        var checksum = new CRC32C();
+        ByteBuffer entry = readEntry(input, DECISION_BYTES - Integer.BYTES, checksum);
+        require(
+            input.readInt() == ((int) checksum.getValue() ^ index),
+            "a decision fails its checksum");
+        ByteString id = ByteString.copyFrom(entry, ID_BYTES);
+        position = entry.getLong();
+        startPosition = index == 0 ? position - 1 : startPosition;
+        entrySum +=
+            IndexSpan.hashDecision(
+                id, Byte.toUnsignedInt(entry.get(entry.position() + Integer.BYTES)), position);
+      }
+      spans.accept(
+          new IndexSpan(
+              peer.name(), file, IndexSpan.Kind.DUPLICATE, startPosition, position, entrySum));
+    }
+  }
+
+  private void checkStatusFile(Path file) throws IOException {
     Matcher name = STATUS_NAME.matcher(file.getFileName().toString());
     if (!name.matches()) {
       return;
@@ -95,10 +120,13 @@ record IndexChecksums(PeerLedger peer, Findings findings) {
       input.readFully(offsets.array());
       long offset = STATUS_HEADER_BYTES + (long) offsets.capacity();
       require(offsets.getLong() == offset, "the first partition_offset is wrong");
+      long firstHeight = Long.parseLong(name.group(1));
+      long lastHeight = Long.parseLong(name.group(2));
+      long entrySum = 0;
       ByteBuffer prefix =
           ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES)
-              .putLong(Long.parseLong(name.group(1)))
-              .putLong(Long.parseLong(name.group(2)))
+              .putLong(firstHeight)
+              .putLong(lastHeight)
               .putInt(splitBits);
       for (int index = 0; index < partitionCount; index++) {
         long entryBytes = Integer.toUnsignedLong(input.readInt());
@@ -106,18 +134,37 @@ record IndexChecksums(PeerLedger peer, Findings findings) {
         offset += 2L * Integer.BYTES + entryBytes;
         require(offsets.getLong() == offset, "a partition_offset is wrong");
         prefix.putInt(prefix.position(), index);
-        require(
-            computeChecksum(prefix.array(), input, entryBytes) == expectedChecksum,
-            "a partition fails its checksum");
+        var checksum = new CRC32C();
+        checksum.update(prefix.array());
+        for (long remaining = entryBytes; remaining > 0; remaining -= STATUS_ENTRY_BYTES) {
+          entrySum +=
+              hashStatusEntry(
+                  readEntry(input, STATUS_ENTRY_BYTES, checksum), index >> splitBits, firstHeight);
+        }
+        require((int) checksum.getValue() == expectedChecksum, "a partition fails its checksum");
       }
+      spans.accept(
+          new IndexSpan(
+              peer.name(),
+              file,
+              IndexSpan.Kind.STATUS,
+              firstHeight * VERSIONS_PER_BLOCK,
+              (lastHeight + 1) * VERSIONS_PER_BLOCK,
+              entrySum));
     }
+  }
+
+  private static long hashStatusEntry(ByteBuffer entry, long group, long firstHeight) {
+    long idPrefix = (group << Integer.SIZE) | Integer.toUnsignedLong(entry.getInt());
+    long height = firstHeight + Integer.toUnsignedLong(entry.getInt());
+    return IndexSpan.hashStatusEntry(idPrefix, height * VERSIONS_PER_BLOCK + entry.getChar() + 1);
   }
 
   private static void checkReportFile(Path file) throws IOException {
     // The size must be that of the open file, since a running peer replaces its manifest.
     try (var channel = Files.newByteChannel(file)) {
       var input = new DataInputStream(Channels.newInputStream(channel));
-      int checksum = computeChecksum(new byte[0], input, channel.size() - Integer.BYTES);
+      int checksum = computeChecksum(input, channel.size() - Integer.BYTES);
       require(input.readInt() == checksum, "it fails its checksum");
     }
   }
@@ -126,16 +173,20 @@ record IndexChecksums(PeerLedger peer, Findings findings) {
     return new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES));
   }
 
-  /** Returns the CRC32C of {@code prefix} and the next {@code byteCount} bytes of {@code input}. */
-  private static int computeChecksum(byte[] prefix, DataInputStream input, long byteCount)
-      throws IOException {
+  /** Returns the CRC32C of the next {@code byteCount} bytes of {@code input}. */
+  private static int computeChecksum(DataInputStream input, long byteCount) throws IOException {
     var checksum = new CRC32C();
-    checksum.update(prefix);
     for (long remaining = byteCount; remaining > 0; remaining -= BUFFER_BYTES) {
-      byte[] bytes = new byte[(int) Math.min(remaining, BUFFER_BYTES)];
-      input.readFully(bytes);
-      checksum.update(bytes);
+      readEntry(input, (int) Math.min(remaining, BUFFER_BYTES), checksum);
     }
     return (int) checksum.getValue();
+  }
+
+  private static ByteBuffer readEntry(DataInputStream input, int byteCount, CRC32C checksum)
+      throws IOException {
+    byte[] bytes = new byte[byteCount];
+    input.readFully(bytes);
+    checksum.update(bytes);
+    return ByteBuffer.wrap(bytes);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
+import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
@@ -30,7 +32,7 @@ class IndexAuditTest {
 
   @BeforeEach
   void writeIntactIndexes() throws Exception {
-    writeLedger(peer, "open/a");
+    writeLedger(peer, 0);
     Path reportIndex = Files.createDirectories(peer.resolve("data/report-index/grain"));
     ChecksummedFile.writeFile(
         reportIndex.resolve("manifest"), ChecksummedFile.createWriter().writeRaw(new byte[70_000]));
@@ -60,14 +62,26 @@ class IndexAuditTest {
     }
   }
 
-  @Test
-  @ExpectedFailure("the audit does not compare the entries of a status index with the blocks")
-  void statusIndexOfAnotherLedgerFails(@TempDir Path otherPeer) throws Exception {
-    writeLedger(otherPeer, "open/b");
-    for (Path file : listFiles(otherPeer, "status-index", ".idx")) {
+  @ParameterizedTest
+  @CsvSource({"duplicate-index, .decisions", "status-index, .idx"})
+  void indexOfAnotherLedgerFails(String directoryName, String suffix, @TempDir Path otherPeer)
+      throws Exception {
+    writeLedger(otherPeer, 1_000);
+    for (Path file : listFiles(otherPeer, directoryName, suffix)) {
       Files.copy(
           file, peer.resolve(otherPeer.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
     }
+
+    assertThat(runAudit().failures()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the audit does not compare the entries of a report index with the blocks")
+  void reportIndexWithAFalseTotalFails() throws IOException {
+    Path directory = Files.createDirectories(peer.resolve("data/report-index/1-totals/0000000001"));
+    var totals = new TotalBuffer(TestChain.CONTRACT_ID, new Indexer() {});
+    totals.addAmount("issued", 1, BigInteger.TEN);
+    Run.create(directory.resolve("00000000.run"), totals);
 
     assertThat(runAudit().failures()).isNotEmpty();
   }
@@ -76,14 +90,17 @@ class IndexAuditTest {
     return Auditor.audit(AuditOptions.of(peer));
   }
 
-  private static void writeLedger(Path directory, String key) throws Exception {
+  /** A transaction's ID depends on its salt, but not on its writes. */
+  private static void writeLedger(Path directory, int firstSalt) throws Exception {
     var chain = new TestChain();
     Files.write(directory.resolve("genesis.bin"), chain.getGenesisBytes().toByteArray());
     try (TestLedger ledger = TestLedger.openOnDisk(chain, directory.resolve("data"))) {
       for (int height = 1; height <= 10; height++) {
         ledger.commit(
             IntStream.range(10 * height, 10 * height + 10)
-                .mapToObj(number -> new TestTransaction(number, 15).addWrite(key + number, 1))
+                .mapToObj(
+                    number ->
+                        new TestTransaction(firstSalt + number, 15).addWrite("open/a" + number, 1))
                 .toArray(TestTransaction[]::new));
       }
       waitUntil(
