@@ -92,7 +92,9 @@ final class ScratchNetwork {
       diskReserve.checkFreeSpace(Files.createDirectories(path));
       Path workloadFile = writeWorkload(Math.max(1, maxDuration.toSeconds()));
       excludeOtherRolesFromOptimization();
-      ClusterDirectory cluster = generateNetwork(workloadFile);
+      var ports = new ScratchPorts();
+      resources.push(ports);
+      ClusterDirectory cluster = generateNetwork(workloadFile, ports);
       for (String name : cluster.listNodeNames()) {
         if (isStopped.get()) {
           return;
@@ -170,9 +172,9 @@ final class ScratchNetwork {
                 Math.min(1, plan.pointReadRate)));
   }
 
-  private ClusterDirectory generateNetwork(Path workloadFile) throws IOException {
-    return NetworkGenerator.generate(
-        path.resolve("network"),
+  private ClusterDirectory generateNetwork(Path workloadFile, ScratchPorts ports)
+      throws IOException {
+    NetworkSpecification specification =
         new NetworkSpecification()
             .setOrganizationCount(plan.organizationCount)
             .setPeersPerOrganization(1)
@@ -181,7 +183,10 @@ final class ScratchNetwork {
             .setContracts(contracts.get())
             .updateLimits(limits -> limits.setBlockTimeoutMs(BLOCK_TIMEOUT_MS))
             .setNodeSetting("memory_budget_mib", MEMORY_BUDGET_MIB)
-            .setInitialStateWriter(Preloader.create(workloadFile, null, _ -> {})));
+            .setInitialStateWriter(Preloader.create(workloadFile, null, _ -> {}));
+    return NetworkGenerator.generate(
+        path.resolve("network"),
+        specification.setAddresses(ports.reserveAddresses(specification.getNodeNames())));
   }
 
   private AutoCloseable startUncommonTraffic(ClusterDirectory cluster, BooleanSupplier isComplete) {
