@@ -23,6 +23,9 @@ import org.wuhollow.storage.DamagedLogException;
 public final class OrganizationReferences implements ReferenceChecker, AutoCloseable {
   public static final String DIRECTORY_NAME = "reference-index";
 
+  /** The filters may take this part of the memory budget. */
+  private static final int FILTER_BUDGET_DIVISOR = 8;
+
   private final Ledger ledger;
   private final int organizationId;
   private final ReferenceIndex index;
@@ -43,7 +46,10 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
     try {
       var runs =
           new RunDirectory(
-              context.getFileSystem(), context.getDataDirectory().resolve(DIRECTORY_NAME), owner);
+              context.getFileSystem(),
+              context.getDataDirectory().resolve(DIRECTORY_NAME),
+              owner,
+              context.getSettings().getMemoryBudgetBytes() / FILTER_BUDGET_DIVISOR);
       index = new ReferenceIndex(runs, ledger.getHeight(), gapSources, context::reportFatalError);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the reference index: " + e.getMessage(), e);

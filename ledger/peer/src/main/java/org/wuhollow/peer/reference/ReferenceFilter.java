@@ -12,10 +12,10 @@ import java.nio.ByteOrder;
  */
 final class ReferenceFilter implements AutoCloseable {
   private static final int LINE_WORDS = 8;
-  private static final int LINE_BYTES = LINE_WORDS * Long.BYTES;
+  static final int LINE_BYTES = LINE_WORDS * Long.BYTES;
   private static final int KEYS_PER_LINE = 32;
   private static final ValueLayout.OfLong WORD =
-      ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment lines;
@@ -41,7 +41,19 @@ final class ReferenceFilter implements AutoCloseable {
   }
 
   boolean mayContain(ReferenceKey key) {
-    long firstWord = getFirstWord(key);
+    return mayContain(lines, getFirstWord(key), key);
+  }
+
+  /** Returns where the line of {@code key} begins in a filter of {@code sizeBytes}. */
+  static long computeLineOffset(ReferenceKey key, long sizeBytes) {
+    return Math.unsignedMultiplyHigh(key.high(), sizeBytes / LINE_BYTES) * LINE_BYTES;
+  }
+
+  static boolean mayLineContain(byte[] line, ReferenceKey key) {
+    return mayContain(MemorySegment.ofArray(line), 0, key);
+  }
+
+  private static boolean mayContain(MemorySegment lines, long firstWord, ReferenceKey key) {
     long missingBits = 0;
     for (int i = 0; i < LINE_WORDS; i++) {
       missingBits |= getMask(key, i) & ~lines.getAtIndex(WORD, firstWord + i);
@@ -55,7 +67,7 @@ final class ReferenceFilter implements AutoCloseable {
   }
 
   private long getFirstWord(ReferenceKey key) {
-    return Math.unsignedMultiplyHigh(key.high(), lines.byteSize() / LINE_BYTES) * LINE_WORDS;
+    return computeLineOffset(key, lines.byteSize()) / Long.BYTES;
   }
 
   private static long getMask(ReferenceKey key, int wordIndex) {

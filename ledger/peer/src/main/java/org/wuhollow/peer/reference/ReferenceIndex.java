@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +51,10 @@ final class ReferenceIndex implements Closeable {
   private final Throttle mergeThrottle = new Throttle(MERGE_CORE_FRACTION, MERGE_BYTES_PER_SECOND);
   private final Map<HeightSpan, DamagedRunException> reportedDamage = new ConcurrentHashMap<>();
   private final Semaphore maintenanceRequests = new Semaphore(0);
+
+  /** Confined to the maintenance thread. */
+  private final List<ReferenceRun> unverifiedRuns;
+
   private final Thread flushThread;
   private final Thread maintenanceThread;
 
@@ -61,6 +66,7 @@ final class ReferenceIndex implements Closeable {
       Consumer<Throwable> onFatalError) {
     this.runs = runs;
     this.gapSources = gapSources;
+    unverifiedRuns = new ArrayList<>(runs.listRuns());
     recent = new RecentHolders(startHeight);
     flushThread = Threads.createLoop("reference-flush", this::flushTables, onFatalError);
     maintenanceThread = Threads.createLoop("reference-merge", this::maintainRuns, onFatalError);
@@ -196,9 +202,7 @@ final class ReferenceIndex implements Closeable {
       fillGap(gap.get());
       return;
     }
-    runs.listRuns().reversed().stream()
-        .filter(run -> !run.hasFilter())
-        .forEach(ReferenceRun::loadFilter);
+    runs.loadSmallestFilters();
     // Runs above the flushed height, of a ledger that lost its last blocks, may not be adjacent.
     long flushedHeight = recent.getFlushedHeight();
     List<ReferenceRun> inputs =
@@ -207,14 +211,29 @@ final class ReferenceIndex implements Closeable {
                 .takeWhile(run -> run.getSpan().last() <= flushedHeight)
                 .toList(),
             ReferenceRun::getHolderCount);
-    if (inputs.isEmpty()) {
-      maintenanceRequests.acquire();
-    } else {
+    if (!inputs.isEmpty()) {
       runs.addMergedRun(
           new HeightSpan(inputs.getFirst().getSpan().first(), inputs.getLast().getSpan().last()),
           inputs,
           this::paceMerge);
+    } else if (!verifyNextPages()) {
+      maintenanceRequests.acquire();
     }
+  }
+
+  /**
+   * Searches read few pages, so damage could otherwise wait until no other copy is left. Returns
+   * false once the runs that existed at the start are verified or merged.
+   */
+  private boolean verifyNextPages() throws InterruptedException {
+    unverifiedRuns.retainAll(runs.listRuns());
+    unverifiedRuns.removeIf(ReferenceRun::isVerified);
+    if (unverifiedRuns.isEmpty()) {
+      return false;
+    }
+    long startNanos = System.nanoTime();
+    mergeThrottle.pauseAfter(startNanos, unverifiedRuns.getLast().verifyNextPages());
+    return true;
   }
 
   private void fillGap(HeightSpan gap) throws IOException, InterruptedException {

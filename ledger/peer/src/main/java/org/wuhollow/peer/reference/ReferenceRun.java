@@ -20,8 +20,11 @@ final class ReferenceRun implements Closeable {
   private final PageFile file;
   private final RunHeader header;
 
-  /** Null until it is loaded, which a start does not wait for. */
+  /** Null until it is loaded, which a start does not wait for, and beyond the memory budget. */
   private volatile @Nullable ReferenceFilter filter;
+
+  /** The pages before this one have been verified by {@link #verifyNextPages}. */
+  private long nextUnverifiedPage;
 
   ReferenceRun(PageFile file, RunHeader header) {
     this.file = file;
@@ -44,6 +47,30 @@ final class ReferenceRun implements Closeable {
     return filter != null;
   }
 
+  long getFilterBytes() {
+    return ReferenceFilter.computeSizeBytes(header.filterCapacity());
+  }
+
+  /** No search may run concurrently. */
+  void unloadFilter() {
+    ReferenceFilter loaded = filter;
+    filter = null;
+    if (loaded != null) {
+      loaded.close();
+    }
+  }
+
+  boolean isVerified() {
+    return nextUnverifiedPage == countPages();
+  }
+
+  /** Returns the number of bytes that it has read. Only one thread may call it. */
+  int verifyNextPages() {
+    int byteCount = readPages(nextUnverifiedPage, PageFile.BATCH_PAGES).limit();
+    nextUnverifiedPage += byteCount / PageFile.PAGE_BYTES;
+    return byteCount;
+  }
+
   void loadFilter() {
     var loaded = new ReferenceFilter(header.filterCapacity());
     try {
@@ -63,7 +90,25 @@ final class ReferenceRun implements Closeable {
 
   @Nullable Holder findHolder(ReferenceKey key) {
     ReferenceFilter loaded = filter;
-    return loaded == null || loaded.mayContain(key) ? searchPages(key) : null;
+    boolean mayContain =
+        loaded == null
+            ? ReferenceFilter.mayLineContain(readFilterLine(key), key)
+            : loaded.mayContain(key);
+    return mayContain ? searchPages(key) : null;
+  }
+
+  /** A line can continue on the next page. */
+  private byte[] readFilterLine(ReferenceKey key) {
+    long offset = ReferenceFilter.computeLineOffset(key, getFilterBytes());
+    byte[] line = new byte[ReferenceFilter.LINE_BYTES];
+    long page = header.getFirstFilterPage() + offset / PageFile.CONTENT_BYTES;
+    int offsetInPage = (int) (offset % PageFile.CONTENT_BYTES);
+    int length = Math.min(line.length, PageFile.CONTENT_BYTES - offsetInPage);
+    file.readPages(page, 1).get(offsetInPage, line, 0, length);
+    if (length < line.length) {
+      file.readPages(page + 1, 1).get(0, line, length, line.length - length);
+    }
+    return line;
   }
 
   /** Returns at most {@code maxCount} whole pages. */
@@ -93,10 +138,7 @@ final class ReferenceRun implements Closeable {
 
   @Override
   public void close() throws IOException {
-    ReferenceFilter loaded = filter;
-    if (loaded != null) {
-      loaded.close();
-    }
+    unloadFilter();
     file.close();
   }
 

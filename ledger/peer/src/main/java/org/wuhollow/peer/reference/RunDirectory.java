@@ -38,6 +38,7 @@ final class RunDirectory implements Closeable {
   private final FileSystem fileSystem;
   private final Path directory;
   private final RunHeader.Owner owner;
+  private final long maxFilterBytes;
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
@@ -46,7 +47,15 @@ final class RunDirectory implements Closeable {
   /** Ascending by height. */
   private volatile List<ReferenceRun> runs = List.of();
 
+  /** Loads no filters, for a caller that searches nothing. */
   RunDirectory(FileSystem fileSystem, Path directory, RunHeader.Owner owner) throws IOException {
+    this(fileSystem, directory, owner, 0);
+  }
+
+  /** The filters beyond {@code maxFilterBytes} stay in their files. */
+  RunDirectory(FileSystem fileSystem, Path directory, RunHeader.Owner owner, long maxFilterBytes)
+      throws IOException {
+    this.maxFilterBytes = maxFilterBytes;
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.owner = owner;
@@ -137,12 +146,49 @@ final class RunDirectory implements Closeable {
     fileSystem.syncDirectory(directory);
     ReferenceRun run = openRun(path, span);
     try {
-      run.loadFilter();
+      if (sumLoadedFilterBytes() + run.getFilterBytes() <= maxFilterBytes) {
+        run.loadFilter();
+      }
     } catch (DamagedRunException e) {
       run.close();
       throw e;
     }
     publishRun(run);
+  }
+
+  long sumLoadedFilterBytes() {
+    return runs.stream()
+        .filter(ReferenceRun::hasFilter)
+        .mapToLong(ReferenceRun::getFilterBytes)
+        .sum();
+  }
+
+  /**
+   * Keeps the smallest filters in memory, since each of the others costs a search one read. Only
+   * the thread that removes runs may call it.
+   */
+  void loadSmallestFilters() {
+    List<ReferenceRun> selectedRuns = new ArrayList<>();
+    long totalBytes = 0;
+    for (ReferenceRun run :
+        runs.stream().sorted(Comparator.comparingLong(ReferenceRun::getFilterBytes)).toList()) {
+      totalBytes += run.getFilterBytes();
+      if (totalBytes <= maxFilterBytes) {
+        selectedRuns.add(run);
+      } else if (run.hasFilter()) {
+        unloadFilter(run);
+      }
+    }
+    selectedRuns.stream().filter(run -> !run.hasFilter()).forEach(ReferenceRun::loadFilter);
+  }
+
+  private void unloadFilter(ReferenceRun run) {
+    lock.writeLock().lock();
+    try {
+      run.unloadFilter();
+    } finally {
+      lock.writeLock().unlock();
+    }
   }
 
   /** Closes and deletes the runs that others have replaced. */

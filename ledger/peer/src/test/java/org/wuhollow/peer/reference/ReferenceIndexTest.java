@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ValidityFlag;
@@ -68,6 +70,50 @@ class ReferenceIndexTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 150_000})
+  void filtersStayWithinTheirBudgetAndHideNoHolder(long maxFilterBytes) throws Exception {
+    var runs = new RunDirectory(fileSystem, DIRECTORY, OWNER, maxFilterBytes);
+    areBlocksOnline.set(true);
+    // The filter of the first 100 blocks has 200,000 bytes, and a later one up to 131,000.
+    try (var index = new ReferenceIndex(runs, 100, List.of(this::fillGap), fatalErrors::add)) {
+      addBlocks(index, 101, 240);
+      waitUntil(() -> index.findGap().isEmpty() && index.countFlushedHolders() > 220_000);
+
+      for (int height = 1; height <= 240; height++) {
+        for (Holder holder : createHolders(height).subList(0, 100)) {
+          assertThat(index.findHolder(holder.key(), 240)).contains(holder);
+        }
+      }
+      for (Holder unused : createHolders(241)) {
+        assertThat(index.findHolder(unused.key(), 240)).isEmpty();
+      }
+      waitUntil(
+          () -> {
+            long loadedBytes = runs.sumLoadedFilterBytes();
+            return loadedBytes >= maxFilterBytes / 2 && loadedBytes <= maxFilterBytes;
+          });
+    }
+  }
+
+  @Test
+  void damagedPageIsReplacedAfterAStartWithoutAnySearch() throws Exception {
+    try (ReferenceIndex index = openIndex(0)) {
+      addBlocks(index, 1, 20);
+    }
+    try (FileHandle file =
+        fileSystem.openForWriting(DIRECTORY.resolve(listRunNames().getFirst()))) {
+      file.write(200L * PageFile.PAGE_BYTES, ByteBuffer.allocate(500));
+    }
+
+    try (ReferenceIndex index = openIndex(20)) {
+      waitUntil(() -> index.findGap().isPresent());
+      areBlocksOnline.set(true);
+      waitUntil(() -> index.findGap().isEmpty());
+      assertHolder(index, 20, 20);
+    }
+  }
+
   @Test
   void reportsNoReferenceAsUnusedUntilAGapIsFilled() throws Exception {
     try (ReferenceIndex index = openIndex(0)) {
@@ -95,7 +141,7 @@ class ReferenceIndexTest {
       // Block 1 is offline, so its holders survive only in runs, which these restarts also merge.
       try (var index =
           new ReferenceIndex(
-              new RunDirectory(fileSystem, DIRECTORY, OWNER),
+              new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE),
               height,
               List.of((gap, runs) -> gap.first() > 1 && fillGap(gap, runs)),
               fatalErrors::add)) {
@@ -195,7 +241,7 @@ class ReferenceIndexTest {
 
   private ReferenceIndex openIndex(long height) throws IOException {
     return new ReferenceIndex(
-        new RunDirectory(fileSystem, DIRECTORY, OWNER),
+        new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE),
         height,
         List.of(this::fillGap),
         fatalErrors::add);
