@@ -90,7 +90,7 @@ public final class DiscardedChainFilter {
    */
   private void correctResolutionTime() {
     long nowMs = wallClockMs.getAsLong();
-    if (nowMs < resolutionTimeMs - CLOCK_MARGIN_MS
+    if (nowMs + CLOCK_MARGIN_MS < resolutionTimeMs
         && isTrueOfCorrectOrderer(head -> Math.abs(head.timeMs() - nowMs) <= CLOCK_MARGIN_MS)) {
       LOG.warn(
           "The recorded end of the last halt, {}, is in the future; recording the present instead",
