@@ -11,7 +11,8 @@ file from another ledger still passed.
 after a power loss, and the peer verifies each read and rebuilds the index. `IndexComparison` compares the sum of the hashes of a status or
 decision file's entries with the replay's.
 
-**Wrong test.** That comparison was first given up. Its test's two ledgers differed only in their writes, which no transaction ID covers, so
+**Failed attempt.** The first comparison rejected good ledgers. It took running sums, but under rules version 3 the replay reports a block's
+rejections after its other transactions. Its test was wrong too: the two ledgers differed only in their writes, which no transaction ID covers, so
 their indexes were equal. They now have different salts.
 
 **Open.** The entries of report indexes, and the duplicate index's hash tables, subjects and references, are not compared. For reports that

@@ -1,12 +1,10 @@
 package org.wuhollow.audit;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.state.StateValue;
@@ -17,15 +15,17 @@ import org.wuhollow.protocol.ValidityFlag;
 
 /** Compares the peers' status and duplicate indexes with the final verdicts of the replay. */
 final class IndexComparison implements AuditObserver {
-  /** The sums of the entries' hashes since the start of the replay. */
-  private record Sums(long statusSum, long decisionSum) {}
+  /** The sums of the entries' hashes between two adjacent boundaries of spans. */
+  private static final class Sums {
+    long statusSum;
+    long decisionSum;
+  }
 
   private final Findings findings;
   private final List<IndexSpan> spans = new ArrayList<>();
-  private final NavigableSet<Long> pendingPositions = new TreeSet<>();
-  private final Map<Long, Sums> sumsByPosition = new HashMap<>();
-  private long statusSum;
-  private long decisionSum;
+
+  /** Needs no order of the transactions: a block's rejections are final only at its end. */
+  private final NavigableMap<Long, Sums> sumsByEndPosition = new TreeMap<>();
 
   IndexComparison(Findings findings) {
     this.findings = findings;
@@ -35,8 +35,8 @@ final class IndexComparison implements AuditObserver {
   void addSpan(IndexSpan span, long startHeight) {
     if (span.startPosition() >= (startHeight + 1) * StateValue.VERSIONS_PER_BLOCK) {
       spans.add(span);
-      pendingPositions.add(span.startPosition());
-      pendingPositions.add(span.endPosition());
+      sumsByEndPosition.put(span.startPosition(), new Sums());
+      sumsByEndPosition.put(span.endPosition(), new Sums());
     }
   }
 
@@ -46,26 +46,24 @@ final class IndexComparison implements AuditObserver {
   @Override
   public void onTransaction(ValidatedTransaction validated) {
     long position = validated.getPosition();
-    recordSums(position - 1);
+    Map.Entry<Long, Sums> interval = sumsByEndPosition.ceilingEntry(position);
     Transaction transaction = validated.transaction();
     int flag = validated.verdict().flag().getNumber();
     boolean isFinal = flag >= ValidityFlag.VALID_VALUE && flag < ValidityFlag.DUPLICATE_VALUE;
-    if (transaction != null && isFinal) {
+    if (interval != null && transaction != null && isFinal) {
       long idPrefix =
           transaction.id().asReadOnlyByteBuffer().getLong()
               >>> (Long.SIZE - IndexSpan.STATUS_PREFIX_BITS);
-      statusSum += IndexSpan.hashStatusEntry(idPrefix, position);
-      decisionSum += IndexSpan.hashDecision(transaction.id(), flag, position);
+      interval.getValue().statusSum += IndexSpan.hashStatusEntry(idPrefix, position);
+      interval.getValue().decisionSum += IndexSpan.hashDecision(transaction.id(), flag, position);
     }
   }
 
   @Override
   public void onFinish(long height) {
-    recordSums((height + 1) * StateValue.VERSIONS_PER_BLOCK);
     for (IndexSpan span : spans) {
-      if (sumsByPosition.containsKey(span.endPosition())
-          && span.entrySum()
-              != getSum(span, span.endPosition()) - getSum(span, span.startPosition())) {
+      if (span.endPosition() <= (height + 1) * StateValue.VERSIONS_PER_BLOCK
+          && span.entrySum() != computeExpectedSum(span)) {
         findings.addFailure(
             span.peer(),
             span.startPosition() / StateValue.VERSIONS_PER_BLOCK,
@@ -74,14 +72,11 @@ final class IndexComparison implements AuditObserver {
     }
   }
 
-  private void recordSums(long maxPosition) {
-    while (!pendingPositions.isEmpty() && pendingPositions.first() <= maxPosition) {
-      sumsByPosition.put(pendingPositions.removeFirst(), new Sums(statusSum, decisionSum));
-    }
-  }
-
-  private long getSum(IndexSpan span, long position) {
-    Sums sums = Objects.requireNonNull(sumsByPosition.get(position));
-    return span.kind() == IndexSpan.Kind.STATUS ? sums.statusSum() : sums.decisionSum();
+  private long computeExpectedSum(IndexSpan span) {
+    return sumsByEndPosition.tailMap(span.startPosition(), false).entrySet().stream()
+        .takeWhile(entry -> entry.getKey() <= span.endPosition())
+        .map(Map.Entry::getValue)
+        .mapToLong(sums -> span.kind() == IndexSpan.Kind.STATUS ? sums.statusSum : sums.decisionSum)
+        .sum();
   }
 }

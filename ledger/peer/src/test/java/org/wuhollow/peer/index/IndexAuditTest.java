@@ -17,13 +17,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
 import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.peer.fixture.RandomBlockGenerator;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Audits the duplicate, status and report index files that the peer's own code writes. */
@@ -73,6 +76,33 @@ class IndexAuditTest {
     }
 
     assertThat(runAudit().failures()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void indexesOfRandomBlocksPassAfterRestartsAndRebuilds(long seed, @TempDir Path otherPeer)
+      throws Exception {
+    TestChain chain = TestChain.createWithRulesVersion(1);
+    Files.write(otherPeer.resolve("genesis.bin"), chain.getGenesisBytes().toByteArray());
+    var generator = new RandomBlockGenerator(chain, seed);
+    generator.disableDelegations();
+    List<String> rebuiltDirectories = List.of("status-index", "duplicate-index", "state");
+    try (TestLedger ledger = TestLedger.openOnDisk(chain, otherPeer.resolve("data"))) {
+      for (int round = 0; round < 9; round++) {
+        if (round == 3 || round == 6) {
+          chain.appendUpdate(next -> next.setRulesVersion(next.getRulesVersion() + 1));
+        }
+        generator.appendBlocks(15, ledger);
+        assertThat(Auditor.audit(AuditOptions.of(otherPeer)).failures()).isEmpty();
+        ledger.close();
+        LocalFileSystem.INSTANCE.deleteRecursively(
+            otherPeer.resolve("data").resolve(rebuiltDirectories.get(round % 3)));
+        ledger.reopen();
+      }
+    }
+
+    assertThat(listFiles(otherPeer, "status-index", ".idx")).isNotEmpty();
+    assertThat(Auditor.audit(AuditOptions.of(otherPeer)).failures()).isEmpty();
   }
 
   @Test
