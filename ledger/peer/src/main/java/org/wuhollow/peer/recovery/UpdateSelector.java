@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockVerifier;
@@ -15,6 +16,8 @@ import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.NodeSignature;
+import org.wuhollow.protocol.SignedHeader;
 
 /**
  * Selects among the configuration updates that peers serve. Approvals do not prove that an update
@@ -59,24 +62,41 @@ final class UpdateSelector {
     for (Map.Entry<ByteString, List<NodeDefinition>> entry : rankUpdates(answers, index)) {
       if (includesTrustedPeer.test(entry.getValue())
           || answers.values().stream()
-              .anyMatch(answer -> provesOrdering(current, entry.getKey(), answer, index))) {
+              .anyMatch(
+                  answer ->
+                      provesOrdering(current, entry.getKey(), entry.getValue(), answer, index))) {
         updates.add(entry.getKey());
       }
     }
     return updates;
   }
 
+  /**
+   * A header of rules version 2 can have so few signatures that the liars of a later, larger set
+   * could forge it. Orderers among {@code servingNodes} count like signers.
+   */
   private static boolean provesOrdering(
-      NetworkConfiguration current, ByteString update, LedgerDescription answer, int index) {
+      NetworkConfiguration current,
+      ByteString update,
+      List<NodeDefinition> servingNodes,
+      LedgerDescription answer,
+      int index) {
     if (index >= answer.getConfigurationHeadersCount()) {
       return false;
     }
+    SignedHeader header = answer.getConfigurationHeaders(index);
     try {
-      BlockVerifier.verifyOrderedUpdate(current, update, answer.getConfigurationHeaders(index));
-      return true;
+      BlockVerifier.verifyOrderedUpdate(current, update, header);
     } catch (MalformedDataException _) {
       return false;
     }
+    return Stream.concat(
+                header.getSignaturesList().stream().map(NodeSignature::getNodeId),
+                servingNodes.stream().map(NodeDefinition::getId))
+            .filter(nodeId -> current.findOrderer(nodeId) != null)
+            .distinct()
+            .count()
+        >= current.computeGrowthSafeThreshold();
   }
 
   /** Returns the updates at {@code index} that are not outvoted, the best supported first. */

@@ -109,7 +109,7 @@ class IndexAuditTest {
   @ExpectedFailure("the audit does not compare the entries of a report index with the blocks")
   void reportIndexWithAFalseTotalFails() throws IOException {
     Path directory = Files.createDirectories(peer.resolve("data/report-index/1-totals/0000000001"));
-    var totals = new TotalBuffer(TestChain.CONTRACT_ID, new Indexer() {});
+    var totals = new TotalBuffer(new Indexer() {});
     totals.addAmount("issued", 1, BigInteger.TEN);
     Run.create(directory.resolve("00000000.run"), totals);
 

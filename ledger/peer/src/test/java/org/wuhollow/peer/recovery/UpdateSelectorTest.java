@@ -9,9 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 
@@ -63,6 +66,24 @@ class UpdateSelectorTest {
     addAnswer(1, true, other.getBlock(1).getPayloads(0));
 
     assertThatCode(this::selectHash).doesNotThrowAnyException();
+  }
+
+  /** Before rules version 3, two signatures of four orderers make a valid header. */
+  @ParameterizedTest
+  @CsvSource({"12, 0", "14, 1"})
+  void headerThatTheLiarsOfALargerSetCanSignNeedsAFurtherOrderer(
+      int servingOrdererId, long expectedNumber) {
+    TestChain oldChain = TestChain.createWithRulesVersion(2);
+    Block block = oldChain.appendWindowUpdate(30);
+    answers.put(
+        oldChain.getGenesis().findOrderer(servingOrdererId),
+        LedgerDescription.newBuilder()
+            .addConfigurationUpdates(block.getPayloads(0))
+            .addConfigurationHeaders(block.getSignedHeader().toBuilder().removeSignatures(2))
+            .build());
+
+    assertThat(UpdateSelector.applySupportedUpdates(oldChain.getGenesis(), 0, answers).getNumber())
+        .isEqualTo(expectedNumber);
   }
 
   private void addAnswer(int peerId, boolean isReady, ByteString... updates) {
