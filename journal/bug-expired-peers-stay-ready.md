@@ -1,6 +1,7 @@
 # Two peers with expired certificates stayed ready one block behind
 
-**Found by** a tester, which is a model, once on real processes. The cause is from reading, and a simulation shows its effect.
+**Found by** a tester, which is a model, once on real processes. The cause is from reading, and a simulation shows its effect. With the fix, two real peers
+were cut off 20 s after such an update, and returned after a renewal.
 
 **Cause.** A server verifies a connection's certificate once per configuration. At an update, all nodes that had its block refused the two
 peers. Those lacked the block, so they kept their connections to each other, and each counted the other's answers as contact with another member.
