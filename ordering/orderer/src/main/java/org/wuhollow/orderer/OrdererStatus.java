@@ -30,7 +30,13 @@ public record OrdererStatus(
         && markerState != MarkerState.BLOCKED
         && (currentWait == null
             || (currentWait.reason() != OrdererWait.Reason.BATCH
-                && currentWait.reason() != OrdererWait.Reason.ISOLATED));
+                && currentWait.reason() != OrdererWait.Reason.ISOLATED
+                && currentWait.reason() != OrdererWait.Reason.DISK));
+  }
+
+  public OrdererStatus withWait(OrdererWait wait) {
+    return new OrdererStatus(
+        isCurrent, epoch, consensus, awaitedOrdererIds, isThrottling, markerState, wait);
   }
 
   public List<String> listAwaitedOrdererNames(NetworkConfiguration configuration) {

@@ -34,6 +34,9 @@ public record OrdererWait(Reason reason, List<Integer> peerIds) {
         "No running orderer or peer supplies a batch of the next decided block. Start the stopped"
             + " orderers and the peers in waiting_for_peers. If every disk with the batch is lost,"
             + " see 'A lost batch' in docs/rejoin.md."),
+    DISK(
+        "A disk operation has not returned for 15 s, so this orderer may cast no vote. Check its"
+            + " disk, and stop no other orderer until it is ready."),
     MARKER_WRITES(
         "Too few holders of the vote markers answer. Start the peers in waiting_for_peers or the"
             + " stopped orderers. 'wuhollow vouch' lets the orderer vote without markers.");

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,7 @@ import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.Configuration;
@@ -128,6 +130,41 @@ class OrdererNodeTest {
       assertThat(readBundles(id, 5))
           .containsExactly(createBundle(1), createBundle(2), createBundle(3), createBundle(4));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isNotReadyWhileADiskOperationHangs(boolean blocksEventLoop) throws Exception {
+    generateNetwork("bft", 1);
+    CompletableFuture<Scheduler> scheduler = new CompletableFuture<>();
+    NodeContext context =
+        NodeContext.open(getNodeDirectory(1), Clock.systemUTC(), fatalErrors::add);
+    var wiring =
+        new OrdererNode.Wiring(
+            environment -> {
+              scheduler.complete(environment.scheduler());
+              return environment;
+            },
+            UnaryOperator.identity(),
+            UnaryOperator.identity(),
+            UnaryOperator.identity());
+    nodes.put(1, new RunningNode(context, OrdererNode.start(context, wiring)));
+    waitUntil(() -> context.getStatus().isReady());
+    CompletableFuture<Void> operation = new CompletableFuture<>();
+
+    try {
+      if (blocksEventLoop) {
+        scheduler.join().execute(operation::join);
+      } else {
+        scheduler.join().executeBlocking(operation::join, () -> {});
+      }
+      waitUntil(() -> "disk".equals(context.getStatus().details().get("wait_reason")));
+      assertThat(context.getStatus().isReady()).isFalse();
+    } finally {
+      operation.complete(null);
+    }
+
+    waitUntil(() -> context.getStatus().isReady());
   }
 
   @Test

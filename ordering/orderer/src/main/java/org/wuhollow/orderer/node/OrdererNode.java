@@ -190,8 +190,12 @@ public final class OrdererNode implements AutoCloseable {
     context.setStatusSupplier(this::createNodeStatus);
   }
 
+  /** The core cannot report a hung disk itself, since that can block its event loop. */
   public OrdererStatus getStatus() {
-    return orderer.getStatus();
+    OrdererStatus status = orderer.getStatus();
+    return loop.isStalled()
+        ? status.withWait(new OrdererWait(OrdererWait.Reason.DISK, List.of()))
+        : status;
   }
 
   public BlockSource getBlockSource() {
@@ -199,7 +203,7 @@ public final class OrdererNode implements AutoCloseable {
   }
 
   private NodeStatus createNodeStatus() {
-    OrdererStatus status = orderer.getStatus();
+    OrdererStatus status = getStatus();
     ConsensusStatus consensus = status.consensus();
     Map<String, Object> details = new LinkedHashMap<>();
     details.put("phase", describePhase(status));

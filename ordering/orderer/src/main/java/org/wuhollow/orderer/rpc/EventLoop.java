@@ -2,14 +2,17 @@ package org.wuhollow.orderer.rpc;
 
 import java.io.IOException;
 import java.time.Clock;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.wuhollow.orderer.consensus.Scheduler;
 
@@ -17,11 +20,17 @@ import org.wuhollow.orderer.consensus.Scheduler;
 public final class EventLoop implements Scheduler, AutoCloseable {
   private static final int IO_THREAD_COUNT = 4;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
+  private static final long STALL_TIMEOUT_MS = 15_000;
+  private static final long IDLE = Long.MAX_VALUE;
 
   private final Clock clock;
   private final Consumer<Throwable> onFailure;
   private final ScheduledThreadPoolExecutor loop;
   private final ExecutorService ioExecutor;
+
+  /** For each thread, when its running task started, or {@link #IDLE}. */
+  private final Map<Thread, AtomicLong> taskStartTimesMs = new ConcurrentHashMap<>();
+
   private volatile boolean isStopped;
 
   /**
@@ -99,6 +108,12 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     return isStopped;
   }
 
+  /** Returns whether a task has run for so long that its disk hangs. Any thread may call this. */
+  public boolean isStalled() {
+    long maxStartTimeMs = getMonotonicTimeMs() - STALL_TIMEOUT_MS;
+    return taskStartTimesMs.values().stream().anyMatch(timeMs -> timeMs.get() <= maxStartTimeMs);
+  }
+
   private void runOrStop(Runnable task) {
     try {
       task.run();
@@ -112,6 +127,9 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     if (isStopped) {
       return;
     }
+    AtomicLong startTimeMs =
+        taskStartTimesMs.computeIfAbsent(Thread.currentThread(), _ -> new AtomicLong(IDLE));
+    startTimeMs.set(getMonotonicTimeMs());
     try {
       task.run();
     } catch (IOException | RuntimeException | Error e) {
@@ -119,6 +137,8 @@ public final class EventLoop implements Scheduler, AutoCloseable {
         isStopped = true;
         onFailure.accept(e);
       }
+    } finally {
+      startTimeMs.set(IDLE);
     }
   }
 
