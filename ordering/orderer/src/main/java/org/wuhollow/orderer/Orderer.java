@@ -108,7 +108,7 @@ public final class Orderer implements AutoCloseable {
   private boolean hasBeenCurrent;
 
   private volatile OrdererStatus status =
-      new OrdererStatus(false, 0, null, List.of(), false, MarkerState.SUSPENDED, null);
+      new OrdererStatus(false, 0, false, null, List.of(), false, MarkerState.SUSPENDED, null);
 
   /** Creates an orderer that cannot reach any peer. */
   public Orderer(OrdererEnvironment environment, OrdererListener listener) {
@@ -203,10 +203,7 @@ public final class Orderer implements AutoCloseable {
 
   /** Returns the answer to a client of {@code organizationId}, without a request ID. */
   public SubmitResponse submitBundle(int organizationId, ByteString bundle) {
-    if (isStopping
-        || !hasBeenCurrent
-        || isLagging
-        || getConfiguration().findOrderer(environment.selfId()) == null) {
+    if (isStopping || !hasBeenCurrent || isLagging || !isInConfiguration()) {
       environment.metrics().countEvent("bundle_unavailable");
       return Admission.createRefusal(SubmitResponse.Status.UNAVAILABLE, describeUnavailability());
     }
@@ -267,7 +264,9 @@ public final class Orderer implements AutoCloseable {
 
   public VouchOutcome acceptVouch(VouchRequest request) {
     if (epoch == null) {
-      return new VouchOutcome.NotAnOrderer();
+      return isInConfiguration()
+          ? new VouchOutcome.BetweenEpochs()
+          : new VouchOutcome.NotAnOrderer();
     }
     if (request.getContinuesFromPeers() && !epoch.getGuard().isEstablished()) {
       survey.discardHeads();
@@ -556,6 +555,7 @@ public final class Orderer implements AutoCloseable {
         new OrdererStatus(
             isCurrent,
             getConfiguration().getNumber(),
+            isInConfiguration(),
             consensusStatus,
             awaitedIds,
             admission.isThrottling(),
@@ -563,11 +563,15 @@ public final class Orderer implements AutoCloseable {
             wait);
   }
 
+  private boolean isInConfiguration() {
+    return getConfiguration().findOrderer(environment.selfId()) != null;
+  }
+
   private String describeUnavailability() {
     if (isStopping) {
       return "this orderer is stopping";
     }
-    return getConfiguration().findOrderer(environment.selfId()) == null
+    return !isInConfiguration()
         ? "this node is not an orderer of configuration " + getConfiguration().getNumber()
         : "this orderer is rejoining or catching up; it waits for orderers "
             + status.awaitedOrdererIds();

@@ -12,13 +12,14 @@ import org.wuhollow.protocol.NodeDefinition;
  * A snapshot of an orderer's state.
  *
  * @param isCurrent whether it has rejoined and keeps up with the other orderers
- * @param consensus null while it is not an orderer of the configuration
+ * @param consensus null while it is not an orderer of the configuration, and between two epochs
  * @param awaitedOrdererIds whose answers or blocks it waits for before it is current
  * @param currentWait null while nothing keeps it from voting
  */
 public record OrdererStatus(
     boolean isCurrent,
     long epoch,
+    boolean isInConfiguration,
     @Nullable ConsensusStatus consensus,
     List<Integer> awaitedOrdererIds,
     boolean isThrottling,
@@ -36,7 +37,14 @@ public record OrdererStatus(
 
   public OrdererStatus withWait(OrdererWait wait) {
     return new OrdererStatus(
-        isCurrent, epoch, consensus, awaitedOrdererIds, isThrottling, markerState, wait);
+        isCurrent,
+        epoch,
+        isInConfiguration,
+        consensus,
+        awaitedOrdererIds,
+        isThrottling,
+        markerState,
+        wait);
   }
 
   public List<String> listAwaitedOrdererNames(NetworkConfiguration configuration) {

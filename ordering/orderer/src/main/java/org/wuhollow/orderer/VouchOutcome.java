@@ -10,6 +10,9 @@ public sealed interface VouchOutcome {
   /** The node is no orderer of its configuration. */
   record NotAnOrderer() implements VouchOutcome {}
 
+  /** The orderer has ended one epoch, and not yet started the next. */
+  record BetweenEpochs() implements VouchOutcome {}
+
   /** The markers at the nodes {@code holderNames} show a vote that the disk has forgotten. */
   record OldDisk(List<String> holderNames) implements VouchOutcome {}
 }

@@ -10,6 +10,7 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SubmitResponse;
+import org.wuhollow.protocol.replication.VouchRequest;
 
 class ConfigurationUpdateTest {
   private final SimulatedCluster cluster = SimulatedCluster.startByzantine();
@@ -23,6 +24,19 @@ class ConfigurationUpdateTest {
 
   private void submitUpdate(int ordererId, SignedConfigurationUpdate update) {
     cluster.orderers.get(ordererId).submitConfigurationUpdate(1, update, outcomes::add);
+  }
+
+  @Test
+  void ordererBetweenTwoEpochsIsStillInTheConfiguration() {
+    Orderer orderer = cluster.orderers.get(1);
+    submitUpdate(1, createTimeoutUpdate(10));
+
+    cluster.waitUntil(() -> orderer.getStatus().epoch() == 1);
+
+    assertThat(orderer.getStatus().consensus()).isNull();
+    assertThat(orderer.acceptVouch(VouchRequest.getDefaultInstance()))
+        .isEqualTo(new VouchOutcome.BetweenEpochs());
+    assertThat(orderer.getStatus().isInConfiguration()).isTrue();
   }
 
   @Test

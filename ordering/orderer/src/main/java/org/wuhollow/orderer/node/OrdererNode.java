@@ -231,10 +231,10 @@ public final class OrdererNode implements AutoCloseable {
 
   private static String describePhase(OrdererStatus status) {
     ConsensusStatus consensus = status.consensus();
-    if (consensus == null) {
+    if (!status.isInConfiguration()) {
       return "not_in_configuration";
     }
-    if (!consensus.isRejoinComplete()) {
+    if (consensus == null || !consensus.isRejoinComplete()) {
       return "rejoining";
     }
     if (!status.isCurrent()) {

@@ -115,6 +115,10 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
                 writer.fail(
                     Status.FAILED_PRECONDITION.withDescription(
                         "This node is not an orderer of its configuration."));
+            case VouchOutcome.BetweenEpochs _ ->
+                writer.fail(
+                    Status.FAILED_PRECONDITION.withDescription(
+                        "This orderer is between two epochs. Repeat the command."));
             case VouchOutcome.OldDisk(List<String> holderNames) ->
                 writer.fail(
                     Status.FAILED_PRECONDITION.withDescription(
