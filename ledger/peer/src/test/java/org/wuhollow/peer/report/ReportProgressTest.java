@@ -69,7 +69,7 @@ class ReportProgressTest {
     public List<Report> getReports() {
       return List.of(
           defineReport("list", (_, source) -> source.listEntries(List.of("open/"), 1_000)),
-          defineReport("first", (context, _) -> context.scan("open/", "", 1)),
+          defineReport("all", (context, _) -> context.scan("open/", "", 999)),
           defineReport("seek", (context, _) -> context.scan("open/", "open0", 1)),
           defineReport(
               "get",
@@ -160,9 +160,10 @@ class ReportProgressTest {
 
   @Test
   void scanWithoutAnEndKeyHasItsRows() throws Exception {
+    maxReadCount = 1_000;
     commitKeys(1, RECORD);
 
-    assertThat(repeatRequest(() -> runReport("first", 1))).isEqualTo("[open/z=5]");
+    assertThat(repeatRequest(() -> runReport("all", 1))).isEqualTo("[open/z=5]");
   }
 
   @Test
