@@ -230,8 +230,15 @@ final class GrainArguments {
   }
 
   Money getMoney(String name, String currency, long minimum) {
-    return new Money(
-        currency, arguments.getDecimal(name, Money.getScale(currency), minimum, Long.MAX_VALUE));
+    int scale = Money.getScale(currency);
+    long minorUnits = arguments.getDecimal(name, scale, minimum, Long.MAX_VALUE);
+    String text = arguments.getText(name);
+    int pointIndex = text.indexOf('.');
+    // Excess zeros would round nothing, but "5.000" can mean five thousand.
+    if (pointIndex >= 0 && text.length() - pointIndex - 1 > scale) {
+      throw rejectValue(name, "an amount of " + currency + " with at most " + scale + " decimals");
+    }
+    return new Money(currency, minorUnits);
   }
 
   /** Returns a positive price in minor units, which is given with up to six decimals. */

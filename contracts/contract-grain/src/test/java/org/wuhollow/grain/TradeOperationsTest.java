@@ -235,6 +235,16 @@ class TradeOperationsTest extends GrainTestBase {
   }
 
   @Test
+  void refusesMoneyWithExcessDecimalsThatAreZeros() {
+    String deposit = "deposit_cash owner=buyer account=main amount=";
+    invoke(bank, "open_account owner=buyer account=main currency=JPY");
+
+    assertRejected(bank, deposit + "5.000", "at most 2 decimals");
+    assertRejected(bank, deposit + "5.0 currency=JPY", "at most 0 decimals");
+    invoke(bank, deposit + "5.00");
+  }
+
+  @Test
   void refusesQuantitiesThatLookLikeOneGroupedNumber() {
     for (String quantities : List.of("25,500", "25,500.5", "1,000bu", "1000,25,500")) {
       assertRejected(seller, "split_receipt quantities=" + quantities + RECEIPT, "is ambiguous");

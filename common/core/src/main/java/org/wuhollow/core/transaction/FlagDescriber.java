@@ -54,7 +54,10 @@ public final class FlagDescriber {
           isAccountDebit(entry)
               ? "insufficient funds in account "
                   + nameAccount(Objects.requireNonNull(entry).stateKey(), configuration)
-              : key + " would leave its bounds" + describeDeltas(entry);
+              : key
+                  + (isDebit(entry)
+                      ? " holds too little, and would fall below its minimum"
+                      : " would leave its bounds");
       case READ_LIMIT_EXCEEDED ->
           "the state that the transaction reads has grown beyond a whole read budget";
       case DUPLICATE -> "an earlier copy of the transaction has the verdict";
@@ -106,18 +109,11 @@ public final class FlagDescriber {
     return Arrays.stream(segments).skip(1).collect(Collectors.joining("/"));
   }
 
-  private static String describeDeltas(@Nullable KeyEntry entry) {
-    if (entry == null || !(entry.change() instanceof Change.Add add)) {
-      return "";
-    }
-    return add.deltas().stream()
-        .map(
-            delta ->
-                "adding "
-                    + delta.amount()
-                    + " must give at least "
-                    + delta.minimum()
-                    + (delta.maximum() == Long.MAX_VALUE ? "" : " and at most " + delta.maximum()))
-        .collect(Collectors.joining("; ", ": ", ""));
+  /** Messages quote no amount, since only the contract knows the unit of its integers. */
+  private static boolean isDebit(@Nullable KeyEntry entry) {
+    return entry != null
+        && entry.change() instanceof Change.Add add
+        && add.deltas().stream()
+            .allMatch(delta -> delta.amount() < 0 && delta.maximum() == Long.MAX_VALUE);
   }
 }

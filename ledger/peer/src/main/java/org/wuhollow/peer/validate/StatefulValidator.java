@@ -102,10 +102,10 @@ final class StatefulValidator {
           : Verdict.of(ValidityFlag.REFERENCE_CONTENDED);
     }
     readKeys(slice, candidate.firstKeyIndex, candidate.getIdentityKeyIndex() + 1);
-    if (provisional.flag() != ValidityFlag.REJECTED) {
-      return provisional.equals(sumKeyDeltas(candidate, slice, provisional.subject(), false))
-          ? provisional
-          : new Verdict(ValidityFlag.READ_CONFLICT, provisional.subject());
+    boolean isFailedDelta = provisional.flag() != ValidityFlag.REJECTED;
+    if (isFailedDelta
+        && !provisional.equals(sumKeyDeltas(candidate, slice, provisional.subject(), false))) {
+      return new Verdict(ValidityFlag.READ_CONFLICT, provisional.subject());
     }
     Verdict failure = checkReads(candidate, slice);
     if (failure == null && candidate.rangeListIndex != Candidate.NO_RANGES) {
@@ -115,7 +115,10 @@ final class StatefulValidator {
       failure = checkRanges(candidate, slice, budget);
       failure = budget.isExceeded() ? Verdict.of(ValidityFlag.READ_LIMIT_EXCEEDED) : failure;
     }
-    return failure != null ? failure : decideRejection(candidate, slice);
+    if (failure != null) {
+      return failure;
+    }
+    return isFailedDelta ? provisional : decideRejection(candidate, slice);
   }
 
   /** The deltas of a rejection are conditions, and are never applied. */
@@ -214,10 +217,28 @@ final class StatefulValidator {
     for (int i = 0; i < candidate.keyCount; i++) {
       Verdict failure = sumKeyDeltas(candidate, slice, i, true);
       if (failure != null) {
+        restoreIntegers(candidate, slice, i);
         return failure;
       }
     }
     return null;
+  }
+
+  /** Undoes the sums below {@code endIndex}, since the recheck compares their read bounds. */
+  private static void restoreIntegers(Candidate candidate, Slice slice, int endIndex) {
+    ProbeBatch keys = slice.getKeys();
+    KeyOperations operations = slice.getOperations();
+    for (int i = 0; i < endIndex; i++) {
+      int keyIndex = candidate.firstKeyIndex + i;
+      if (operations.hasDeltas(keyIndex)) {
+        long integer = keys.getInteger(keyIndex);
+        for (int deltaIndex = 0; deltaIndex < operations.getDeltaCount(keyIndex); deltaIndex++) {
+          integer -= operations.getDelta(keyIndex, deltaIndex).amount();
+        }
+        keys.setPresent(
+            keyIndex, keys.getVersion(keyIndex), keys.getGuards(keyIndex), Long.BYTES, integer);
+      }
+    }
   }
 
   private static @Nullable Verdict sumKeyDeltas(

@@ -209,10 +209,10 @@ public final class StatefulValidator {
           ? provisional
           : Verdict.of(ValidityFlag.REFERENCE_CONTENDED);
     }
-    if (provisional.flag() != ValidityFlag.REJECTED) {
-      return checkKeyDeltas(result, values, provisional.subject()).equals(provisional)
-          ? provisional
-          : new Verdict(ValidityFlag.READ_CONFLICT, provisional.subject());
+    boolean isFailedDelta = provisional.flag() != ValidityFlag.REJECTED;
+    if (isFailedDelta
+        && !checkKeyDeltas(result, values, provisional.subject()).equals(provisional)) {
+      return new Verdict(ValidityFlag.READ_CONFLICT, provisional.subject());
     }
     if (checkVersions(result, values).isValid()) {
       for (Result.RangeRead range : result.ranges()) {
@@ -226,7 +226,10 @@ public final class StatefulValidator {
       }
     }
     Verdict reads = checkReads(proposal.contractId(), result, values);
-    return reads.isValid() ? decideRejection(result, values) : reads;
+    if (!reads.isValid()) {
+      return reads;
+    }
+    return isFailedDelta ? provisional : decideRejection(result, values);
   }
 
   private static Verdict decideRejection(Result result, List<@Nullable StateValue> values) {
