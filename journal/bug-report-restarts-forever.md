@@ -7,6 +7,7 @@ keys, and evicted its own first pages. The same mistake had three more forms, wh
 - `search` seeks a lot with a scan, which never ended behind about 80,000 later lots.
 - A page's work was stored under its last key, so each key that was inserted in its range restarted it.
 - Concurrent reports evicted each other's work in turn.
+- A proof of a list was refused as "more than one page" once its scan took a second or 1,000 block reads. It now continues as a reduction.
 
 A lookup of an integer with deltas also read a block in every request, and a scan without an end key returned no rows. No grain report has such a scan.
 

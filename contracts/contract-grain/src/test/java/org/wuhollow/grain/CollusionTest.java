@@ -14,6 +14,7 @@ import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.WeightUnit;
 import org.wuhollow.testsupport.ExpectedFailure;
@@ -137,6 +138,26 @@ class CollusionTest extends GrainTestBase {
         "commodity=corn",
         "grade=2",
         "unit=lb");
+  }
+
+  @Test
+  void loanOfAnEarlierVersionKeepsItsReceiptInAnAmendment() {
+    issueReceipt(2, "corn", "9");
+    invoke(
+        seller,
+        "request_loan bank=bank loan=L1 receipts=elevator/1 principal=100 account=main maturity=2030-06-01T00:00:00Z");
+    String key =
+        new LoanId(bank.organization().id(), seller.organization().id(), "L1").buildTermsKey();
+    LoanTerms terms = LoanTerms.decode(harness.findEntry(key).orElseThrow().value());
+    forgeRecord(key, terms.toVersionOne().withStatus(terms.status()).encode());
+
+    invoke(bank, "open_loan borrower=seller loan=L1 bank_account=main");
+    invoke(seller, "request_collateral_change bank=bank loan=L1 receipts=elevator/2,elevator/1");
+    invoke(bank, "approve_collateral_change borrower=seller loan=L1 amendment=1");
+    assertFields("get_receipt" + RECEIPT, "status=pledged");
+    invoke(seller, "repay_loan bank=bank loan=L1");
+
+    assertFields("get_receipt" + RECEIPT, "holder=seller", "status=live");
   }
 
   private static Receipt rewriteField(Receipt receipt, String field) {

@@ -44,8 +44,11 @@ final class PageSource implements ReportSource {
   /**
    * The progress of a reduction: it has added all candidates before {@code next}, in the order of
    * the index or else of the keys.
+   *
+   * @param sizeBytes the size of the values that the accumulator retains
    */
-  record Reduction(Object accumulator, ContractIndexes.Candidate next, boolean isIndexed) {}
+  record Reduction(
+      Object accumulator, ContractIndexes.Candidate next, boolean isIndexed, long sizeBytes) {}
 
   private final HistoricalState state;
   private final @Nullable ContractIndexes indexes;
@@ -165,7 +168,7 @@ final class PageSource implements ReportSource {
     return reduction != null && reduction.isIndexed() == isIndexed
         ? reduction
         : new Reduction(
-            initial, new ContractIndexes.Candidate(firstTerm, ByteString.EMPTY), isIndexed);
+            initial, new ContractIndexes.Candidate(firstTerm, ByteString.EMPTY), isIndexed, 0);
   }
 
   @SuppressWarnings("unchecked") // A reduction is resumed only by the handler that began it.
@@ -179,7 +182,8 @@ final class PageSource implements ReportSource {
         new Reduction(
             start.accumulator(),
             new ContractIndexes.Candidate(term, StateKeys.createSuccessor(key)),
-            start.isIndexed());
+            start.isIndexed(),
+            valueBytes);
     if (System.nanoTime() - startNanos
         > (state.isCurrent() ? MAX_CURRENT_REDUCTION_NANOS : MAX_PAGE_NANOS)) {
       isReductionTimedOut = true;
@@ -256,12 +260,47 @@ final class PageSource implements ReportSource {
   @Override
   public List<StateEntry> scanEntries(
       String keyPrefix, Predicate<String> keyFilter, Predicate<StateEntry> entryFilter) {
+    if (indexes == null) {
+      return scanAllEntries(keyPrefix, keyFilter, entryFilter);
+    }
     var collector = new EntryCollector(entryFilter);
     scanKeys(
         List.of(keyPrefix),
         key -> Optional.of(key).filter(keyFilter).flatMap(this::findEntry),
         collector);
     return collector.entries;
+  }
+
+  /** A proof has one page, so its scan continues across requests until that page is full. */
+  private List<StateEntry> scanAllEntries(
+      String keyPrefix, Predicate<String> keyFilter, Predicate<StateEntry> entryFilter) {
+    List<StateEntry> initial = new ArrayList<>();
+    Reduction start = startReduction(initial, "", false);
+    List<StateEntry> entries = getAccumulator(start, initial);
+    valueBytes = entries.stream().mapToLong(entry -> entry.value().length).sum();
+    visitKeys(
+        List.of(keyPrefix),
+        start.next().key(),
+        key -> {
+          Optional<StateEntry> entry =
+              Optional.of(key.toStringUtf8())
+                  .filter(keyFilter)
+                  .flatMap(this::findEntry)
+                  .filter(entryFilter);
+          if (entry.isPresent()) {
+            if (entries.size() == rowLimit || isBudgetSpent()) {
+              nextCursor = cursor.withPosition("", key);
+              return false;
+            }
+            entries.add(entry.get());
+            valueBytes += entry.get().value().length;
+          }
+          advanceReduction(start, "", key);
+          return true;
+        });
+    entries.forEach(
+        entry -> rowCursors.add(cursor.withPosition("", ByteString.copyFromUtf8(entry.key()))));
+    return List.copyOf(entries);
   }
 
   /** Visits the keys from the cursor to the end of the page. {@code keyPrefixes} is ascending. */
@@ -399,10 +438,11 @@ final class PageSource implements ReportSource {
     return indexes;
   }
 
+  /** Only its size ends the page of an attestation, which must be equal at all peers. */
   private boolean isBudgetSpent() {
     return valueBytes > MAX_PAGE_BYTES
-        || state.hasReadManyBlocks()
-        || System.nanoTime() - startNanos > MAX_PAGE_NANOS;
+        || (indexes != null
+            && (state.hasReadManyBlocks() || System.nanoTime() - startNanos > MAX_PAGE_NANOS));
   }
 
   /** Keeps the candidates that have their term at the page's height. */

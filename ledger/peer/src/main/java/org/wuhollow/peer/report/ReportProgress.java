@@ -79,6 +79,7 @@ final class ReportProgress {
         + scans.values().stream().mapToLong(RangeScan::estimateBytes).sum()
         + Stream.concat(keyRollbacks.values().stream(), totals.values().stream())
             .mapToLong(BlockRollback::estimateBytes)
-            .sum();
+            .sum()
+        + (reduction == null ? 0 : reduction.sizeBytes());
   }
 }

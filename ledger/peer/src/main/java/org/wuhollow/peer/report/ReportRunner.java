@@ -252,6 +252,7 @@ final class ReportRunner implements AutoCloseable {
             null,
             PageCursor.ofFirstPage(context.height(), context.blockTimeMs()),
             MAX_ROW_LIMIT);
+    source.resumeReduction(progress.reduction);
     ByteString value;
     boolean canContinue = false;
     try {
@@ -265,6 +266,7 @@ final class ReportRunner implements AutoCloseable {
               state,
               source);
     } catch (IndexNotReadyException e) {
+      progress.reduction = source.getReduction();
       canContinue = true;
       throw e;
     } finally {

@@ -70,6 +70,7 @@ class ReportProgressTest {
       return List.of(
           defineReport("list", (_, source) -> source.listEntries(List.of("open/"), 1_000)),
           defineReport("all", (context, _) -> context.scan("open/", "", 999)),
+          defineReport("filter", (_, source) -> source.scanEntries("open/", _ -> true, _ -> true)),
           defineReport("seek", (context, _) -> context.scan("open/", "open0", 1)),
           defineReport(
               "get",
@@ -138,16 +139,16 @@ class ReportProgressTest {
     ledger.commit(new TestTransaction(0, chain.getHeight() + 1).addDelta("open/z", 1));
 
     assertThat(repeatRequest(() -> runReport("list", 1))).isEqualTo("[open/z=5]");
-    var context = HeightContext.readContext(new BlockSource(() -> 1, ledger.get()::readBlock), 1);
-    assertThat(
-            repeatRequest(
-                () -> {
-                  try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
-                    return runner.computeAnswer(snapshot, createCall("list"), context);
-                  }
-                }))
-        .as("the answer of a proof")
-        .isEqualTo("[open/z=5]");
+    assertThat(repeatRequest(() -> computeAnswer("list", 1))).isEqualTo("[open/z=5]");
+  }
+
+  @Test
+  void answerOfAProofIsOnePageHoweverLongItsScan() throws Exception {
+    maxReadCount = 1_500;
+    commitKey("open/!");
+    commitKeys(30, RECORD);
+
+    assertThat(repeatRequest(() -> computeAnswer("filter", 2))).isEqualTo("[open/!=7, open/z=5]");
   }
 
   @Test
@@ -252,6 +253,14 @@ class ReportProgressTest {
         ReportRequest.newBuilder().setRowLimit(1).setHeight(height).setCall(createCall(report));
     try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
       return runner.runReport(snapshot, 1, request.build()).getValue();
+    }
+  }
+
+  private ByteString computeAnswer(String report, long height) {
+    var context =
+        HeightContext.readContext(new BlockSource(() -> 1, ledger.get()::readBlock), height);
+    try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
+      return runner.computeAnswer(snapshot, createCall(report), context);
     }
   }
 
