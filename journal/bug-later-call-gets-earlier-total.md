@@ -7,3 +7,6 @@
 **Cost.** A new request field. With an older SDK, such a total restarts after each block.
 
 **Test.** `LongReductionTest`. Not run on real processes.
+
+**Caused by this fix.** A tester (a model) saw a total over a million keys time out four times, since each repeat began again. A call that names the
+height continues the work, but nothing said so. The error now does, and `LongReductionTest` checks both.

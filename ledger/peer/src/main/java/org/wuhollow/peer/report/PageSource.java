@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -188,7 +189,11 @@ final class PageSource implements ReportSource {
         > (state.isCurrent() ? MAX_CURRENT_REDUCTION_NANOS : MAX_PAGE_NANOS)) {
       isReductionTimedOut = true;
       throw new IndexNotReadyException(
-          "reading the state at height " + state.getHeight() + ": at " + key.toStringUtf8());
+          String.format(
+              Locale.ROOT,
+              "reading the state at height %d: at %s (after a timeout, repeat the call with height %1$d to continue)",
+              state.getHeight(),
+              key.toStringUtf8()));
     }
   }
 

@@ -12,8 +12,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractDescriptor;
@@ -36,6 +37,8 @@ import org.wuhollow.protocol.ReportResponse;
 /** A total over the current state that takes longer than one request. */
 class LongReductionTest {
   private static final class CountingContract implements Contract {
+    int startCount;
+
     @Override
     public ContractDescriptor getDescriptor() {
       return new ContractDescriptor(
@@ -63,11 +66,11 @@ class LongReductionTest {
 
     @Override
     public List<Report> getReports() {
-      return List.of(new Report("count", List.of(), CountingContract::countEntries));
+      return List.of(new Report("count", List.of(), this::countEntries));
     }
 
     /** The first entry uses up the request's time. */
-    private static void countEntries(ContractContext context, ReportSource source) {
+    private void countEntries(ContractContext context, ReportSource source) {
       AtomicInteger total =
           source.reduceEntries(
               "term",
@@ -75,6 +78,7 @@ class LongReductionTest {
               new AtomicInteger(),
               (count, _) -> {
                 if (count.incrementAndGet() == 1) {
+                  startCount++;
                   Uninterruptibles.sleepUninterruptibly(
                       Duration.ofNanos(PageSource.MAX_CURRENT_REDUCTION_NANOS + 1));
                 }
@@ -83,8 +87,12 @@ class LongReductionTest {
     }
   }
 
-  @Test
-  void totalContinuesAtItsFirstHeightWhileBlocksArrive(@TempDir Path directory) throws Exception {
+  /** A later call continues the work too if it names the height. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void totalContinuesAtItsFirstHeightWhileBlocksArrive(boolean isNewCall, @TempDir Path directory)
+      throws Exception {
+    var contract = new CountingContract();
     try (TestLedger ledger = TestLedger.openInMemory(new TestChain());
         var initialValues =
             new InitialValues(directory, directory, ByteString.EMPTY, Runnable::run, () -> false);
@@ -99,29 +107,35 @@ class LongReductionTest {
                     Runnable::run,
                     () -> false),
                 initialValues,
-                List.of(new CountingContract()),
+                List.of(contract),
                 () -> Instant.EPOCH)) {
       ledger.commit(new TestTransaction(1, 5).addWrite("open/a", 1).addWrite("open/b", 1));
       assertThatThrownBy(() -> runReport(ledger, runner, 1))
           .hasMessageContaining("building the index");
-      assertThatThrownBy(() -> runReport(ledger, runner, 1)).hasMessageContaining("at height 1");
+      assertThatThrownBy(() -> runReport(ledger, runner, 1))
+          .hasMessageContaining("at height 1")
+          .hasMessageContaining("after a timeout, repeat the call with height 1");
       ledger.commit(new TestTransaction(2, 5).addRead("open/c", 0).addWrite("open/c", 1));
 
-      ReportResponse laterResponse = completeReport(ledger, runner, 2);
-      ReportResponse response = completeReport(ledger, runner, 1);
+      ReportResponse laterResponse = completeReport(ledger, runner, createRequest(2));
+      ReportResponse response =
+          isNewCall
+              ? completeReport(ledger, runner, createRequest(3).setHeight(1))
+              : completeReport(ledger, runner, createRequest(1));
 
       assertThat(laterResponse.getHeight()).as("the height of a later call").isEqualTo(2);
       assertThat(laterResponse.getValue().toStringUtf8()).isEqualTo("3");
       assertThat(response.getHeight()).isEqualTo(1);
       assertThat(response.getValue().toStringUtf8()).isEqualTo("2");
+      assertThat(contract.startCount).as("the totals that began at the first entry").isEqualTo(2);
     }
   }
 
   private static ReportResponse completeReport(
-      TestLedger ledger, ReportRunner runner, long callId) {
+      TestLedger ledger, ReportRunner runner, ReportRequest.Builder request) {
     for (int attempt = 0; attempt < 5; attempt++) {
       try {
-        return runReport(ledger, runner, callId);
+        return runReport(ledger, runner, request);
       } catch (IndexNotReadyException _) {
         // The next attempt continues the work.
       }
@@ -130,15 +144,20 @@ class LongReductionTest {
   }
 
   private static ReportResponse runReport(TestLedger ledger, ReportRunner runner, long callId) {
+    return runReport(ledger, runner, createRequest(callId));
+  }
+
+  private static ReportResponse runReport(
+      TestLedger ledger, ReportRunner runner, ReportRequest.Builder request) {
     try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
-      return runner.runReport(
-          snapshot,
-          1,
-          ReportRequest.newBuilder()
-              .setRowLimit(1)
-              .setCallId(callId)
-              .setCall(ReportCall.newBuilder().setContract("test").setReport("count"))
-              .build());
+      return runner.runReport(snapshot, 1, request.build());
     }
+  }
+
+  private static ReportRequest.Builder createRequest(long callId) {
+    return ReportRequest.newBuilder()
+        .setRowLimit(1)
+        .setCallId(callId)
+        .setCall(ReportCall.newBuilder().setContract("test").setReport("count"));
   }
 }
