@@ -94,6 +94,27 @@ class BackupVerificationTest extends PeerNetworkTestBase {
   }
 
   @Test
+  void damagedReferenceRunIsReplacedInTheBackupAndNotCopiedFromThePeer() throws Exception {
+    // A stop writes the reference index.
+    stopPeer(leaf);
+    startPeer(leaf);
+    commitBlocks(0);
+    createBackup();
+    Path directory = backup.getDataDirectory().resolve("reference-index");
+    Path copy = directory.resolve(LocalFileSystem.INSTANCE.listNames(directory).getFirst());
+    Path original = peer.path().resolve(backup.path().relativize(copy));
+
+    flipBit(copy, 5_000);
+    createBackup();
+    assertThat(copy).hasSameBinaryContentAs(original);
+
+    flipBit(copy, 5_000);
+    flipBit(original, 5_000);
+    createBackup();
+    assertThat(copy).doesNotExist();
+  }
+
+  @Test
   void backupIsRepeatedAfterItsFirstWriteFailed() throws Exception {
     Files.createFile(Files.createDirectory(backup.path()).resolve("backup-organization.tmp"));
 

@@ -312,6 +312,11 @@ public final class Auditor {
   }
 
   private void checkRequiredHeight(PeerLedger peer) {
+    peer.findUnfinishedCommand()
+        .ifPresent(
+            command ->
+                findings.addFailure(
+                    peer.name(), null, "'wuhollow " + command + "' did not finish; run it again"));
     try {
       long requiredHeight = Math.max(peer.readRequiredHeight(), states.getHeight(peer.name()));
       if (peer.getHeight() < requiredHeight) {

@@ -178,6 +178,21 @@ class StoredCopiesTest extends AuditTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"backup-organization", "data/restore-unfinished"})
+  void unfinishedBackupOrRestoreFails(String startMarker) throws IOException {
+    Path copy = cluster.resolve("nodes/archiving");
+    if (startMarker.startsWith("backup")) {
+      Files.delete(copy.resolve("node.yaml"));
+    }
+    Files.createFile(copy.resolve(startMarker));
+
+    assertThat(Auditor.audit(AuditOptions.of(copy)).failures())
+        .singleElement()
+        .asString()
+        .contains("did not finish");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void backupBelowItsRecordedHeightFails(boolean hasMarker) throws IOException {
     Path backup = cluster.resolve("nodes/archiving");

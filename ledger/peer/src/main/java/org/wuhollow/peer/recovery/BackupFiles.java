@@ -12,6 +12,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.peer.reference.HeightSpan;
+import org.wuhollow.peer.reference.RunVerifier;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
@@ -101,11 +102,17 @@ final class BackupFiles {
     }
   }
 
-  /** Copies the new index files, and deletes those whose heights a merged one covers. */
+  /**
+   * Copies the index files that are new or damaged, and deletes those whose heights a merged one
+   * covers. It omits a file that is damaged at the source, since a restored peer fills the gap.
+   */
   void updateReferenceIndex(Path sourceData, Path targetData)
       throws IOException, InterruptedException {
     Path source = sourceData.resolve(REFERENCE_INDEX_NAME);
     Path target = targetData.resolve(REFERENCE_INDEX_NAME);
+    for (String name : listNames(target, ".run")) {
+      deleteRunIfDamaged(target, name);
+    }
     for (int attempt = 1; !copyNewIndexFiles(source, target); attempt++) {
       if (attempt == MAX_ATTEMPTS) {
         throw new IOException("the files in " + source + " change faster than they are copied");
@@ -138,12 +145,21 @@ final class BackupFiles {
       try {
         if (!Files.exists(target.resolve(name))) {
           copyFile(source.resolve(name), target.resolve(name));
+          deleteRunIfDamaged(target, name);
         }
       } catch (NoSuchFileException merged) {
         isComplete = false;
       }
     }
     return isComplete;
+  }
+
+  private static void deleteRunIfDamaged(Path directory, String name)
+      throws IOException, InterruptedException {
+    HeightSpan span = HeightSpan.parseFileName(name).orElse(null);
+    if (span != null) {
+      RunVerifier.deleteIfDamaged(FILE_SYSTEM, directory.resolve(name), span);
+    }
   }
 
   /** An index file is named FIRST-LAST.run, with heights of a fixed width. */

@@ -18,16 +18,25 @@ record RunHeader(Owner owner, long holderCount, long filterCapacity) {
   record Owner(Hash networkId, int organizationId) {}
 
   static RunHeader read(PageFile file, Owner owner) throws IOException {
+    RunHeader header = read(file);
+    if (!owner.equals(header.owner)) {
+      throw new DamagedRunException(file, "it belongs to another network or organization");
+    }
+    return header;
+  }
+
+  static RunHeader read(PageFile file) throws IOException {
     ByteBuffer page = file.readPages(0, 1);
     if (page.getInt() != MAGIC || page.getInt() != VERSION) {
       throw new DamagedRunException(file, "expected the header WHRF, version " + VERSION);
     }
-    var header = new RunHeader(owner, page.getLong(), page.getLong());
+    long holderCount = page.getLong();
+    long filterCapacity = page.getLong();
     byte[] networkId = new byte[Hash.BYTES];
     page.get(networkId);
-    if (!owner.equals(new Owner(Hash.fromBytes(networkId), page.getInt()))) {
-      throw new DamagedRunException(file, "it belongs to another network or organization");
-    }
+    var header =
+        new RunHeader(
+            new Owner(Hash.fromBytes(networkId), page.getInt()), holderCount, filterCapacity);
     if (header.holderCount < 0
         || header.filterCapacity < header.holderCount
         || header.countPages() != file.countPages()) {

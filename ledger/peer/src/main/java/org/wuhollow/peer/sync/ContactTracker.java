@@ -11,6 +11,14 @@ final class ContactTracker {
   /** After this long without contact, the peer asks more nodes than usual. */
   private static final long SEARCH_DELAY_MS = 5_000;
 
+  /**
+   * While its delegate is ready, a peer waits for its next regular probe, and asks the orderers
+   * last, since each would otherwise have a connection to every idle peer.
+   */
+  private static final long DELEGATED_PEER_SEARCH_DELAY_MS = 11_000;
+
+  private static final long DELEGATED_ORDERER_SEARCH_DELAY_MS = 15_000;
+
   static final long CONTACT_TIMEOUT_MS = 20_000;
 
   private final LocalPeer peer;
@@ -39,8 +47,12 @@ final class ContactTracker {
     lastContactMs = clockMs.getAsLong();
   }
 
-  boolean shouldSearch() {
-    return getSilenceMs() > SEARCH_DELAY_MS;
+  boolean shouldSearchPeers(boolean isDelegated) {
+    return getSilenceMs() > (isDelegated ? DELEGATED_PEER_SEARCH_DELAY_MS : SEARCH_DELAY_MS);
+  }
+
+  boolean shouldSearchOrderers(boolean isDelegated) {
+    return getSilenceMs() > (isDelegated ? DELEGATED_ORDERER_SEARCH_DELAY_MS : SEARCH_DELAY_MS);
   }
 
   boolean isCutOff() {

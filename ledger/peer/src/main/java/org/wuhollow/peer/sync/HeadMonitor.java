@@ -106,8 +106,11 @@ final class HeadMonitor {
 
   private void searchForeignPeers() {
     isCertificateAccepted = client.isOwnCertificateAccepted();
-    if (contact.shouldSearch()) {
+    boolean isDelegated = scheduler.getTimeMs() < delegationEndMs;
+    if (contact.shouldSearchOrderers(isDelegated)) {
       configuration.getOrderers().forEach(orderer -> checkOrderer(orderer.getId()));
+    }
+    if (contact.shouldSearchPeers(isDelegated)) {
       plan.takeNextForeignPeerIds(SEARCH_PEER_COUNT).forEach(this::checkPeer);
     } else if (!comparator.listMismatches().isEmpty()) {
       plan.takeNextForeignPeerIds(Math.min(SEARCH_PEER_COUNT, comparator.listMismatches().size()))
@@ -182,9 +185,6 @@ final class HeadMonitor {
                     HeadRequest.newBuilder(),
                     head -> {
                       source.recordHead(delegateId, head);
-                      if (head.response().getIsCurrent()) {
-                        recordAnswerAsContact();
-                      }
                       // A peer that lags as much as its delegate has nothing to add.
                       if (head.response().getIsCurrent() || !readiness.isReady()) {
                         delegationEndMs = scheduler.getTimeMs() + 2 * SLOW_INTERVAL_MS;

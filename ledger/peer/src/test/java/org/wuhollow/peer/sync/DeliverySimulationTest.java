@@ -214,6 +214,36 @@ class DeliverySimulationTest {
   }
 
   @Test
+  void peersThatAreNotReportersNoticeAnIsolationAsSoonAsTheReporter() {
+    DeliverySimulation network = startNetwork(64);
+    network.isIdle = true;
+    network.events.runFor(30_000);
+    assertThat(network.peers).allMatch(peer -> peer.node.isReady);
+
+    network.peers.stream().skip(4).forEach(peer -> peer.stop(true));
+    network.orderers.forEach(orderer -> orderer.isDown = true);
+    network.events.runFor(ContactTracker.CONTACT_TIMEOUT_MS + 5_000);
+
+    assertThat(network.peers).noneMatch(peer -> peer.node.isReady);
+  }
+
+  @Test
+  void idlePeersStayReadyWhileOnlyTheOrderersOrOnlyPeersAnswer() {
+    for (boolean areOrderersDown : List.of(false, true)) {
+      DeliverySimulation network = startNetwork(64);
+      network.isIdle = true;
+      network.orderers.forEach(orderer -> orderer.isDown = areOrderersDown);
+      network.peers.stream().skip(areOrderersDown ? 32 : 4).forEach(peer -> peer.stop(true));
+
+      assertThat(
+              network.events.runUntil(
+                  () -> network.peers.stream().limit(4).anyMatch(peer -> !peer.node.isReady),
+                  90_000))
+          .isFalse();
+    }
+  }
+
+  @Test
   void nextPeerReportsWhenTheReporterDies() {
     DeliverySimulation network = startNetwork(64);
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.wuhollow.audit.format.AtomicFiles;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Decoder;
@@ -15,6 +16,8 @@ import org.wuhollow.audit.format.Decoder;
  * @param syncedHeight the last height in its offset files, before the logs were listed
  */
 public record PeerLedger(String name, Path directory, long syncedHeight, List<BlockLog> logs) {
+  private static final String BACKUP_MARKER_NAME = "backup-complete-1";
+
   /**
    * Finds the peers of a cluster's directory, or the one peer whose directory or backup this is.
    */
@@ -45,7 +48,21 @@ public record PeerLedger(String name, Path directory, long syncedHeight, List<Bl
 
   /** Returns the height that the offset files and a backup's marker require of the log. */
   public long readRequiredHeight() throws IOException {
-    return Math.max(syncedHeight, readHeight(directory.resolve("backup-complete-1")));
+    return Math.max(syncedHeight, readHeight(directory.resolve(BACKUP_MARKER_NAME)));
+  }
+
+  /**
+   * Returns the command, "backup" or "restore", that began to fill the directory and did not
+   * finish.
+   */
+  public Optional<String> findUnfinishedCommand() {
+    if (Files.exists(directory.resolve("backup-organization"))
+        && !Files.exists(directory.resolve(BACKUP_MARKER_NAME))) {
+      return Optional.of("backup");
+    }
+    return Files.exists(directory.resolve("data/restore-unfinished"))
+        ? Optional.of("restore")
+        : Optional.empty();
   }
 
   /** Returns the offset files that lack entries of a sealed segment. */

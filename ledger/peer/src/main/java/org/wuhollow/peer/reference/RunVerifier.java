@@ -1,0 +1,29 @@
+package org.wuhollow.peer.reference;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.storage.FileSystem;
+
+/** Verifies a copy of a run that no index has open. */
+public final class RunVerifier {
+  private RunVerifier() {}
+
+  /** Deletes the file if it has the wrong size, or a page that fails its checksum. */
+  public static void deleteIfDamaged(FileSystem fileSystem, Path path, HeightSpan span)
+      throws IOException, InterruptedException {
+    try (var file = new PageFile(fileSystem, path, fileSystem.openForReading(path), span)) {
+      var run = new ReferenceRun(file, RunHeader.read(file));
+      while (!run.isVerified()) {
+        run.verifyNextPages();
+      }
+    } catch (DamagedRunException e) {
+      // An interrupt makes a read fail too.
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      LoggerFactory.getLogger(RunVerifier.class).warn("{}. Deleting it.", e.getMessage());
+      fileSystem.deleteIfExists(path);
+    }
+  }
+}
