@@ -262,8 +262,9 @@ class BadInputTest {
       ByteString flags =
           Stream.generate(() -> blocks.next().getFlags())
               .filter(candidate -> candidate.byteAt(0) != ValidityFlag.VALID_VALUE)
-              // The other tests leave the records of their rejections.
+              // The other tests leave their rejections, and the copies that a client resubmitted.
               .filter(candidate -> candidate.byteAt(0) != ValidityFlag.REJECTED_VALUE)
+              .filter(candidate -> candidate.byteAt(0) != ValidityFlag.DUPLICATE_VALUE)
               .findFirst()
               .orElseThrow();
       assertThat(flags.toByteArray())
