@@ -267,7 +267,8 @@ final class BlockReceiver implements LocalPeer {
       return new Failed(Reason.UNAVAILABLE, "this peer is halted");
     }
     renewConfigurationLease();
-    if (needsConfirmation(block.getSignedHeader())
+    boolean needsConfirmation = needsConfirmation(block.getSignedHeader());
+    if (needsConfirmation
         && !history.confirmBlock(
             verifier.getHeight() + 1,
             BlockHeader.computeHash(block.getSignedHeader().getHeader()))) {
@@ -280,7 +281,11 @@ final class BlockReceiver implements LocalPeer {
       verified = verifier.verifyNextBlock(block);
     } catch (InvalidBlockException e) {
       if (!discardedChains.mayBeDiscarded(block.getSignedHeader())) {
-        forkDetector.checkHeader(block.getSignedHeader());
+        if (needsConfirmation) {
+          forkDetector.checkConfirmedHeader(block.getSignedHeader());
+        } else {
+          forkDetector.checkHeader(block.getSignedHeader());
+        }
       }
       return new Failed(Reason.INVALID_BLOCK, String.valueOf(e.getMessage()));
     }

@@ -48,6 +48,9 @@ public final class ForkDetector {
     }
   }
 
+  /** {@code nodeId} has shown the header as its head, unless it is 0. */
+  private record Origin(int nodeId, boolean isConfirmed) {}
+
   private final Supplier<NetworkConfiguration> latestConfiguration;
   private final BlockLookup storedBlocks;
   private final Consumer<Halt> onProof;
@@ -86,14 +89,23 @@ public final class ForkDetector {
 
   /** Takes an unverified header, and checks its signatures only if it conflicts. */
   void checkHeader(SignedHeader signed) {
-    checkHead(0, signed);
+    checkHeader(new Origin(0, false), signed);
+  }
+
+  /** As {@link #checkHeader(SignedHeader)}, for a block that a correct node has confirmed. */
+  void checkConfirmedHeader(SignedHeader signed) {
+    checkHeader(new Origin(0, true), signed);
   }
 
   /**
-   * As {@link #checkHeader}, for the head of {@code nodeId}. An orderer that shows a header counts
-   * as its signer, since headers of release 0.2.0 have only f + 1 signatures.
+   * As {@link #checkHeader(SignedHeader)}, for the head of {@code nodeId}. An orderer that shows a
+   * header counts as its signer, since headers of release 0.2.0 have only f + 1 signatures.
    */
   void checkHead(int nodeId, SignedHeader signed) {
+    checkHeader(new Origin(nodeId, false), signed);
+  }
+
+  private void checkHeader(Origin origin, SignedHeader signed) {
     BlockHeader header;
     try {
       header = BlockHeader.decode(signed.getHeader());
@@ -103,14 +115,14 @@ public final class ForkDetector {
     Hash previousHash = blockHashByHeight.get(header.height() - 1);
     Hash blockHash = blockHashByHeight.get(header.height());
     if (previousHash != null || blockHash != null) {
-      compareHashes(nodeId, signed, header, previousHash, blockHash);
+      compareHashes(origin, signed, header, previousHash, blockHash);
     } else if (blockHashByHeight.higherKey(header.height()) != null) {
       storedBlocks.readBlock(
           header.height(),
           stored -> {
             ByteString local = stored.getBlock().getSignedHeader().getHeader();
             compareHashes(
-                nodeId,
+                origin,
                 signed,
                 header,
                 BlockHeader.decode(local).previousHash(),
@@ -120,29 +132,30 @@ public final class ForkDetector {
   }
 
   private void compareHashes(
-      int nodeId,
+      Origin origin,
       SignedHeader signed,
       BlockHeader header,
       @Nullable Hash previousHash,
       @Nullable Hash blockHash) {
     Hash otherHash = BlockHeader.computeHash(signed.getHeader());
     if (previousHash != null && !previousHash.equals(header.previousHash())) {
-      recordConflict(nodeId, signed, header.height() - 1, previousHash, header.previousHash());
+      recordConflict(origin, signed, header.height() - 1, previousHash, header.previousHash());
     } else if (blockHash != null && !blockHash.equals(otherHash)) {
-      recordConflict(nodeId, signed, header.height(), blockHash, otherHash);
+      recordConflict(origin, signed, header.height(), blockHash, otherHash);
     }
   }
 
   private synchronized void recordConflict(
-      int nodeId, SignedHeader signed, long height, Hash localHash, Hash otherHash) {
+      Origin origin, SignedHeader signed, long height, Hash localHash, Hash otherHash) {
     if (isProven) {
       return;
     }
     NetworkConfiguration configuration = latestConfiguration.get();
     if (HeaderSigners.reachThreshold(configuration, signed)) {
       isProven =
-          countWitnesses(configuration, nodeId, signed)
-              >= configuration.computeGrowthSafeThreshold();
+          origin.isConfirmed()
+              || countWitnesses(configuration, origin.nodeId(), signed)
+                  >= configuration.computeGrowthSafeThreshold();
       if (!isProven && fork != null) {
         return;
       }

@@ -705,6 +705,31 @@ class SynchronizerTest {
     waitUntil("the peer halts", () -> ledger.get().findHalt().isPresent());
   }
 
+  /** The heads of the longer chain are too high to conflict with this peer's blocks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockWithTwoSignaturesThatDoesNotLinkHaltsThePeerOnlyIfItIsConfirmed(boolean isConfirmed)
+      throws Exception {
+    closePeer();
+    chain = TestChain.createWithRulesVersion(2);
+    scheduler = new SimulatedSyncScheduler(chain);
+    network = scheduler.getNetwork();
+    createPeer();
+    appendBlocks(3);
+    startCurrentPeer();
+    restartPeer();
+    appendBlocks(1);
+    Block otherBlock = retainTwoSignatures(createOtherChain(4).getBlock(4));
+    network.getNode(PARENT_ID).blockFilter = _ -> otherBlock;
+
+    // HistorySource.NONE confirms every block, and history only those of this peer's chain.
+    synchronizer.start(isConfirmed ? HistorySource.NONE : history);
+
+    waitUntil(
+        "the start ends", () -> ledger.get().isReady() || ledger.get().findHalt().isPresent());
+    assertThat(ledger.get().findHalt().isPresent()).isEqualTo(isConfirmed);
+  }
+
   @Test
   void clockFarAheadAtTheEndOfAHaltDelaysNoLaterStart() throws Exception {
     appendBlocks(3);
