@@ -7,10 +7,11 @@
 
 **Fix.** After a start, `HeaderScrubber` reads the sealed segments in the background and reports damage to the existing repair. Once each damaged
 block of a segment has a copy, it rewrites the segment. It drops the records of pruned blocks, which no orderer may have.
+A tester (a model) found that the first version missed a damaged file header, which no read checks.
 
 **Rejected.** Pruning up to the damage deletes intact blocks. Letting the audit read `repaired/` still leaves unread damage.
 
 **Cost.** One read of the retained headers per start, and a pause of the event loop for the rewrite of at most 4 MiB by default. Neither was measured.
 A single orderer has no source for the copy, and keeps the damage.
 
-**Test.** `RecoveryTest.damagedHeaderThatNobodyReadsIsReplacedAfterAStart`.
+**Tests.** `RecoveryTest` (`damagedHeaderThatNobodyReads*`, `damagedFileHeader*`).

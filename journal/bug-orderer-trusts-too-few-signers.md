@@ -20,6 +20,9 @@
   So an orderer's own decision confirms a block.
 - If four members run seven orderers, the signers and one peer per member can be fewer than five. So a peer counts as all orderers of its member.
 
+A tester (a model) found a third on real processes: only a block's two signers held it, the others had pruned it, and an emptied orderer waited
+forever. It now skips such blocks after 10 s, as it skips those that all have pruned (`emptyOrdererSkipsBlocksThatOnlyTheirTwoSignersHold`).
+
 An orderer also reads a peer's range to its end and asks the next peer at once, since most blocks now need several peers.
 
 **Rejected.** Following the hash chain down from a header with a quorum needs all later headers before the first block is stored.

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -372,6 +373,18 @@ public final class SegmentedLog implements AutoCloseable {
     NavigableSet<Long> present = sealedSegments.listFirstIndexes();
     listSegmentFirstIndexes().forEach(present::remove);
     return present.ceiling(index) != null;
+  }
+
+  /** Reads of a sealed segment do not check its file header. Returns false without the file. */
+  public boolean hasIntactFileHeader(long segment) throws IOException {
+    Path path = SegmentFormat.getLogPath(sealedSegments.locate(segment), segment);
+    try (FileHandle file = fileSystem.openForReading(path)) {
+      return file.getSize() >= SegmentFormat.FILE_HEADER_BYTES
+          && ByteBuffer.wrap(file.readBytes(0, SegmentFormat.FILE_HEADER_BYTES))
+              .equals(SegmentFormat.encodeFileHeader(SegmentFormat.LOG_MAGIC));
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   public boolean isArchived(long segment) {

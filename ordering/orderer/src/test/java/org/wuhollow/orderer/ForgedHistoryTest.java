@@ -117,19 +117,7 @@ class ForgedHistoryTest {
   void blocksOfTwoSignersNeedAThirdWitnessOrTheOwnDecision(boolean hasDecisions) {
     cluster.startAll().crash(3);
     cluster.orderBlocks(1, 100, 0);
-    cluster.filter =
-        (senderId, recipientId, message) -> {
-          List<Block> blocks = message.getBlockResponse().getBlocksList();
-          if (blocks.stream().allMatch(each -> each.getSignedHeader().getSignaturesCount() == 2)) {
-            return true;
-          }
-          OrdererMessage.Builder earlier = message.toBuilder();
-          earlier.getBlockResponseBuilder().clearBlocks();
-          blocks.forEach(
-              each -> earlier.getBlockResponseBuilder().addBlocks(signBlock(each, 1, 2)));
-          cluster.send(senderId, recipientId, earlier.build());
-          return false;
-        };
+    serveBlocksOfTwoSigners();
     cluster.events.runFor(2_000);
     cluster.crash(4);
     if (!hasDecisions) {
@@ -144,6 +132,40 @@ class ForgedHistoryTest {
       cluster.start(4);
     }
     cluster.waitUntil(() -> cluster.getHeight(3) == cluster.chain.size());
+  }
+
+  @Test
+  void emptyOrdererSkipsBlocksThatOnlyTheirTwoSignersHold() {
+    for (int id = 1; id <= 4; id++) {
+      startOrderer(id, id <= 2 ? 1_000 : 2);
+    }
+    cluster.orderBlocks(1, 100, 2_000);
+    List.of(1, 2, 3, 4).forEach(id -> cluster.orderers.get(4).reportPeerHeight(id, 100));
+    cluster.events.runFor(10_000);
+    assertThat(cluster.orderers.get(4).getBlockSource().getFirstHeight()).isGreaterThan(1);
+    serveBlocksOfTwoSigners();
+    eraseThirdOrderer();
+
+    cluster.start(3);
+
+    cluster.waitUntil(() -> cluster.getHeight(3) == cluster.chain.size());
+  }
+
+  /** Gives each fetched block the signatures of the orderers 1 and 2, as 0.2.0 could have. */
+  private void serveBlocksOfTwoSigners() {
+    cluster.filter =
+        (senderId, recipientId, message) -> {
+          List<Block> blocks = message.getBlockResponse().getBlocksList();
+          if (blocks.stream().allMatch(each -> each.getSignedHeader().getSignaturesCount() == 2)) {
+            return true;
+          }
+          OrdererMessage.Builder earlier = message.toBuilder();
+          earlier.getBlockResponseBuilder().clearBlocks();
+          blocks.forEach(
+              each -> earlier.getBlockResponseBuilder().addBlocks(signBlock(each, 1, 2)));
+          cluster.send(senderId, recipientId, earlier.build());
+          return false;
+        };
   }
 
   private void damageSegment(String logName, int segmentIndex) throws IOException {

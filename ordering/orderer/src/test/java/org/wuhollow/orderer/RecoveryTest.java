@@ -269,6 +269,23 @@ class RecoveryTest {
     assertServesRetainedBlocks(cluster, 2);
   }
 
+  @Test
+  void damagedFileHeaderOfAnOldSegmentIsReplacedAfterAStart() throws IOException {
+    SimulatedCluster cluster = startWithSmallSegments("bft", 4, 1);
+    cluster.orderBlocks(1, 30, BUNDLE_BYTES);
+    cluster.events.runFor(2_000);
+    cluster.crash(2);
+    Path segment = listSegments(cluster, "headers").getFirst();
+    cluster.disks.get(2).flipBit(segment, 1);
+
+    cluster.start(2);
+    cluster.events.runFor(5_000);
+
+    try (var file = cluster.disks.get(2).openForReading(segment)) {
+      assertThat(file.readBytes(0, 4)).containsExactly('W', 'H', 'L', 'G');
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"payloads", "headers"})
   void damagedTailIsFetchedAgainAtStart(String logName) throws IOException {

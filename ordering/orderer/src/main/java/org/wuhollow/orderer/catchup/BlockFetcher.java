@@ -51,6 +51,9 @@ public final class BlockFetcher {
   /** A running orderer sends its status at least once a second. */
   private static final long MAX_STATUS_AGE_MS = 1_500;
 
+  /** How long orderers and peers get to confirm the next block before it may be skipped. */
+  private static final long WITNESS_TIMEOUT_MS = 10_000;
+
   private static final long MIN_BACKOFF_MS = 500;
   private static final long MAX_BACKOFF_MS = 8_000;
   private static final int MAX_DAMAGED_HEIGHTS = 64;
@@ -106,6 +109,9 @@ public final class BlockFetcher {
   private int repairRequestCount;
   private long progressTimeMs;
   private long lastSeenHeight;
+
+  /** When a block first lacked witnesses at the store's height. */
+  private long unconfirmedTimeMs;
 
   /**
    * Creates a fetcher without sources.
@@ -196,6 +202,9 @@ public final class BlockFetcher {
   }
 
   private void requestNextBlocks(List<Source> ahead) {
+    if (trySkipUnconfirmedBlocks(ahead)) {
+      return;
+    }
     List<Source> idle = new ArrayList<>(ahead);
     while (true) {
       List<BlockRequest> ranges = listPendingRanges();
@@ -224,6 +233,29 @@ public final class BlockFetcher {
           holder.get(),
           createRequest(startHeight).setMaxBlockCount((int) (endHeight - startHeight)).build());
     }
+  }
+
+  /**
+   * Too few orderers can hold the next block to confirm it, since others have pruned it. Asks for
+   * the blocks that enough of them hold then, and returns whether it did.
+   */
+  private boolean trySkipUnconfirmedBlocks(List<Source> idle) {
+    List<Source> running =
+        sources.values().stream()
+            .filter(source -> !isSilent(source) && source.height > store.getHeight())
+            .toList();
+    if (running.stream().noneMatch(this::isUnconfirmed)
+        || getTimeMs() - unconfirmedTimeMs < WITNESS_TIMEOUT_MS
+        || !includesCorrectOrderer(running, getLatestConfiguration())) {
+      return false;
+    }
+    long startHeight = findCommonHeight(running);
+    if (startHeight <= store.getHeight() + 1) {
+      return false;
+    }
+    idle.forEach(
+        source -> sendRequest(source, createRequest(startHeight).setAllowsGap(true).build()));
+    return true;
   }
 
   /** Returns the awaited and the early ranges, in ascending order. */
@@ -388,6 +420,9 @@ public final class BlockFetcher {
         return false;
       }
       if (lacksWitness(header, block)) {
+        if (sources.values().stream().noneMatch(this::isUnconfirmed)) {
+          unconfirmedTimeMs = getTimeMs();
+        }
         boolean isRepeated = isUnconfirmed(source);
         source.unconfirmedAtHeight = store.getHeight();
         return !isRepeated;

@@ -115,6 +115,7 @@ final class HeaderScrubber {
 
   private void readSegment(long segment, long endHeight, Findings findings) {
     try {
+      findings.isDamaged = segment < endHeight && !log.hasIntactFileHeader(segment);
       for (long height = segment;
           height < endHeight && findings.missingHeights.size() < MAX_MISSING_COUNT;
           height++) {
@@ -125,7 +126,7 @@ final class HeaderScrubber {
           }
         }
       }
-    } catch (UncheckedIOException e) {
+    } catch (IOException | UncheckedIOException e) {
       LOG.warn("Cannot check the headers from height {}: {}", segment, e.getMessage());
       findings.isDamaged = false;
     }
