@@ -634,6 +634,12 @@ test("an export has reversals, and marks text that a spreadsheet would convert",
   assert.match(await exportCsv(page), /reversals,bank1,trader1,'007,main,1\.50,USD,requested,'1-2/);
 });
 
+test("the export of a daily position names its day", async () => {
+  await issueReceipts([9014]);
+  const page = await openConsole("warehouse1", "Stock");
+  assert.match(await exportCsv(page), /start,end,.*\r\n([\d-]{10}T00:00:00Z,){2}warehouse1,/);
+});
+
 test("the export of an empty list has a byte order mark and a header", async () => {
   const page = await openConsole("warehouse1", "Loans");
   assert.match(await exportCsv(page), /^\ufeffbank,loan,borrower,status,[a-z_,]+\r\n$/);

@@ -36,7 +36,7 @@ function formatCell(name, value) {
     name === "serial" ||
     DECIMAL_FIELD_NAMES.has(name) ||
     // A year after 9999 starts with a plus sign.
-    (TIME_FIELD_NAMES.has(name) && !text.startsWith("+"));
+    ((TIME_FIELD_NAMES.has(name) || name === "start" || name === "end") && !text.startsWith("+"));
   const escaped = text.replace(/(?<=[,;\t\r\n])(?="*[=+\-@])/g, "'");
   const literal = isTyped || INERT_TEXT.test(text) ? escaped : `'${escaped}`;
   return /[",\r\n]/.test(literal) ? `"${literal.replaceAll('"', '""')}"` : literal;

@@ -23,7 +23,8 @@ export async function exportReports(openApi, paths, filters) {
       }
       /** @type {Schemas["ReportPage"] & {rows: Record<string, unknown>[]}} */
       const page = await fetchJson(path, { ...query, cursor });
-      rows.push(...page.rows.map((row) => ({ ...origin, ...row })));
+      const day = page.start && { start: page.start, end: page.end };
+      rows.push(...page.rows.map((row) => ({ ...origin, ...day, ...row })));
       [height, cursor] = [page.height, page.next_cursor];
     } while (cursor);
   }

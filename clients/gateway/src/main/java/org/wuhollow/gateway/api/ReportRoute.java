@@ -55,10 +55,7 @@ final class ReportRoute {
   }
 
   private static ObjectNode describePage(ReportPage page) {
-    ObjectNode json =
-        Json.createObject()
-            .put("height", Long.toString(page.height()))
-            .putRawValue("rows", Json.extractArray(page.json(), "rows"));
+    ObjectNode json = Json.extractMembers(page.json()).put("height", Long.toString(page.height()));
     return page.isLast() ? json : json.put("next_cursor", page.nextCursor());
   }
 }

@@ -80,23 +80,21 @@ public final class Json {
         : json.put("result_base64", value.toByteArray());
   }
 
-  /**
-   * Returns the exact text of the array that is member {@code name} of the object {@code document}.
-   */
-  public static RawValue extractArray(String document, String name) {
+  /** Returns the members of the object {@code document}, each with its exact text. */
+  public static ObjectNode extractMembers(String document) {
     try (JsonParser parser = UTF8_FACTORY.createParser(document.toCharArray())) {
+      ObjectNode members = createObject();
       parser.nextToken();
       while (parser.nextToken() == JsonToken.FIELD_NAME) {
-        boolean isMatch =
-            parser.nextToken() == JsonToken.START_ARRAY && name.equals(parser.currentName());
+        String name = parser.currentName();
+        parser.nextToken();
         int startOffset = (int) parser.currentTokenLocation().getCharOffset();
         parser.skipChildren();
-        if (isMatch) {
-          return new RawValue(
-              document.substring(startOffset, (int) parser.currentLocation().getCharOffset()));
-        }
+        parser.finishToken();
+        int endOffset = (int) parser.currentLocation().getCharOffset();
+        members.putRawValue(name, new RawValue(document.substring(startOffset, endOffset)));
       }
-      throw new IOException("the document has no array " + name);
+      return members;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

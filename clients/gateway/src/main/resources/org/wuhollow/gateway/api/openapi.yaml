@@ -374,6 +374,8 @@ components:
       properties:
         height: {$ref: "#/components/schemas/Height"}
         next_cursor: {type: string, description: Absent on the last page. Earlier pages can be short.}
+        start: {type: string, format: date-time, description: Only in daily_position. The start of its day.}
+        end: {type: string, format: date-time, description: Only in daily_position. The start of the next day.}
     Session:
       type: object
       required: [organization, identity, read_only, expires, roles, roles_known, members, genesis_hash,

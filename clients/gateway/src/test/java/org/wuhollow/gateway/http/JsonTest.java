@@ -51,11 +51,13 @@ class JsonTest {
   @Test
   void reportRowsArePassedThroughByteForByte() {
     String rows = "[ {\"rows\": [0.10], \"🌽\": \"]\"} ]";
-    assertThat(
-            Json.extractArray(
-                    "{\"other\": {\"rows\": []}, \"rows\" : " + rows + " , \"z\": 1}", "rows")
-                .rawValue())
-        .isEqualTo(rows);
+    String page =
+        "{\"other\": {\"rows\": []}, \"rows\" : "
+            + rows
+            + " , \"z\": 1.0 , \"a\": \"\\\"\" ,\"b\":true}";
+    assertThat(new String(Json.encode(Json.extractMembers(page)), UTF_8))
+        .isEqualTo(
+            "{\"other\":{\"rows\": []},\"rows\":" + rows + ",\"z\":1.0,\"a\":\"\\\"\",\"b\":true}");
   }
 
   @Test
