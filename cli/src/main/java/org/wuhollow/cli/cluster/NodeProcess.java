@@ -75,7 +75,7 @@ public record NodeProcess(NodeDirectory directory, Process process, long logOffs
     try {
       return new ObjectMapper().readTree(line).path("formattedMessage").asText();
     } catch (JsonProcessingException e) {
-      return line;
+      return "its last error record is truncated, so its disk may be full";
     }
   }
 }

@@ -35,6 +35,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       networkOptions.checkMatches(directory.loadGenesisConfiguration());
       networkOptions.checkPreload(directory, output::printProgress);
       output.printProgress("Using the existing network, data and settings in " + directory.path());
+      ReleaseUpgrade.renewAmbiguousCertificates(directory, output::printProgress);
     } else {
       NetworkSpecification specification =
           networkOptions.createSpecification(output::printProgress);

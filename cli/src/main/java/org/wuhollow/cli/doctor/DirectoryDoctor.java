@@ -114,6 +114,22 @@ public final class DirectoryDoctor {
               + settings.name()
               + "; it was removed, or is not added yet");
     }
+    // A member's directory lacks a signing key that was moved to the node's host.
+    boolean hasOtherKey =
+        Files.exists(directory.getSigningKeyFile())
+            && !node.getSigningKey()
+                .equals(directory.loadSigningKey().getVerifyingKey().getBytes());
+    if (node.getId() != settings.nodeId() || hasOtherKey) {
+      return new Finding(
+          Severity.WARNING,
+          subject,
+          "settings",
+          String.format(
+              Locale.ROOT,
+              "node_id or the signing key is not that of %s (ID %d) in the known configuration; the directory is of another node, or one that is not added yet",
+              settings.name(),
+              node.getId()));
+    }
     if (node.getPort() != settings.listenPort()) {
       return new Finding(
           Severity.WARNING,

@@ -30,6 +30,11 @@ final class NodeProcessTest {
     assertThat(readExitCause("Invalid maximum heap size")).isEqualTo("Invalid maximum heap size");
   }
 
+  @Test
+  void doesNotQuoteATruncatedRecord() throws IOException {
+    assertThat(readExitCause(LIBRARY_ERROR.substring(0, 45))).contains("disk may be full");
+  }
+
   private String readExitCause(String... lines) throws IOException {
     var directory = new NodeDirectory(path);
     Files.createDirectories(directory.getLogDirectory());

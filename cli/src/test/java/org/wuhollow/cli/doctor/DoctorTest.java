@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.cli.doctor.Finding.Severity;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeStatus;
@@ -23,6 +25,7 @@ import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.transport.SigningKeyFiles;
 
 final class DoctorTest {
   /** A node whose ledger is current, whatever else it waits for. */
@@ -59,6 +62,22 @@ final class DoctorTest {
           .map(Finding::severity)
           .containsExactly(expected);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherIdOrSigningKeyIsReported(boolean hasOtherKey) throws IOException {
+    if (hasOtherKey) {
+      Files.delete(node.getSigningKeyFile());
+      SigningKeyFiles.writeKey(node.getSigningKeyFile(), SigningKey.generate());
+    } else {
+      node.updateSettings(Map.of("node_id", 9));
+    }
+
+    assertThat(DirectoryDoctor.checkNode(node, 0))
+        .filteredOn(finding -> finding.check().equals("settings"))
+        .map(Finding::severity)
+        .containsExactly(Severity.WARNING);
   }
 
   @Test

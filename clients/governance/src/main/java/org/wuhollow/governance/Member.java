@@ -291,7 +291,7 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
     }
   }
 
-  private static void renewNodeCertificate(
+  static void renewNodeCertificate(
       CertificateAuthority authority, Duration validity, NodeDirectory node) throws IOException {
     Path file = node.getCredentialFile();
     // The signing key and the settings may have been moved to the node's host.

@@ -3,6 +3,7 @@ package org.wuhollow.governance;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.function.Consumer;
@@ -12,10 +13,14 @@ import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Limits;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.transport.CertificateAuthority;
+import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.UpdatesFile;
 
 /** The one update that brings a network of an earlier release to this one. */
@@ -60,6 +65,44 @@ public final class ReleaseUpgrade {
                       && definition.getCodeHash().isEmpty()
                       && definition.getVersion() < descriptor.version())) {
         draft.putContract(descriptor, ByteString.EMPTY);
+      }
+    }
+  }
+
+  /**
+   * Renews each certificate of release 0.2.0 or earlier whose node has the name of a removed one.
+   * It names no signing key, so the other nodes would take it for the removed node's.
+   */
+  public static void renewAmbiguousCertificates(ClusterDirectory cluster, Consumer<String> progress)
+      throws IOException {
+    NetworkConfiguration known = cluster.loadGenesisConfiguration();
+    List<NodeDefinition> earlierNodes = new ArrayList<>();
+    for (var update : readNewestConfiguration(cluster, known).listUpdates()) {
+      earlierNodes.addAll(known.getOrderers());
+      earlierNodes.addAll(known.getPeers());
+      known = known.applyUpdate(update);
+    }
+    for (String name : cluster.listNodeNames()) {
+      NodeDefinition node = known.findNode(name);
+      if (node == null
+          || earlierNodes.stream()
+              .noneMatch(
+                  earlier ->
+                      earlier.getName().equals(name)
+                          && !earlier.getSigningKey().equals(node.getSigningKey()))) {
+        continue;
+      }
+      NodeDirectory directory = cluster.getNode(name);
+      TlsCredential credential = TlsCredential.read(directory.getCredentialFile());
+      String owner = credential.getOrganizationName();
+      if (!credential.certificate().getSubjectX500Principal().getName().contains("UID=")
+          && cluster.listOrganizationNames().contains(owner)) {
+        Member.renewNodeCertificate(
+            cluster.loadOrganization(owner).loadCertificateAuthority(),
+            CertificateAuthority.DEFAULT_VALIDITY,
+            directory);
+        progress.accept(
+            "Renewed the certificate of " + name + ", which has the name of a removed node");
       }
     }
   }
