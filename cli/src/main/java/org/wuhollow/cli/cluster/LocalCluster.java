@@ -279,7 +279,8 @@ public final class LocalCluster {
     }
   }
 
-  private void checkNames(Collection<String> names) throws IOException {
+  /** Throws {@link IllegalArgumentException} if the directory lacks one of {@code names}. */
+  public void checkNames(Collection<String> names) throws IOException {
     List<String> knownNames = listNodeNames();
     for (String name : names) {
       if (!knownNames.contains(name)) {

@@ -39,9 +39,11 @@ final class ClientOptions {
       return organization;
     }
     var cluster = new ClusterDirectory(path);
-    if (organizationName == null) {
+    if (organizationName == null || !cluster.listOrganizationNames().contains(organizationName)) {
       throw new UsageException(
-          "--as must name one of " + String.join(", ", cluster.listOrganizationNames()));
+          "--as must name one of "
+              + String.join(", ", cluster.listOrganizationNames())
+              + (organizationName == null ? "" : ", not '" + organizationName + "'"));
     }
     return cluster.loadOrganization(organizationName);
   }

@@ -2,6 +2,7 @@ package org.wuhollow.cli.command;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.wuhollow.cli.cluster.LocalCluster;
 import org.wuhollow.node.ClusterDirectory;
 import picocli.CommandLine.Option;
@@ -17,5 +18,15 @@ final class ClusterOption {
 
   LocalCluster openCluster() throws IOException {
     return new LocalCluster(getDirectory());
+  }
+
+  /** A name that is not a node of the cluster is a usage error. */
+  LocalCluster openClusterWithNodes(List<String> names) throws IOException {
+    LocalCluster cluster = openCluster();
+    return UsageException.callWithArguments(
+        () -> {
+          cluster.checkNames(names);
+          return cluster;
+        });
   }
 }

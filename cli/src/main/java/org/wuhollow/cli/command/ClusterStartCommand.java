@@ -19,7 +19,7 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    LocalCluster cluster = clusterOption.openCluster();
+    LocalCluster cluster = clusterOption.openClusterWithNodes(names);
     cluster.startNodes(names);
     ClusterStatusCommand.printStatus(output, cluster.fetchStatus(names));
     return ExitCodes.SUCCESS;

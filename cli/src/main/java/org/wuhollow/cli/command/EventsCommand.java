@@ -91,6 +91,9 @@ final class EventsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (maxEventCount < 0 || endHeight < 0) {
+      throw new UsageException("--count and --to-height must not be negative");
+    }
     var filter = new EventFilter(contracts, functions, organizations, keyPrefixes, eventNames);
     try (LedgerReader reader = clientOptions.openReader(identityOption);
         EventStream stream = reader.openEvents(resolveStart(reader), filter)) {

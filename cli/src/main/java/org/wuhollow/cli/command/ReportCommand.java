@@ -3,6 +3,7 @@ package org.wuhollow.cli.command;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -20,6 +21,8 @@ import picocli.CommandLine.Parameters;
         "Lists holdings, offers, collateral, a receipt's history or provenance, or a daily position.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ReportCommand implements Callable<Integer> {
+  private static final int MAX_ROW_LIMIT = 1_000;
+
   @Mixin private IdentityOption identityOption = new IdentityOption();
   @Mixin private ClientOptions clientOptions;
   @Mixin private ReportOptions reportOptions;
@@ -49,6 +52,8 @@ final class ReportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    NetworkOptions.checkCount("--limit", rowLimit, 0, 1, MAX_ROW_LIMIT);
+    var _ = UsageException.parseArgument("--cursor", cursor, Base64.getUrlDecoder()::decode);
     ReportQuery query =
         UsageException.callWithArguments(
             () ->

@@ -51,7 +51,7 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (reference != null && transactionId == null) {
-      return printReferenceStatus(reference);
+      return printReferenceStatus(SettlingCommand.checkReference(reference));
     }
     if (reference != null || transactionId == null) {
       throw new UsageException("give either TRANSACTION_ID or --reference");

@@ -183,7 +183,7 @@ class BadInputTest {
         .assertFailure("amount");
     cluster.queryGrain("bank1", "get_receipt warehouse=warehouse1 serial=7").assertFailure("7");
     cluster.runCommand("status --as bank1 xyz").assertInvalidRequest("hex");
-    cluster.runCommand("cluster stop orderer9").assertFailure("orderer9", "orderer1");
+    cluster.runCommand("cluster stop orderer9").assertInvalidRequest("orderer9", "orderer1");
     cluster.startCluster("--orgs", "5").assertFailure("--orgs 3");
   }
 
