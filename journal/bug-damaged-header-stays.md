@@ -7,11 +7,12 @@
 
 **Fix.** After a start, `HeaderScrubber` reads the sealed segments in the background and reports damage to the existing repair. Once each damaged
 block of a segment has a copy, it rewrites the segment. It drops the records of pruned blocks, which no orderer may have.
-A tester (a model) found that the first version missed a damaged file header, which no read checks.
+A tester (a model) found that the first version missed a damaged file header, which no read checks. It also found that damaged records of pruned blocks
+counted as retained at a start, so the scrubber waited for blocks that nobody had. A damaged record now takes its predecessor's payload index.
 
 **Rejected.** Pruning up to the damage deletes intact blocks. Letting the audit read `repaired/` still leaves unread damage.
 
 **Cost.** One read of the retained headers per start, and a pause of the event loop for the rewrite of at most 4 MiB by default. Neither was measured.
 A single orderer has no source for the copy, and keeps the damage.
 
-**Tests.** `RecoveryTest` (`damagedHeaderThatNobodyReads*`, `damagedFileHeader*`).
+**Tests.** `RecoveryTest` (`damagedHeaderThatNobodyReads*`, `damagedFileHeader*`, `damagedRecordsOfPruned*`).

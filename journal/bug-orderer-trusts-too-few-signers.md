@@ -23,12 +23,16 @@
 A tester (a model) found a third on real processes: only a block's two signers held it, the others had pruned it, and an emptied orderer waited
 forever. It now skips such blocks after 10 s, as it skips those that all have pruned (`emptyOrdererSkipsBlocksThatOnlyTheirTwoSignersHold`).
 
+It also showed that with all orderers emptied, and those blocks at only two members, no vouch resumed ordering. The quorum guards only against an unknown
+later configuration, and `--continue-from-peers` states that the running peers show the latest. So 5 s after it, f + 1 witnesses suffice, as before.
+If that statement is false and no correct peer answers, the liars can still forge. An orderer that a later update adds now takes this vouch too.
+
 An orderer also reads a peer's range to its end and asks the next peer at once, since most blocks now need several peers.
 
 **Rejected.** Following the hash chain down from a header with a quorum needs all later headers before the first block is stored.
 
-**Cost.** A `bft` block of 0.2.0 is fetched from up to a quorum of nodes. If all orderers are emptied, the peers of several members must have those
-blocks online. An orderer waits otherwise. The time was not measured.
+**Cost.** A `bft` block of 0.2.0 is fetched from up to a quorum of nodes. If all orderers are emptied and too few members have those
+blocks online, they wait for the vouch. The time was not measured.
 
 **Tests.** `ForgedHistoryTest`, `BlockVerifierTest` and `RestartScenarioTest.emptyOrderersFetchBlocksWithTooFewSigners*`.
 

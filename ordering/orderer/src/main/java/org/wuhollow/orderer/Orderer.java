@@ -101,6 +101,9 @@ public final class Orderer implements AutoCloseable {
   /** Carries the operator's statement across the configuration blocks that it fetches. */
   private Vouch remainingVouch = Vouch.NONE;
 
+  /** When the operator last vouched for the peers. */
+  private long peersVouchTimeMs;
+
   private boolean isStopping;
   private boolean isLagging;
 
@@ -263,6 +266,16 @@ public final class Orderer implements AutoCloseable {
   }
 
   public VouchOutcome acceptVouch(VouchRequest request) {
+    if (request.getContinuesFromPeers()) {
+      peersVouchTimeMs = getTimeMs();
+      if (isAddedLater()) {
+        LOG.warn("The operator vouches for the peers; this applies once this orderer is added");
+        remainingVouch = Vouch.FOR_PEERS;
+        survey.discardHeads();
+        survey.restartSurvey();
+        return new VouchOutcome.Accepted();
+      }
+    }
     if (epoch == null) {
       return isInConfiguration()
           ? new VouchOutcome.BetweenEpochs()
@@ -508,6 +521,7 @@ public final class Orderer implements AutoCloseable {
   }
 
   private void fetchMissingBlocks() {
+    fetcher.setLatestConfigurationCurrent(arePeersVouchedAndSurveyed());
     // A fetched block could end the epoch before the markers can be compared with its state.
     if (epoch != null && epoch.getGuard().isReadingDisk()) {
       return;
@@ -565,6 +579,19 @@ public final class Orderer implements AutoCloseable {
 
   private boolean isInConfiguration() {
     return getConfiguration().findOrderer(environment.selfId()) != null;
+  }
+
+  private boolean isAddedLater() {
+    return !isInConfiguration()
+        && latestKnownConfiguration.getNumber() > getConfiguration().getNumber()
+        && latestKnownConfiguration.findOrderer(environment.selfId()) != null;
+  }
+
+  /** By the operator's statement, the peers that have answered show the latest configuration. */
+  private boolean arePeersVouchedAndSurveyed() {
+    Vouch vouch = epoch == null ? remainingVouch : epoch.getGuard().getRemainingVouch();
+    return vouch == Vouch.FOR_PEERS
+        && getTimeMs() - peersVouchTimeMs >= RejoinGuard.SURVEY_TIMEOUT_MS;
   }
 
   private String describeUnavailability() {

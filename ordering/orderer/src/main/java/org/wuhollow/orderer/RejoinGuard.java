@@ -27,7 +27,7 @@ final class RejoinGuard {
   private static final long REJOIN_WAIT_MS = 1_500;
 
   /** The wait for the last peers, once the markers or the operator have accepted the disk. */
-  private static final long SURVEY_TIMEOUT_MS = 5_000;
+  static final long SURVEY_TIMEOUT_MS = 5_000;
 
   /**
    * The wait for a block whose header a peer has shown. After it, intact disks rebuild the block

@@ -270,6 +270,29 @@ class RecoveryTest {
   }
 
   @Test
+  void damagedRecordsOfPrunedBlocksDoNotLowerTheFirstHeight() throws IOException {
+    SimulatedCluster cluster = new SimulatedCluster("bft", 4, 1, limits -> limits);
+    cluster.settings = new OrdererSettings(8 << 20, 4_000, 27_000, 1);
+    cluster.startAll().orderBlocks(1, 60, BUNDLE_BYTES);
+    List.of(1, 2, 3, 4).forEach(id -> cluster.orderers.get(2).reportPeerHeight(id, 41));
+    cluster.events.runFor(10_000);
+    long firstHeight = cluster.orderers.get(2).getBlockSource().getFirstHeight();
+    cluster.crash(2);
+    Path segment = listSegments(cluster, "headers").getFirst();
+    try (var file = cluster.disks.get(2).openForWriting(segment)) {
+      file.truncate(20);
+    }
+
+    cluster.start(2);
+
+    assertThat(cluster.orderers.get(2).getBlockSource().getFirstHeight())
+        .isGreaterThanOrEqualTo(firstHeight);
+    cluster.events.runFor(5_000);
+    assertThat(listSegments(cluster, "headers")).doesNotContain(segment);
+    assertServesRetainedBlocks(cluster, 2);
+  }
+
+  @Test
   void damagedFileHeaderOfAnOldSegmentIsReplacedAfterAStart() throws IOException {
     SimulatedCluster cluster = startWithSmallSegments("bft", 4, 1);
     cluster.orderBlocks(1, 30, BUNDLE_BYTES);

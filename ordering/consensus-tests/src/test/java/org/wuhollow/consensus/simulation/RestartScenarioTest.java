@@ -396,20 +396,18 @@ class RestartScenarioTest extends ScriptedScenario {
     }
     stopOrderers(machines);
     machines.forEach(Machine::eraseDisk);
-    List<Machine> quorum = selectMachines(1, 2, 5);
-    quorum.forEach(Machine::start);
+    startOrderers(1, 2, 5);
+    // The added orderer learns from the peers that it is one.
+    events.runFor(1_000);
 
     continueFromPeers();
-    // An added orderer takes a vouch only once it has fetched the block that adds it.
-    waitUntil(() -> quorum.stream().allMatch(machine -> machine.getEpoch() == 2));
-    events.runFor(100);
-    continueFromPeers(selectMachines(5));
 
     orderBlocks(3);
   }
 
-  @Test
-  void emptyOrderersFetchBlocksWithTooFewSignersOncePeersOfEnoughMembersRun() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyOrderersFetchBlocksWithTooFewSignersFromEnoughMembersOrAfterAVouch(boolean isVouched) {
     startNetwork(Topology.createWithFourOwnersOfSevenOrderers());
     orderBlocks(300);
     stopOrderers(machines);
@@ -418,12 +416,21 @@ class RestartScenarioTest extends ScriptedScenario {
     List.of(1, 2, 3, 4).forEach(this::stopOwnPeers);
     peers.stopPeer(listOwnPeerIds(4).getFirst(), 0);
     machines.forEach(Machine::start);
-    continueFromPeers();
     events.runFor(TIMEOUT_MS);
     assertThat(machines).allMatch(machine -> machine.getHeight() < workload.getFinalHeight());
 
-    peers.startAllPeers();
+    if (isVouched) {
+      continueFromPeers();
+    } else {
+      peers.startAllPeers();
+    }
 
+    waitUntil(
+        () ->
+            machines.stream()
+                .allMatch(machine -> machine.getHeight() == workload.getFinalHeight()));
+    peers.startAllPeers();
+    continueFromPeers();
     orderBlocks(3);
   }
 

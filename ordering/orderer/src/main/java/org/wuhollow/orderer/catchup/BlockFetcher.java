@@ -109,6 +109,7 @@ public final class BlockFetcher {
   private int repairRequestCount;
   private long progressTimeMs;
   private long lastSeenHeight;
+  private boolean isLatestConfigurationCurrent;
 
   /** When a block first lacked witnesses at the store's height. */
   private long unconfirmedTimeMs;
@@ -141,6 +142,11 @@ public final class BlockFetcher {
       source.targetHeight = source.height;
       source.targetTimeMs = getTimeMs();
     }
+  }
+
+  /** Records whether it is certain that no configuration follows the latest known one. */
+  public void setLatestConfigurationCurrent(boolean isCurrent) {
+    isLatestConfigurationCurrent = isCurrent;
   }
 
   public void reportDamage(long height) {
@@ -459,7 +465,8 @@ public final class BlockFetcher {
     return witnesses.hasCorrectWitness(
         block,
         store.getConfigurations().getConfigurationAt(header.height()),
-        getLatestConfiguration());
+        getLatestConfiguration(),
+        isLatestConfigurationCurrent);
   }
 
   private NetworkConfiguration getLatestConfiguration() {

@@ -43,9 +43,14 @@ final class BlockWitnesses {
   /**
    * Returns whether the signers and senders of {@code block} include a correct node. Its signatures
    * must have been verified under {@code signing}, which is {@code latest} or precedes it.
+   *
+   * @param isLatestCurrent whether it is certain that no configuration follows {@code latest}
    */
   boolean hasCorrectWitness(
-      Block block, NetworkConfiguration signing, NetworkConfiguration latest) {
+      Block block,
+      NetworkConfiguration signing,
+      NetworkConfiguration latest,
+      boolean isLatestCurrent) {
     boolean hasQuorum = block.getSignedHeader().getSignaturesCount() >= signing.getHeaderQuorum();
     if (hasQuorum && signing.getNumber() == latest.getNumber()) {
       return true;
@@ -57,6 +62,7 @@ final class BlockWitnesses {
         peerOwnerIds.stream().filter(id -> !ordererOwnerIds.contains(id)).count();
     return ordererOwnerIds.size() + furtherOwnerCount >= latest.getHeaderSignatureThreshold()
         && (hasQuorum
+            || isLatestCurrent
             || countRepresentedOrderers(ordererOwnerIds, peerOwnerIds, latest)
                 >= latest.getHeaderQuorum());
   }

@@ -157,8 +157,9 @@ public final class PeerHeadSurvey {
         if (header.height() > highestHead.height()) {
           highestHead = ChainTip.ofHeader(head.getHeader());
           highestHeadEpoch = header.configurationNumber();
-          onConfiguration.accept(configuration);
         }
+        // Also for a lower head: the highest can be a forged one of an earlier configuration.
+        onConfiguration.accept(configuration);
         if (header.kind() == BlockHeader.Kind.CONFIGURATION) {
           fetchUpdateOfHead(peerId, header, configuration);
         }

@@ -332,14 +332,24 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     long high = headerLog.getSyncedNextIndex() - 1;
     while (low < high) {
       long middle = (low + high) >>> 1;
-      HeaderRecord record = findRecord(middle);
-      if (record == null || record.getMinPayloadIndex() >= payloadIndex) {
+      if (findMinPayloadIndex(middle) >= payloadIndex) {
         high = middle;
       } else {
         low = middle + 1;
       }
     }
     return low;
+  }
+
+  /** For a damaged record, returns the lower bound that the last intact one before it gives. */
+  private long findMinPayloadIndex(long height) {
+    for (long current = height; current >= headerLog.getFirstIndex(); current--) {
+      HeaderRecord record = findRecord(current);
+      if (record != null) {
+        return record.getMinPayloadIndex();
+      }
+    }
+    return PayloadStore.FIRST_INDEX;
   }
 
   private @Nullable HeaderRecord findRecord(long height) {
