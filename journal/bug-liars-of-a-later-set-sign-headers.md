@@ -24,7 +24,7 @@ only adds them to the set that is cut off, and stops the ledger while they are d
 larger set tolerates, if a leaked key and an orderer that has not yet received the update count as faults.
 
 **Cost.** With 7 orderers, a header has 5 signatures instead of 3: about 140 bytes and two verifications more per block, and finality
-waits for the fifth signer. The latency is unmeasured. Replaying `bft` blocks of 0.2.0 needs confirmations. A network grows from 4 to at
+waits for the fifth signer. [cost-of-the-fixes](cost-of-the-fixes.md) has the latency with 4 orderers. Replaying `bft` blocks of 0.2.0 needs confirmations. A network grows from 4 to at
 most 9 orderers, and from 7 to 15.
 
 **Test.** `SynchronizerTest.peerThatCannotLearnTheUpdateRefusesABlockOfTheFormerOrderers`, `BlockConfirmerTest.twoOfFourOrderersConfirmNoBlock`,

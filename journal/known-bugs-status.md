@@ -13,14 +13,14 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 | 5 | Damage passes as a torn tail | Fixed | [bug-damaged-payload-log](bug-damaged-payload-log.md), [bug-damage-passes-as-torn-tail](bug-damage-passes-as-torn-tail.md) |
 | 6 | Contracts have no sandbox | Fixed | [bug-contract-reads-keys](bug-contract-reads-keys.md) |
 | 7 | A bank blocks a repayment and enforces | Fixed for a tender in full | [bug-enforcement-despite-tender](bug-enforcement-despite-tender.md) |
-| 8 | Colluding guards rewrite titles | Fixed for plain pledges and presented titles. Impossible to fix for a loan's collateral while validators run no contract. Open for offers. | [bug-colluders-take-pledged-title](bug-colluders-take-pledged-title.md), `CollusionTest` (EF) |
+| 8 | Colluding guards rewrite titles | Fixed for plain pledges, presented titles and offers. Impossible to fix for a loan's collateral while validators run no contract. | [bug-colluders-take-pledged-title](bug-colluders-take-pledged-title.md), [bug-rewritten-offer-settles](bug-rewritten-offer-settles.md), `CollusionTest` (EF) |
 | 9 | Former keys in audits and proofs | Fixed. Impossible to fix offline: removed peer keys. Refuted by reading: that unchecked client signatures let one member act as another. | [bug-audit-accepts-former-admin-key](bug-audit-accepts-former-admin-key.md), [bug-proof-claims-too-much](bug-proof-claims-too-much.md) |
 | 10 | Revocation and succession | Tokens and certificates are fixed. Impossible to fix, by argument: a successor with a majority can seize a healthy member. | [bug-revoked-access-returns](bug-revoked-access-returns.md), [bug-leaked-tls-keys](bug-leaked-tls-keys.md), [bug-governance-limits](bug-governance-limits.md) |
 | 11 | A missed epoch needs a vouch | Fixed, except for an orderer that the update added or that has no foreign marker peers | [bug-missed-update-and-lost-disk](bug-missed-update-and-lost-disk.md), [bug-missed-peer-replacement](bug-missed-peer-replacement.md) |
 | 12 | A live quorum stalls without marker peers | Narrowed. A fix of the rest allows a fork or another halt, by `marker-limits.pml`. | [bug-marker-peers-down](bug-marker-peers-down.md) |
 | 13 | No unattended restart | Fixed if peers fail first. Without a read quorum of peers: impossible to fix after a power loss, and open if the own peers ran throughout. | [bug-stale-suspension-records](bug-stale-suspension-records.md), `ThreeMemberRestartTest` (EF) |
 | 14 | Direct memory is exhausted | Fixed | [bug-direct-memory-hang](bug-direct-memory-hang.md), [bug-large-responses](bug-large-responses.md), [bug-direct-memory-in-a-small-heap](bug-direct-memory-in-a-small-heap.md) |
-| 15 | `raft` elections have no backoff | Fixed. CPU starvation was not examined. | [bug-slow-fsync-prevents-elections](bug-slow-fsync-prevents-elections.md) |
+| 15 | `raft` elections have no backoff | Fixed. CPU starvation was not run again. | [bug-slow-fsync-prevents-elections](bug-slow-fsync-prevents-elections.md), [bug-raft-backoff-resets-too-early](bug-raft-backoff-resets-too-early.md) |
 | 16 | A failed truncation is ignored | Fixed | [bug-raft-failed-truncation](bug-raft-failed-truncation.md) |
 | 17 | A peer stops instead of repairing itself | Fixed. It waits while too few members hold a block that it needs. | [bug-peer-stops-instead-of-repair](bug-peer-stops-instead-of-repair.md) |
 | 18 | One-core peers are not ready after a kill | Speed only, by one seed of the model | [delivery-chains](delivery-chains.md) |
@@ -35,13 +35,13 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 | 27 | A slow first start | Speed only, not examined | [warm-up](warm-up.md) |
 | 28 | Blocking calls outlast a request | Fixed | [bug-slow-calls-outlast-request](bug-slow-calls-outlast-request.md) |
 | 29 | Replaced nodes, lost keys, frozen records | The first is fixed. The others are impossible to fix, by argument. | [bug-outdated-updates-file](bug-outdated-updates-file.md), [bug-governance-limits](bug-governance-limits.md) |
-| 30 | A forged shortfall shows late | Fixed. Stored adjustments of grain versions 1 and 2 are still trusted. | [bug-forged-shortfall-shows-late](bug-forged-shortfall-shows-late.md), [bug-forged-adjustment](bug-forged-adjustment.md) |
+| 30 | A forged shortfall shows late | Fixed | [bug-forged-shortfall-shows-late](bug-forged-shortfall-shows-late.md), [bug-forged-adjustment](bug-forged-adjustment.md) |
 | 31 | A restarted peer answered one block lower | Refuted for today's code, by reading and a scripted test. The original cause stays inferred. | [chaos-and-promise-check](chaos-and-promise-check.md) |
 | 32 | An empty first page | Refuted by reading: the page has a cursor. Not measured again. | [report-indexes](report-indexes.md) |
 | 33 | Both operations of a race committed | Refuted by reading: `SimulatedRun` executes calls serially. | [load-generator](load-generator.md) |
 | 34 | `80.000` becomes 80,000 | Fixed | [bug-import-guesses-notation](bug-import-guesses-notation.md) |
 | 35 | Gaps in exactly-once | Fixed. Old references still rest on the own peers' index, where reading found no wrong answer. | [bug-generated-reference-applies-after-rejection](bug-generated-reference-applies-after-rejection.md), [bug-version-1-reference-applies-twice](bug-version-1-reference-applies-twice.md) |
-| 36 | Gaps in the audit | Fixed. Of the self-repairing indexes, the audit verifies only the checksums. | [bug-audit-passes-uncompared-nodes](bug-audit-passes-uncompared-nodes.md), [bug-audit-passes-damaged-copies](bug-audit-passes-damaged-copies.md) |
+| 36 | Gaps in the audit | Fixed, except for the entries of report indexes. | `IndexAuditTest` (EF), [bug-audit-skips-indexes](bug-audit-skips-indexes.md), [bug-audit-passes-uncompared-nodes](bug-audit-passes-uncompared-nodes.md), [bug-audit-passes-damaged-copies](bug-audit-passes-damaged-copies.md) |
 | 37 | Forked or cut-off peers keep serving | Fixed. Several members that are cut off together still answer at their last height. | [bug-alarms-stop-nothing](bug-alarms-stop-nothing.md), [bug-cut-off-peer-stays-ready](bug-cut-off-peer-stays-ready.md) |
 | 38 | Block time steps back | Fixed | [bug-audit-fails-after-time-steps-back](bug-audit-fails-after-time-steps-back.md), [bug-daily-position-after-step-back](bug-daily-position-after-step-back.md) |
 | 39 | Unchecked answers; console previews | Fixed. Impossible to fix: the duplicate guard across browsers. | [bug-false-rejection](bug-false-rejection.md), [bug-console-review-binds-nothing](bug-console-review-binds-nothing.md), [bug-console-repeat-in-another-unit](bug-console-repeat-in-another-unit.md) |
@@ -101,3 +101,10 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | A forged result fails its whole request | Fixed | [bug-malformed-result-fails-request](bug-malformed-result-fails-request.md) |
 | `proof export` ignores its timeout | Fixed | [bug-proof-export-ignores-timeout](bug-proof-export-ignores-timeout.md) |
 | A concurrent `member sync`; a hidden recovery key; `doctor`'s network ID | Fixed (read) | `MemberFilesTest`, `ChecksTest` |
+| Orderers: forged blocks with an outdated `updates.bin`; an unwitnessed repair; an unknown format | Fixed | [bug-orderer-trusts-too-few-signers](bug-orderer-trusts-too-few-signers.md) |
+| Orderers: a wait for a lost one's height; errors in the log at a replacement | Fixed | [bug-lost-orderers-height](bug-lost-orderers-height.md), [bug-removed-orderer-logs-errors](bug-removed-orderer-logs-errors.md) |
+| Orderers: a peer shows the longer, discarded chain | Open. An emptied orderer cannot tell the chains apart, so the operator would have to name the kept block. | `RestartScenarioTest` (EF) |
+| An orderer fetches the whole ledger before it prunes | Refuted by reading: it prunes every 5 s during the fetch |  |
+| Peers: two liars halt a stale peer; an update of a discarded chain; stale proposals; a clock far ahead | Fixed. Stale proposals need a documented manual step. | [bug-liars-halt-a-stale-peer](bug-liars-halt-a-stale-peer.md), [bug-recovery-learns-discarded-update](bug-recovery-learns-discarded-update.md), [bug-discarded-update-makes-proposals-stale](bug-discarded-update-makes-proposals-stale.md), [bug-clock-ahead-after-halt](bug-clock-ahead-after-halt.md) |
+| Peers: ready with an expired certificate; unbounded filters; the warm-up's ports | Fixed | [bug-expired-peers-stay-ready](bug-expired-peers-stay-ready.md), [bug-reference-filters-grow](bug-reference-filters-grow.md), [bug-warm-up-takes-node-port](bug-warm-up-takes-node-port.md) |
+| A transaction fails for 10 s after a peer's kill | One possible cause is fixed | [bug-operation-waits-for-one-witness](bug-operation-waits-for-one-witness.md) |

@@ -4,30 +4,21 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
-- An emptied orderer with an outdated `updates.bin` asks for no witnesses of old blocks (`BlockFetcher`).
-- Seen in one of two runs: after `vouch --continue-from-peers`, orderers wait for a lost one's height. `StatusExchange` keeps `unreachedReports`.
-- Seen once: after such a vouch discarded an update, new proposals were stale. The member's `updates.bin` probably keeps it.
-- Former signers can stop a node that catches up with an unknown `format_version`. `BlockFetcher.applyRepair` needs no witness or hash link.
-- `ElectionBackoff.onLeaderContact` resets at the first append, which may explain the starved elections below.
-- `RestartScenarioTest.emptyOrderersFetchTheBlocksOfARemovedOrdererFromThePeers` became weaker when headers got a third signer: it
-  probably needs no witnesses now. An equally strict version must replace two orderers.
-- After a fork, a peer that shows the longer, discarded chain stops starting orderers until the next update.
-- An orderer that continues from the peers may fetch the whole ledger before it prunes.
-- Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. A second try made 14 commits in 100 s.
-- Seen: replacing an orderer logs an error with a stack trace at the others.
-- Not tried under `bft`: restores of orderers under load.
+- Seen: with fsyncs of 1.5 s at all orderers, leaders keep changing, although the height rises. `raft` took 8 terms for 5 blocks in 135 s.
+- Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
+  [likely cause](bug-raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
+- Seen once: just after the upgrade from 0.2.0, three of four intact `bft` orderers did not resume within 80 s without the fourth.
+- After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bug-orderer-trusts-too-few-signers.md).
+- The fixes against forged headers ran with lying orderers only in simulations.
 
 ## Peers and tools
-- `Recovery` can learn an update of a discarded chain.
-- A clock far ahead at the first start after a halt makes live blocks need confirmation until that time.
 - Seen once: a ledger reopened in `HistoryRecoveryTest`, for an unknown reason.
-- The reference filters grow by 2 bytes of memory per reference, without a bound.
-- Reproduced twice: two liars of seven halt a peer that missed the growth from four. `ForkDetector.recordConflict` takes the stale
-  `updates.bin` as current.
-- Seen once: two peers with expired certificates stayed `ready` one block behind.
-- A failed attempt to audit the indexes' entries rejected a good ledger. `IndexAuditTest` may be wrong, if its ledgers share transaction IDs.
-- A node with a port from 20000 to 32767 can fail to bind it during another process's warm-up.
-- Not tried: systemd, XFS, readmission under the old ID.
+- Seen once, at a load average of 100 to 200 on 32 cores: `BenchmarkTest` had one of 122 gateway reads unanswered. Its outcome was not kept.
+- `TrustRule` counts members without peers. If a third or fewer run peers, no snapshot is accepted, and a peer replays instead.
+- `member renew` adds no `UID` if the signing key was moved to the node's host. `doctor` does not compare `node_id` with the configuration.
+- Seen once: if a full disk truncates `node.log`, `cluster up` prints part of a stack trace as the cause.
+- Not tried: systemd, XFS, lying snapshot sources as real processes, and an upgrade with a grain JAR, an offline archive or a full disk.
 
 ## Clients and contracts
-- Seen once: just after a peer's kill, a transaction that did not need that member failed for 10 s.
+- A loan request that 0.2.0 stored has no goods, so `open_loan` compares only the quantity. The changelog says to repeat such requests.
+- Seen: a rival's flood of rejected calls cut a holder's rate on one receipt from 28 to 6 a second.
