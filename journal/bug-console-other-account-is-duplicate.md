@@ -9,8 +9,11 @@ Found by a tester (a model). While a repayment without `account` was listed, one
 still matches any. A second tender moves no cash, so tenders are compared as entered.
 
 **The other forms.** A developer (a model) went through the optional arguments of all functions. Only deposits, withdrawals, load-outs and repayments
-can apply twice; every other function uses up a name or a state, or sets a value. Of these four, a repayment without `amount` was not
-recognized as one of the whole amount. It now is, by its deltas. A load-out with another `memo` stays a separate one.
+can apply twice; every other function uses up a name or a state, or sets a value. A load-out with another `memo` stays a separate one.
+
+**A wrong first attempt.** It also took a repayment without `amount` as the same as one with equal deltas. A second tester showed that
+"repay the rest" then matched an earlier repayment of half, and paid nothing. A load-out without `quantity` had had that mistake all along.
+Both now differ from one that names the number. That applies nothing twice, since nothing is left after the rest.
 
 **Tests.** In `console-answers.test.ts`: "a repayment from another account is no duplicate", "a tender from another account is no duplicate" and
-"an unsettled repayment is recognized without its account or its amount".
+"an unsettled repayment is recognized without its account"; "the rest of a loan is no duplicate of its first half", and likewise for a receipt.

@@ -528,13 +528,53 @@ test("a repayment from another account is no duplicate", async () => {
   assert.match(await page.locator("dialog .messages").innerText(), /submitted this before/);
 });
 
-test("an unsettled repayment is recognized without its account or its amount", async () => {
+test("an unsettled repayment is recognized without its account", async () => {
   await openLoan("L9011", 9011, "2099-01-01T00:00:00Z");
   const page = await openConsole("trader1", "Loans");
   await reviewLoanAction(page, "Repay", "L9011", { amount: "10", account: "main" });
   await page.route("**/transactions/repay_loan", (route) => route.abort());
   await submitAndReload(page);
-  assert.match(await reviewLoanAction(page, "Repay", "L9011", {}), /submitted this before/);
+  assert.match(
+    await reviewLoanAction(page, "Repay", "L9011", { amount: "10" }),
+    /submitted this before/,
+  );
+});
+
+test("the rest of a loan is no duplicate of its first half", async () => {
+  await openLoan("L9015", 9015, "2099-01-01T00:00:00Z");
+  const page = await openConsole("trader1", "Loans");
+  await reviewLoanAction(page, "Repay", "L9015", { amount: "5" });
+  await submitAndReload(page);
+  await findSubmissions(page).getByText("Committed in block").waitFor();
+  assert.match(await reviewLoanAction(page, "Repay", "L9015", {}), /in addition to/);
+});
+
+test("the rest of a receipt is no duplicate of its first half", async () => {
+  await issueReceipts([9016], { commodity: "barley" });
+  const page = await openConsole("trader1", "Operations");
+  const receipt = { warehouse: "warehouse1", serial: "9016" };
+  await clickButton(page, "Load out");
+  await reviewForm(page, { ...receipt, quantity: "28,000" });
+  await submitAndReload(page);
+  await findSubmissions(page).getByText("Committed in block").waitFor();
+  await clickButton(page, "Load out");
+  assert.match(await reviewForm(page, receipt), /in addition to/);
+});
+
+test("a prefilled grade is sent with its spaces", async () => {
+  await issueReceipts([9017], { commodity: "sorghum", grade: " 2 " });
+  await commitCalls("trader1", "offer_trade", {
+    warehouse: "warehouse1",
+    serial: "9017",
+    buyer: "bank1",
+    bank: "bank1",
+    account: "main",
+    price: "1",
+  });
+  const page = await openConsole("bank1", "Operations");
+  await searchFor(page, "warehouse1/9017");
+  await clickButton(page, "Buy");
+  assert.match(await reviewForm(page, { account: "main" }), /If you submit this now/);
 });
 
 test("a tender from another account is no duplicate", async () => {

@@ -3,6 +3,12 @@ import { formatLabel } from "./format.js";
 
 /** @typedef {{name: string, schema: FieldSchema, isRequired: boolean, value: string | undefined}} Field */
 
+/**
+ * The prefilled text of an input, and what the input shows for it, which lacks line breaks.
+ * @type {WeakMap<Element, {text: string, shownText: string}>}
+ */
+const prefillsByInput = new WeakMap();
+
 /** @param {Field} field @param {Schemas["Session"]} session @param {boolean} isFilter */
 export function createField({ name, schema, isRequired, value }, session, isFilter) {
   const choices = schema.enum ?? listMembers(session, schema["x-member"]);
@@ -16,6 +22,9 @@ export function createField({ name, schema, isRequired, value }, session, isFilt
       )
     : createElement("input", { ...attributes, type, autocomplete: "off" });
   control.value = value ?? "";
+  if (control.type === "text" && value && !isFilter) {
+    prefillsByInput.set(control, { text: String(value), shownText: control.value });
+  }
   return createElement(
     "label",
     {},
@@ -26,7 +35,8 @@ export function createField({ name, schema, isRequired, value }, session, isFilt
 }
 
 /**
- * Returns the fields that are filled in. Times are entered in the browser's time zone.
+ * Returns the fields that are filled in. Times are entered in the browser's time zone. Text
+ * is trimmed, unless it is still the prefilled one, which the contract may compare with a record's.
  * @param {HTMLFormElement} form
  */
 export function readFields(form) {
@@ -35,10 +45,10 @@ export function readFields(form) {
   for (const control of form.elements) {
     const isField = control instanceof HTMLInputElement || control instanceof HTMLSelectElement;
     if (isField && control.name && !control.disabled && control.value.trim() !== "") {
+      const prefill = prefillsByInput.get(control);
+      const text = prefill?.shownText === control.value ? prefill.text : control.value.trim();
       values[control.name] =
-        control.type === "datetime-local"
-          ? new Date(control.value).toISOString()
-          : control.value.trim();
+        control.type === "datetime-local" ? new Date(control.value).toISOString() : text;
     }
   }
   return values;

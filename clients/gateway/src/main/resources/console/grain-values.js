@@ -71,13 +71,13 @@ export function canonicalizeValues(path, request, other) {
   if (!isGrainPath(path)) {
     return request.values;
   }
-  const deltas = request.review?.deltas;
+  const hasSameDeltas = request.review?.deltas && request.review.deltas === other.review?.deltas;
   const values = {
     ...DEFAULT_VALUES,
     ...(path.endsWith("/repay_loan") && { account: findDebitedAccount(request, other) }),
     ...request.values,
-    // Equal deltas show that these are the same, even if one is omitted or in another unit.
-    ...(deltas && deltas === other.review?.deltas && { quantity: "", amount: "" }),
+    // An omitted quantity is the rest, which can equal an earlier, separate part.
+    ...(hasSameDeltas && request.values.quantity && { quantity: "in any unit" }),
   };
   return Object.fromEntries(
     Object.entries(values).map(([name, value]) => [name, canonicalizeValue(name, value)]),
