@@ -55,12 +55,11 @@ public final class ChaosRun {
   }
 
   public ChaosReport runSchedule(Schedule schedule) throws IOException, InterruptedException {
-    FaultInjector injector;
     int markerCount;
     Path bankDirectory = directory.getOrganizationPath(MarkerWriter.getOrganizationName());
     try (var cluster = new ChaosCluster(directory, supervisor, timeout, answers::recordLaunch);
         var writer = new MarkerWriter(bankDirectory, violations)) {
-      injector = new FaultInjector(cluster.getNodes(), supervisor, progress);
+      var injector = new FaultInjector(cluster.getNodes(), supervisor, progress);
       cluster.startNodes();
       writer.start();
       startProbes(writer);
@@ -75,7 +74,7 @@ public final class ChaosRun {
     } finally {
       probes.forEach(PeerProbe::close);
     }
-    AuditReport audit = auditLedgers(injector.listDamages());
+    AuditReport audit = auditLedgers();
     return new ChaosReport(
         recoveryTimesMs, markerCount, answers.getAnswerCount(), audit, violations.listMessages());
   }
@@ -216,12 +215,7 @@ public final class ChaosRun {
     return Hash.compute(HashDomain.PAYLOAD, unsigned.build().toByteString());
   }
 
-  private AuditReport auditLedgers(List<FileDamage> damages) throws IOException {
-    for (FileDamage damage : damages.reversed()) {
-      if (!damage.isInBlockLog() && damage.revertIfUntouched()) {
-        progress.accept("Reverted before the audit: " + damage);
-      }
-    }
+  private AuditReport auditLedgers() throws IOException {
     List<Path> histories =
         List.of(ChaosLoad.getHistoryFile(directory)).stream().filter(Files::exists).toList();
     AuditReport audit =

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.wuhollow.chaos.node.NodeControl;
@@ -28,16 +27,11 @@ final class FaultInjector {
   private final Collection<ChaosNode> nodes;
   private final Supervisor supervisor;
   private final Consumer<String> progress;
-  private final List<FileDamage> damages = new CopyOnWriteArrayList<>();
 
   FaultInjector(Collection<ChaosNode> nodes, Supervisor supervisor, Consumer<String> progress) {
     this.nodes = nodes;
     this.supervisor = supervisor;
     this.progress = progress;
-  }
-
-  List<FileDamage> listDamages() {
-    return List.copyOf(damages);
   }
 
   void injectFault(Fault fault, List<ChaosNode> targets) throws IOException, InterruptedException {
@@ -71,7 +65,6 @@ final class FaultInjector {
     } else if (fault.kind() == FaultKind.DAMAGED_FILE && !files.isEmpty()) {
       FileDamage damage = FileDamage.damageFile(files, fault.parameter());
       progress.accept(damage.toString());
-      damages.add(damage);
       supervisor.recordDamage(node);
     }
     Thread.sleep(fault.durationMs());

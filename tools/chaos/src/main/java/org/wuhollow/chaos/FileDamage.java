@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -28,15 +27,12 @@ final class FileDamage {
   }
 
   private final Path file;
-  private final byte[] original;
   private final byte @Nullable [] damaged;
-  private final long precedingBytes;
   private final String description;
 
   private FileDamage(Path file, SplittableRandom random) throws IOException {
     this.file = file;
-    original = Files.readAllBytes(file);
-    precedingBytes = sumPrecedingBytes();
+    byte[] original = Files.readAllBytes(file);
     Method method = Method.values()[random.nextInt(Method.values().length)];
     int offset = random.nextInt(countUsedBytes(original));
     byte[] bytes = Arrays.copyOf(original, method == Method.TRUNCATE ? offset : original.length);
@@ -84,35 +80,6 @@ final class FileDamage {
       Files.write(damage.file, damage.damaged);
     }
     return damage;
-  }
-
-  boolean isInBlockLog() {
-    return Objects.requireNonNull(file.getParent()).endsWith("blocks");
-  }
-
-  /**
-   * Restores the file if the node has left it exactly as it was damaged, and returns whether so. A
-   * node can replace a deleted segment by extending the one before it, so that counts as a change.
-   */
-  boolean revertIfUntouched() throws IOException {
-    byte[] current = Files.exists(file) ? Files.readAllBytes(file) : null;
-    boolean isUntouched =
-        Files.isDirectory(file.resolveSibling("."))
-            && Arrays.equals(current, damaged)
-            && (damaged != null || sumPrecedingBytes() == precedingBytes);
-    if (isUntouched) {
-      Files.write(file, original);
-    }
-    return isUntouched;
-  }
-
-  private long sumPrecedingBytes() throws IOException {
-    try (Stream<Path> siblings = Files.list(Objects.requireNonNull(file.getParent()))) {
-      return siblings
-          .filter(sibling -> sibling.compareTo(file) < 0 && sibling.toString().endsWith(".log"))
-          .mapToLong(sibling -> sibling.toFile().length())
-          .sum();
-    }
   }
 
   /** Damage to the zeros at the end of a preallocated file would test nothing. */
