@@ -67,6 +67,7 @@ public final class ChaosRun {
         runRounds(schedule, cluster, injector, writer);
         writer.stopAndCheckBalance(timeout);
         waitUntilAllBlocksAreServed(cluster);
+        waitForRepairs(schedule, cluster);
       } catch (RecoveryException e) {
         violations.add("round " + (recoveryTimesMs.size() + 1) + ": " + e.getMessage());
       }
@@ -213,6 +214,18 @@ public final class ChaosRun {
     StoredBlock.Builder unsigned = block.toBuilder();
     unsigned.getBlockBuilder().getSignedHeaderBuilder().clearSignatures();
     return Hash.compute(HashDomain.PAYLOAD, unsigned.build().toByteString());
+  }
+
+  /** A node searches its older files for damage in the background, after it is ready. */
+  private void waitForRepairs(Schedule schedule, ChaosCluster cluster)
+      throws IOException, InterruptedException {
+    if (schedule.rounds().stream()
+        .flatMap(List::stream)
+        .anyMatch(fault -> fault.kind() == FaultKind.DAMAGED_FILE)) {
+      cluster.waitUntil(
+          () -> Auditor.audit(AuditOptions.of(directory.path())).failures().isEmpty(),
+          () -> "the running nodes still fail the audit");
+    }
   }
 
   private AuditReport auditLedgers() throws IOException {
