@@ -8,11 +8,16 @@
 **Fix.** After a start, `HeaderScrubber` reads the sealed segments in the background and reports damage to the existing repair. Once each damaged
 block of a segment has a copy, it rewrites the segment. It drops the records of pruned blocks, which no orderer may have.
 A tester (a model) found that the first version missed a damaged file header, which no read checks. It also found that damaged records of pruned blocks
-counted as retained at a start, so the scrubber waited for blocks that nobody had. A damaged record now takes its predecessor's payload index.
+counted as retained at a start, so the scrubber waited for blocks that nobody had.
+
+**A failed attempt** at that gave a damaged record its predecessor's payload index. Another tester (a model) showed that retained blocks then counted
+as pruned, and were discarded, even ones that only one member had committed. A damaged record now takes its successor's index, so a block counts as
+pruned only if that is certain. If the damage spans the oldest retained block, the scrubber still waits for pruned ones, and the audit fails, until the next
+pruning. Ending that needs a stored first height.
 
 **Rejected.** Pruning up to the damage deletes intact blocks. Letting the audit read `repaired/` still leaves unread damage.
 
 **Cost.** One read of the retained headers per start, and a pause of the event loop for the rewrite of at most 4 MiB by default. Neither was measured.
 A single orderer has no source for the copy, and keeps the damage.
 
-**Tests.** `RecoveryTest` (`damagedHeaderThatNobodyReads*`, `damagedFileHeader*`, `damagedRecordsOfPruned*`).
+**Tests.** `RecoveryTest` (`damagedHeaderThatNobodyReads*`, `damagedFileHeader*`, `retainedBlocksWithDamagedRecords*`, and `damagedRecordsOfPruned*`, which is expected to fail).

@@ -341,15 +341,18 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     return low;
   }
 
-  /** For a damaged record, returns the lower bound that the last intact one before it gives. */
+  /**
+   * For a damaged record, returns the upper bound that the next intact one gives, so that a block
+   * counts as pruned only if that is certain.
+   */
   private long findMinPayloadIndex(long height) {
-    for (long current = height; current >= headerLog.getFirstIndex(); current--) {
+    for (long current = height; current < headerLog.getNextIndex(); current++) {
       HeaderRecord record = findRecord(current);
       if (record != null) {
         return record.getMinPayloadIndex();
       }
     }
-    return PayloadStore.FIRST_INDEX;
+    return Long.MAX_VALUE;
   }
 
   private @Nullable HeaderRecord findRecord(long height) {

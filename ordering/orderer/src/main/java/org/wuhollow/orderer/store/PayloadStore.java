@@ -29,8 +29,6 @@ import org.wuhollow.storage.SegmentedLog;
 
 /** The payload log, and an index of its batches that are not in a final block yet. */
 public final class PayloadStore implements AutoCloseable {
-  static final long FIRST_INDEX = 0;
-
   private static final Logger LOG = LoggerFactory.getLogger(PayloadStore.class);
   private static final int MAX_RECENT_COUNT = 128;
 
@@ -82,7 +80,7 @@ public final class PayloadStore implements AutoCloseable {
         SegmentedLog.open(
             environment.fileSystem(),
             environment.dataDirectory().resolve("payloads"),
-            LogOptions.startingAt(FIRST_INDEX)
+            LogOptions.startingAt(0)
                 .withSegmentBytes(environment.settings().segmentBytes())
                 .withDamagedRecordSkipping());
   }
