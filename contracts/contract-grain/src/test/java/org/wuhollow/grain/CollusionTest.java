@@ -1,7 +1,6 @@
 package org.wuhollow.grain;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -9,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Caller;
-import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
@@ -97,9 +95,9 @@ class CollusionTest extends GrainTestBase {
             Receipt.ofLot(receipt.goods(), 1, seller.organization().id(), receipt.ticket())
                 .withOffer(receipt.offer()));
 
-    assertThat(catchThrowable(() -> invoke(buyer, "settle_trade price=100 account=main" + RECEIPT)))
-        .as("rejection of the settlement")
-        .isInstanceOf(ContractRejection.class);
+    String settlement = "settle_trade price=100 account=main" + RECEIPT;
+    assertRejected(buyer, settlement, "missing arguments");
+    assertRejected(buyer, settlement + GOODS, "receipt elevator/1 is for");
   }
 
   @ParameterizedTest

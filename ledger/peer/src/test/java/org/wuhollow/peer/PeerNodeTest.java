@@ -107,8 +107,10 @@ class PeerNodeTest extends PeerNetworkTestBase {
 
     startPeer(leaf);
 
+    long startNanos = System.nanoTime();
     waitUntil(
         "the peer reports its removal", () -> getDetail(leaf, "is_in_configuration").equals(false));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(20));
     assertThat(runningPeers.get(leaf).context().getStatus().height()).isEqualTo(1);
   }
 
