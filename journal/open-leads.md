@@ -9,6 +9,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
   [likely cause](bug-raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
 - Seen once: just after the upgrade from 0.2.0, three of four intact `bft` orderers did not resume within 80 s without the fourth.
 - After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bug-orderer-trusts-too-few-signers.md).
+- An orderer whose disk hangs on an idle network may start no disk operation, and so stay ready.
 - The fixes against forged headers ran with lying orderers only in simulations.
 
 ## Peers and tools
@@ -17,6 +18,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - `TrustRule` counts members without peers. If a third or fewer run peers, no snapshot is accepted, and a peer replays instead.
 - `member renew` adds no `UID` if the signing key was moved to the node's host. `doctor` does not compare `node_id` with the configuration.
 - Seen once: if a full disk truncates `node.log`, `cluster up` prints part of a stack trace as the cause.
+- A start deletes a reference run with a damaged page. An organization's only peer is then not ready while those blocks are offline.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and an upgrade with a grain JAR, an offline archive or a full disk.
 
 ## Clients and contracts
