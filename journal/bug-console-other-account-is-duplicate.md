@@ -15,5 +15,8 @@ can apply twice; every other function uses up a name or a state, or sets a value
 "repay the rest" then matched an earlier repayment of half, and paid nothing. A load-out without `quantity` had had that mistake all along.
 Both now differ from one that names the number. That applies nothing twice, since nothing is left after the rest.
 
+A third tester found that a refreshed review announced another tab's equal repayment as an addition, although Submit took it as a duplicate.
+Every display of the effects now checks for a duplicate first ("a refreshed review shows another tab's equal repayment as a duplicate").
+
 **Tests.** In `console-answers.test.ts`: "a repayment from another account is no duplicate", "a tender from another account is no duplicate" and
 "an unsettled repayment is recognized without its account"; "the rest of a loan is no duplicate of its first half", and likewise for a receipt.

@@ -549,6 +549,18 @@ test("the rest of a loan is no duplicate of its first half", async () => {
   assert.match(await reviewLoanAction(page, "Repay", "L9015", {}), /in addition to/);
 });
 
+test("a refreshed review shows another tab's equal repayment as a duplicate", async () => {
+  await openLoan("L9018", 9018, "2099-01-01T00:00:00Z");
+  const first = await openConsole("trader1", "Loans");
+  const second = await openConsole("trader1", "Loans", first);
+  await reviewLoanAction(first, "Repay", "L9018", { amount: "5" });
+  await reviewLoanAction(second, "Repay", "L9018", { amount: "5" });
+  await confirmForm(second);
+  const messages = first.locator("dialog .messages");
+  await messages.getByText(/submitted this before|changed since your review/).waitFor();
+  assert.match(await messages.innerText(), /submitted this before/);
+});
+
 test("the rest of a receipt is no duplicate of its first half", async () => {
   await issueReceipts([9016], { commodity: "barley" });
   const page = await openConsole("trader1", "Operations");
@@ -562,19 +574,24 @@ test("the rest of a receipt is no duplicate of its first half", async () => {
 });
 
 test("a prefilled grade is sent with its spaces", async () => {
-  await issueReceipts([9017], { commodity: "sorghum", grade: " 2 " });
-  await commitCalls("trader1", "offer_trade", {
-    warehouse: "warehouse1",
-    serial: "9017",
-    buyer: "bank1",
-    bank: "bank1",
-    account: "main",
-    price: "1",
-  });
-  const page = await openConsole("bank1", "Operations");
-  await searchFor(page, "warehouse1/9017");
-  await clickButton(page, "Buy");
-  assert.match(await reviewForm(page, { account: "main" }), /If you submit this now/);
+  for (const [serial, grade] of [
+    [9017, " 2 "],
+    [9019, "\u00a0"],
+  ] as const) {
+    await issueReceipts([serial], { commodity: "sorghum", grade });
+    await commitCalls("trader1", "offer_trade", {
+      warehouse: "warehouse1",
+      serial: String(serial),
+      buyer: "bank1",
+      bank: "bank1",
+      account: "main",
+      price: "1",
+    });
+    const page = await openConsole("bank1", "Operations");
+    await searchFor(page, `warehouse1/${serial}`);
+    await clickButton(page, "Buy");
+    assert.match(await reviewForm(page, { account: "main" }), /If you submit this now/);
+  }
 });
 
 test("a tender from another account is no duplicate", async () => {

@@ -44,11 +44,13 @@ export function readFields(form) {
   const values = {};
   for (const control of form.elements) {
     const isField = control instanceof HTMLInputElement || control instanceof HTMLSelectElement;
-    if (isField && control.name && !control.disabled && control.value.trim() !== "") {
+    if (isField && control.name && !control.disabled) {
       const prefill = prefillsByInput.get(control);
       const text = prefill?.shownText === control.value ? prefill.text : control.value.trim();
-      values[control.name] =
-        control.type === "datetime-local" ? new Date(control.value).toISOString() : text;
+      if (text !== "") {
+        values[control.name] =
+          control.type === "datetime-local" ? new Date(control.value).toISOString() : text;
+      }
     }
   }
   return values;

@@ -161,20 +161,20 @@ export class TransactionForm {
     if (effects instanceof Error) {
       return this.#showRefusal(effects);
     }
-    const duplicate = this.#findDuplicate(values, effects.review, separateKeys);
-    if (duplicate) {
-      this.#showDuplicate(duplicate, values, effects.review);
-    } else {
-      this.#showEffects(effects, values, separateKeys, false);
-    }
+    this.#showEffects(effects, values, separateKeys, false);
   }
 
   /**
    * @param {{nodes: Node[], review: Review}} effects @param {Record<string, string>} values
    * @param {string[]} separateKeys @param {boolean} hasChanged
+   * @returns {void}
    */
   #showEffects(effects, values, separateKeys, hasChanged) {
     let { review } = effects;
+    const duplicate = this.#findDuplicate(values, review, separateKeys);
+    if (duplicate) {
+      return this.#showDuplicate(duplicate, values, review);
+    }
     const similar = this.#operations.submissions.listSimilar(this.#path, this.#openedMs);
     const signal = this.#showState(
       [

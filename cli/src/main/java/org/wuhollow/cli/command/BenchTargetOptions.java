@@ -85,7 +85,7 @@ final class BenchTargetOptions {
     var cluster = new ClusterDirectory(getPath());
     List<OrganizationDirectory> organizations = new ArrayList<>();
     for (String name : selectNames(cluster)) {
-      organizations.add(cluster.loadOrganization(name));
+      organizations.add(ClientOptions.loadOrganization(cluster, name));
     }
     return organizations;
   }

@@ -38,7 +38,12 @@ final class ClientOptions {
       }
       return organization;
     }
-    var cluster = new ClusterDirectory(path);
+    return loadOrganization(new ClusterDirectory(path), organizationName);
+  }
+
+  /** Loads the organization that {@code --as} names; any other value is a usage error. */
+  static OrganizationDirectory loadOrganization(
+      ClusterDirectory cluster, @Nullable String organizationName) throws IOException {
     if (organizationName == null || !cluster.listOrganizationNames().contains(organizationName)) {
       throw new UsageException(
           "--as must name one of "

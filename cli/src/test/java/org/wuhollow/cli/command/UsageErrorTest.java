@@ -69,6 +69,7 @@ class UsageErrorTest {
         "identity enroll CLIENT a/b --roles=bank",
         "token create CLIENT a/b",
         "doctor --dir=ROOT/cluster --timeout-s=0",
+        "bench --dir=ROOT/cluster --as=nobody --workload=ROOT/load.yaml",
         "bench CLIENT --workload=ROOT/load.yaml --rate-scale=0",
         "bench CLIENT --workload=ROOT/load.yaml --sdk-instances=0",
         "bench validate --dir=ROOT/cluster --scratch=ROOT/scratch --warmup=-1"
