@@ -11,9 +11,7 @@ Any window that was ever configured would have been simpler, but could fork peer
 could admit them under their own window. Executing the operation again without a verdict could apply it twice, since a later
 block's window reaches the old transaction.
 
-**Open.** A call still ends as unresolved if `max_bundle_bytes` falls below the size of its proposal, which is a fall by more than half.
-Orderers refuse such a bundle too, so a fix needs a cancellation that omits the proposal; none was attempted.
-`transactionThatALoweredBundleLimitExcludesCanBeCancelled` is expected to fail. The case was not shown on real processes.
+A lowered `max_bundle_bytes` needed [a further fix](bug-lowered-bundle-limit.md).
 
 **Cost.** One more number in an audit checkpoint.
 

@@ -60,6 +60,30 @@ class CallCompletionTest extends SimulatedClientTest {
   }
 
   @Test
+  void regroupsCancellationsIfALimitFallsDuringTheirEndorsement() {
+    ledger.dropsOversizedBundles = true;
+    ledger.setStalled(true);
+    for (int index = 0; index < 100; index++) {
+      var _ = client.submit(createIncrement("k" + index).withTimeout(Duration.ofSeconds(1)));
+    }
+    loop.advanceTime(900);
+    network.getPeers(1).forEach(peer -> peer.rootDelayMs = 30);
+    int executedCount = network.getPeer(11).proposalCount;
+    for (int elapsedMs = 0; network.getPeer(11).proposalCount == executedCount; elapsedMs++) {
+      assertThat(elapsedMs).isLessThan(1_000);
+      loop.advanceTime(1);
+    }
+
+    network.changeConfiguration(next -> next.getLimitsBuilder().setMaxBundleTransactions(10));
+    // The query's response announces the update before the cancellations are signed.
+    var _ = client.evaluate(createQuery("k0"));
+    ledger.setStalled(false);
+    loop.advanceTime(10_000);
+
+    assertThat(ledger.verdicts).hasSize(100);
+  }
+
+  @Test
   void queryAfterALongOutageHasACurrentTimestamp() {
     runExpecting(Outcome.Committed.class, createIncrement("a"));
     network.getPeers(1).forEach(FakePeer::kill);

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SubmitResponse;
 import org.wuhollow.protocol.replication.VouchRequest;
@@ -66,6 +67,37 @@ class ConfigurationUpdateTest {
 
     submitUpdate(3, createTimeoutUpdate(10));
     assertThat(outcomes.getLast()).isEqualTo(new ConfigurationUpdateOutcome.Installed(1));
+  }
+
+  @Test
+  void ordersTheCancellationOfAProposalThatExceedsLoweredBundleAndBlockLimits() {
+    int earlierMaxBytes = cluster.genesis.getLimits().getMaxTransactionBytes();
+    submitUpdate(
+        1,
+        TestNetworks.createUpdate(
+            cluster.genesis,
+            next ->
+                next.setLimits(
+                    next.getLimits().toBuilder()
+                        .setMaxBlockBytes(64 << 10)
+                        .setMaxBundleBytes(16 << 10)
+                        .setMaxTransactionBytes(4 << 10))));
+    cluster.assertConvergence();
+
+    assertThat(cluster.submit(1, 2, 16 << 10)).isEqualTo(SubmitResponse.Status.INVALID);
+    assertThat(cluster.submit(1, 1, 2 * earlierMaxBytes)).isEqualTo(SubmitResponse.Status.INVALID);
+    for (int ordererId = 1; ordererId <= 4; ordererId++) {
+      for (int paddingBytes : List.of(0, earlierMaxBytes, 0)) {
+        assertThat(cluster.submit(ordererId, 1, paddingBytes))
+            .isEqualTo(SubmitResponse.Status.ACCEPTED);
+      }
+    }
+
+    cluster.assertAllAcceptedBundlesOrdered();
+    assertThat(cluster.chain.values())
+        .filteredOn(block -> block.getSerializedSize() > 64 << 10)
+        .extracting(Block::getPayloadsCount)
+        .containsExactly(1, 1, 1, 1);
   }
 
   @Test

@@ -30,11 +30,17 @@ record ChainPosition(long height, BlockVerdict verdict, Epoch epoch, long horizo
     ByteString configurationHash = ByteString.copyFrom(record.readBytes());
     long membersVersion = configuration.getRulesVersion() > 2 ? record.readUvarint() : 0;
     long earlierMaxExpiryHeight = configuration.getRulesVersion() > 2 ? record.readUvarint() : 0;
+    int earlierMaxTransactionBytes = configuration.getRulesVersion() > 2 ? record.readInt() : 0;
     return new ChainPosition(
         height,
         new BlockVerdict(
             blockHash, stored.getFlags(), stored.getFlagSubjectsList(), stored.getCommitHash()),
-        new Epoch(configuration, configurationHash, membersVersion, earlierMaxExpiryHeight),
+        new Epoch(
+            configuration,
+            configurationHash,
+            membersVersion,
+            earlierMaxExpiryHeight,
+            earlierMaxTransactionBytes),
         record.readUvarint());
   }
 
@@ -55,7 +61,8 @@ record ChainPosition(long height, BlockVerdict verdict, Epoch epoch, long horizo
     if (epoch.getConfiguration().getRulesVersion() > 2) {
       record
           .writeUvarint(epoch.getMembersVersion())
-          .writeUvarint(epoch.getEarlierMaxExpiryHeight());
+          .writeUvarint(epoch.getEarlierMaxExpiryHeight())
+          .writeUvarint(epoch.getEarlierMaxTransactionBytes());
     }
     return record.writeUvarint(horizon);
   }

@@ -34,7 +34,10 @@ public final class NetworkConfiguration {
 
   /** The updates since the genesis, latest first. Successive configurations share the list. */
   private record UpdateLink(
-      SignedConfigurationUpdate update, long membersVersion, @Nullable UpdateLink previous) {}
+      SignedConfigurationUpdate update,
+      long membersVersion,
+      int earlierMaxTransactionBytes,
+      @Nullable UpdateLink previous) {}
 
   private final Genesis genesis;
   private final @Nullable UpdateLink lastUpdate;
@@ -132,7 +135,12 @@ public final class NetworkConfiguration {
         Hash.compute(HashDomain.CONFIGURATION, update.getUpdate()),
         next,
         new UpdateLink(
-            update, changesMembers ? next.getNumber() : getMembersVersion(), lastUpdate));
+            update,
+            changesMembers ? next.getNumber() : getMembersVersion(),
+            getRulesVersion() < 3
+                ? 0
+                : Math.max(getEarlierMaxTransactionBytes(), getLimits().getMaxTransactionBytes()),
+            lastUpdate));
   }
 
   public NetworkConfiguration applyUpdates(List<SignedConfigurationUpdate> updates) {
@@ -297,6 +305,26 @@ public final class NetworkConfiguration {
 
   public Limits getLimits() {
     return message.getLimits();
+  }
+
+  /**
+   * Returns the size limit of a bundle with {@code transactionCount} transactions. A cancellation
+   * repeats its proposal, so a single one must fit after any update that lowers the limits.
+   */
+  public int getMaxBundleBytes(long transactionCount) {
+    return Math.max(
+        getLimits().getMaxBundleBytes(),
+        transactionCount == 1 ? 2 * getEarlierMaxTransactionBytes() : 0);
+  }
+
+  /** Returns the size limit of a batch or block, which any one bundle and its framing satisfy. */
+  public int getMaxBlockBytes(long transactionCount) {
+    return Math.max(getLimits().getMaxBlockBytes(), 2 * getMaxBundleBytes(transactionCount));
+  }
+
+  /** Returns the highest limit of an earlier configuration of rules version 3 or later, or 0. */
+  private int getEarlierMaxTransactionBytes() {
+    return lastUpdate == null ? 0 : lastUpdate.earlierMaxTransactionBytes();
   }
 
   public List<Organization> getOrganizations() {

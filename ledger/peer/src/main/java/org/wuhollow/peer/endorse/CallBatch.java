@@ -106,7 +106,7 @@ final class CallBatch {
     ByteString bytes = proposals.get(index).getProposal();
     Proposal proposal =
         proposals.get(index).getIsCancellation()
-                && bytes.size() < snapshot.getConfiguration().getLimits().getMaxBundleBytes()
+                && bytes.size() < snapshot.getConfiguration().getMaxBundleBytes(1)
             ? FunctionRunner.decodeProposal(bytes)
             : FunctionRunner.decodeProposal(bytes, snapshot.getConfiguration());
     return new Call(proposal, snapshot);

@@ -88,7 +88,7 @@ final class StatelessValidator {
 
   /** Returns whether the bundle is well formed. */
   private boolean readBundle(ByteString bytes, BundleView bundle) {
-    if (bytes.size() > limits.getMaxBundleBytes()) {
+    if (bytes.size() > configuration.getMaxBundleBytes(1)) {
       return false;
     }
     try {
@@ -97,7 +97,14 @@ final class StatelessValidator {
       return false;
     }
     return bundle.getEntryCount() <= limits.getMaxBundleTransactions()
+        && (bytes.size() <= limits.getMaxBundleBytes() || isSingleCancellation(bundle))
         && (!bundle.hasSession() || configuration.getRulesVersion() > 1);
+  }
+
+  private static boolean isSingleCancellation(BundleView bundle) {
+    return bundle.getEntryCount() == 1
+        && bundle.isTransaction(0)
+        && bundle.createResultReader(0).getRemaining() == 0;
   }
 
   private boolean verifyEndorsements(BundleView bundle) {

@@ -97,6 +97,24 @@ class CallBatchTest {
     assertThat(batchSizes).containsExactly(2);
   }
 
+  @Test
+  void decodesTheCancellationOfAProposalThatExceedsALoweredBundleLimit() {
+    var chain = new TestChain();
+    chain.appendUpdate(
+        next ->
+            next.setLimits(
+                next.getLimits().toBuilder()
+                    .setMaxBundleBytes(16_384)
+                    .setMaxTransactionBytes(4_096)));
+    snapshot.configuration = chain.getConfiguration();
+    SignedProposal large = createProposal(TestChain.CONTRACT_ID, 0, "key", "x".repeat(200_000));
+    CallBatch batch =
+        createBatch(List.of(large, large.toBuilder().setIsCancellation(true).build()));
+
+    assertThatThrownBy(() -> batch.loadCall(0)).hasMessageContaining("max_transaction_bytes");
+    assertThat(batch.loadCall(1).proposal().encode()).isEqualTo(large.getProposal());
+  }
+
   private CallBatch createBatch(List<SignedProposal> proposals) {
     var runner = new FunctionRunner(new BundledContracts(List.of(new PredictingContract())));
     return new CallBatch(runner, snapshot, proposals);

@@ -13,7 +13,7 @@ import org.wuhollow.peer.state.StateRow;
 
 /** A snapshot at height 0 whose state a test sets directly. */
 class FakeSnapshot implements LedgerSnapshot {
-  private final NetworkConfiguration configuration = new TestChain().getConfiguration();
+  NetworkConfiguration configuration = new TestChain().getConfiguration();
   private final Map<ByteString, StateEntry> state = new HashMap<>();
 
   void putValue(ByteString stateKey, long version, ByteString value) {

@@ -26,6 +26,7 @@ import org.wuhollow.peer.fixture.RandomBlockGenerator;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.StateFileWriter;
 import org.wuhollow.storage.StateRecord;
@@ -95,6 +96,29 @@ class AuditCheckpointTest {
     }
     assertThat(Auditor.audit(createOptions()).flagCounts())
         .isEqualTo(Auditor.audit(AuditOptions.of(peer)).flagCounts());
+  }
+
+  @Test
+  void checkpointKeepsTheSizeLimitOfACancellation() throws Exception {
+    chain.appendUpdate(next -> next.setRulesVersion(3));
+    chain.appendUpdate(
+        next ->
+            next.setLimits(
+                next.getLimits().toBuilder()
+                    .setMaxBundleBytes(16_384)
+                    .setMaxTransactionBytes(4_096)));
+    ledger.catchUp();
+    Auditor.audit(createOptions());
+    var cancellation =
+        new TestTransaction(1, 10)
+            .setArgument(ByteString.copyFrom(new byte[20_000]))
+            .setResult(ByteString.EMPTY);
+    assertThat(ledger.commit(cancellation)).containsExactly(ValidityFlag.CANCELLED);
+
+    AuditReport report = Auditor.audit(createOptions());
+
+    assertThat(report.checkpointHeight()).isEqualTo(2);
+    assertThat(report.failures()).isEmpty();
   }
 
   @ParameterizedTest

@@ -51,7 +51,6 @@ import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.TransactionStatus.State;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class ValidityRulesTest {
   private final TestChain chain = new TestChain();
@@ -367,7 +366,6 @@ class ValidityRulesTest {
   }
 
   @Test
-  @ExpectedFailure("a transaction gets no verdict once max_bundle_bytes falls below its proposal")
   void transactionThatALoweredBundleLimitExcludesCanBeCancelled() throws Exception {
     var large =
         new TestTransaction(1, chain.getHeight() + 4)
@@ -381,6 +379,52 @@ class ValidityRulesTest {
     ledger.catchUp();
 
     assertThat(ledger.commit(large.setResult(ByteString.EMPTY))).containsExactly(CANCELLED);
+  }
+
+  @Test
+  void onlyASingleCancellationOfAnEarlierSizeExceedsTheBundleLimit() throws Exception {
+    int earlierMaxBytes = chain.getConfiguration().getLimits().getMaxTransactionBytes();
+    appendSizeUpdate(chain, 8_192);
+    appendSizeUpdate(chain, 4_096);
+    ledger.catchUp();
+    ledger.reopen();
+
+    assertThat(ledger.commit(createCancellation(earlierMaxBytes))).containsExactly(CANCELLED);
+    assertThat(ledger.commit(createCancellation(2 * earlierMaxBytes))).containsExactly(MALFORMED);
+    assertThat(
+            ledger.commit(createTransaction().setArgument(ByteString.copyFrom(new byte[20_000]))))
+        .containsExactly(MALFORMED);
+    chain.appendBundles(
+        List.of(chain.endorse(List.of(createCancellation(20_000), createTransaction())).encode()));
+    ledger.catchUp();
+    assertThat(ledger.getFlags(chain.getHeight())).containsExactly(MALFORMED, MALFORMED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void earlierRulesApplyTheBundleLimitToACancellation(int rulesVersion) throws Exception {
+    TestChain earlierChain = TestChain.createWithRulesVersion(rulesVersion);
+    appendSizeUpdate(earlierChain, 4_096);
+    try (TestLedger earlierLedger = TestLedger.openInMemory(earlierChain)) {
+      assertThat(earlierChain.getConfiguration().getMaxBundleBytes(1)).isEqualTo(16_384);
+      assertThat(earlierLedger.commit(createCancellation(20_000))).containsExactly(MALFORMED);
+      earlierLedger.assertAuditAgrees();
+    }
+  }
+
+  private static void appendSizeUpdate(TestChain chain, int maxTransactionBytes) {
+    chain.appendUpdate(
+        next ->
+            next.setLimits(
+                next.getLimits().toBuilder()
+                    .setMaxBundleBytes(16_384)
+                    .setMaxTransactionBytes(maxTransactionBytes)));
+  }
+
+  private TestTransaction createCancellation(int argumentBytes) {
+    return createTransaction()
+        .setArgument(ByteString.copyFrom(new byte[argumentBytes]))
+        .setResult(ByteString.EMPTY);
   }
 
   @Test

@@ -44,8 +44,10 @@ public final class Admission {
   }
 
   /** Returns the bundle's declared transaction count, or throws {@link MalformedDataException}. */
-  public static int checkBundle(ByteString bundle, Limits limits) {
-    if (bundle.size() > limits.getMaxBundleBytes()) {
+  public static int checkBundle(ByteString bundle, NetworkConfiguration configuration) {
+    Limits limits = configuration.getLimits();
+    int transactionCount = Bundle.readTransactionCount(bundle);
+    if (bundle.size() > configuration.getMaxBundleBytes(transactionCount)) {
       throw new MalformedDataException(
           String.format(
               Locale.ROOT,
@@ -53,7 +55,6 @@ public final class Admission {
               bundle.size(),
               limits.getMaxBundleBytes()));
     }
-    int transactionCount = Bundle.readTransactionCount(bundle);
     if (transactionCount > limits.getMaxBundleTransactions()) {
       throw new MalformedDataException(
           String.format(
@@ -69,7 +70,7 @@ public final class Admission {
       int organizationId, ByteString bundle, NetworkConfiguration configuration, long nowMs) {
     int transactionCount;
     try {
-      transactionCount = checkBundle(bundle, configuration.getLimits());
+      transactionCount = checkBundle(bundle, configuration);
     } catch (MalformedDataException e) {
       metrics.countEvent("bundle_invalid");
       return createRefusal(SubmitResponse.Status.INVALID, String.valueOf(e.getMessage()));

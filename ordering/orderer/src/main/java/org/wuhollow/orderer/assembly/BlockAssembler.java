@@ -98,7 +98,7 @@ public final class BlockAssembler {
       if (!cursors.isNext(BatchId.of(batch))) {
         continue;
       }
-      if (fill.add(batch).exceeds(configuration.getLimits())) {
+      if (fill.add(batch).exceeds(configuration)) {
         DecisionPosition completed = tip.metadata().completedPosition();
         blocks.add(
             assembleBlock(

@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.assembly;
 
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 
@@ -12,9 +13,9 @@ record BlockFill(long transactionCount, long sizeBytes) {
         transactionCount + batch.getTransactionCount(), sizeBytes + batch.getSizeBytes());
   }
 
-  boolean exceeds(Limits limits) {
-    return transactionCount > limits.getMaxBlockTransactions()
-        || sizeBytes > limits.getMaxBlockBytes();
+  boolean exceeds(NetworkConfiguration configuration) {
+    return transactionCount > configuration.getLimits().getMaxBlockTransactions()
+        || sizeBytes > configuration.getMaxBlockBytes(transactionCount);
   }
 
   boolean isFull(Limits limits) {

@@ -437,7 +437,7 @@ public final class PendingWork {
     BlockFill fill = BlockFill.EMPTY;
     for (int index = 0; index < selected.size(); index++) {
       BatchDescriptor batch = selected.get(index).getBatch();
-      if (fill.add(batch).exceeds(context.getLimits())) {
+      if (fill.add(batch).exceeds(context.getConfiguration())) {
         count = index;
         fill = BlockFill.EMPTY;
       }

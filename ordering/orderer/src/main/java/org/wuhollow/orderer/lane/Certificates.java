@@ -86,7 +86,8 @@ public final class Certificates {
         && batch.getTransactionCount() > 0
         && batch.getTransactionCount() <= context.getLimits().getMaxBlockTransactions()
         && batch.getSizeBytes() > 0
-        && batch.getSizeBytes() <= context.getLimits().getMaxBlockBytes()
+        && batch.getSizeBytes()
+            <= context.getConfiguration().getMaxBlockBytes(batch.getTransactionCount())
         && batch.getSerializedSize() <= MAX_DESCRIPTOR_BYTES
         && batch.getUnknownFields().isEmpty();
   }

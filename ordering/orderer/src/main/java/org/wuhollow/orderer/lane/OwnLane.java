@@ -274,7 +274,8 @@ public final class OwnLane {
       var _ = carriedBundles.isEmpty() ? queue.removeNext() : carriedBundles.removeFirst();
       // A bundle that was admitted in an earlier epoch can exceed this epoch's limits.
       if (entry.transactionCount() <= limits.getMaxBundleTransactions()
-          && entry.bundle().size() <= limits.getMaxBundleBytes()) {
+          && entry.bundle().size()
+              <= context.getConfiguration().getMaxBundleBytes(entry.transactionCount())) {
         bundles.add(entry.bundle());
         transactionCount += entry.transactionCount();
         sizeBytes += framedBytes;

@@ -105,8 +105,9 @@ class BlockAssemblerTest {
     BlockFill full =
         BlockFill.EMPTY.add(
             BatchDescriptor.newBuilder().setSizeBytes(limits.getMaxBlockBytes()).build());
-    assertThat(full.exceeds(limits)).isFalse();
-    assertThat(full.add(BatchDescriptor.newBuilder().setSizeBytes(1).build()).exceeds(limits))
+    assertThat(full.exceeds(configuration)).isFalse();
+    assertThat(
+            full.add(BatchDescriptor.newBuilder().setSizeBytes(1).build()).exceeds(configuration))
         .isTrue();
   }
 

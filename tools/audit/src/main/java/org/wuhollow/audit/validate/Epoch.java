@@ -29,6 +29,7 @@ public final class Epoch {
   private final ByteString hash;
   private final long membersVersion;
   private final long earlierMaxExpiryHeight;
+  private final int earlierMaxTransactionBytes;
   private final Map<Integer, Organization> organizations;
   private final Map<Integer, NodeDefinition> peers;
   private final Map<Integer, NodeDefinition> orderers;
@@ -36,14 +37,15 @@ public final class Epoch {
 
   /** Creates the epoch of the genesis. */
   public Epoch(Configuration configuration, ByteString hash) {
-    this(configuration, hash, 0, 0);
+    this(configuration, hash, 0, 0, 0);
   }
 
   public Epoch(
       Configuration configuration,
       ByteString hash,
       long membersVersion,
-      long earlierMaxExpiryHeight) {
+      long earlierMaxExpiryHeight,
+      int earlierMaxTransactionBytes) {
     BadDataException.require(
         configuration.getRulesVersion() >= 1 && configuration.getRulesVersion() <= RULES_VERSION,
         "the configuration has rules_version "
@@ -53,6 +55,7 @@ public final class Epoch {
     this.hash = hash;
     this.membersVersion = membersVersion;
     this.earlierMaxExpiryHeight = earlierMaxExpiryHeight;
+    this.earlierMaxTransactionBytes = earlierMaxTransactionBytes;
     organizations = indexById(configuration.getOrganizationsList(), Organization::getId);
     peers = indexById(configuration.getPeersList(), NodeDefinition::getId);
     orderers = indexById(configuration.getOrderersList(), NodeDefinition::getId);
@@ -76,6 +79,13 @@ public final class Epoch {
    */
   public long getEarlierMaxExpiryHeight() {
     return earlierMaxExpiryHeight;
+  }
+
+  /**
+   * Returns the highest max_transaction_bytes of an earlier epoch from rules version 3 on, or 0.
+   */
+  public int getEarlierMaxTransactionBytes() {
+    return earlierMaxTransactionBytes;
   }
 
   public ByteString getHash() {

@@ -65,8 +65,14 @@ public final class StatelessValidator {
     Limits limits = block.getLimits();
     Bundle bundle;
     try {
-      require(encoded.length <= limits.getMaxBundleBytes(), "the bundle exceeds max_bundle_bytes");
+      boolean isWithinLimit = encoded.length <= limits.getMaxBundleBytes();
+      require(
+          isWithinLimit || encoded.length <= 2L * block.epoch().getEarlierMaxTransactionBytes(),
+          "the bundle exceeds max_bundle_bytes");
       bundle = Bundle.decode(encoded, networkId, block.getRulesVersion());
+      require(
+          isWithinLimit || isSingleCancellation(bundle),
+          "only a single cancellation can exceed max_bundle_bytes");
       require(
           bundle.entries().size() <= limits.getMaxBundleTransactions(),
           "the bundle exceeds max_bundle_transactions");
@@ -97,6 +103,12 @@ public final class StatelessValidator {
       }
     }
     return candidates;
+  }
+
+  private static boolean isSingleCancellation(Bundle bundle) {
+    Bundle.Transaction transaction =
+        bundle.entries().size() == 1 ? bundle.entries().getFirst().transaction() : null;
+    return transaction != null && transaction.result().length == 0;
   }
 
   private static Candidate validateTransaction(

@@ -78,6 +78,11 @@ public final class UpdateChecker {
                     ? Math.max(
                         current.getEarlierMaxExpiryHeight(),
                         height + before.getLimits().getExpiryWindowBlocks())
+                    : 0,
+                before.getRulesVersion() > 2
+                    ? Math.max(
+                        current.getEarlierMaxTransactionBytes(),
+                        before.getLimits().getMaxTransactionBytes())
                     : 0));
     signed.getApprovalsList().forEach(approval -> checker.addApproval(approval, verifier));
     checker.checkOrganizations();

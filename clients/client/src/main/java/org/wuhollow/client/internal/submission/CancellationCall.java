@@ -32,6 +32,8 @@ final class CancellationCall extends RetryingCall {
   // Maps each cancellation that lacks an endorsement to the attempt that it cancels.
   private final Map<Attempt, Attempt> attemptsByCancellation = new LinkedHashMap<>();
   private @Nullable EndorsedSet endorsedSet;
+  // Of the last request: a later update can void the bundle, also before the response arrives.
+  private long configurationNumber;
 
   CancellationCall(BundleSubmitter submitter, List<Attempt> attempts) {
     super(submitter.topology.getLoop());
@@ -52,6 +54,7 @@ final class CancellationCall extends RetryingCall {
     if (attemptsByCancellation.isEmpty()) {
       return null;
     }
+    configurationNumber = topology.getConfiguration().getNumber();
     splitAtBundleLimits();
     EndorseRequest.Builder request = EndorseRequest.newBuilder();
     for (Attempt cancellation : attemptsByCancellation.keySet()) {
@@ -112,7 +115,6 @@ final class CancellationCall extends RetryingCall {
       }
     }
     if (!indexes.isEmpty()) {
-      long configurationNumber = topology.getConfiguration().getNumber();
       new PendingBundle(
               submitter, endorsed.encodeBundle(indexes), pendingAttempts, configurationNumber)
           .submit();
