@@ -9,7 +9,7 @@ and `settle_trade` paid the full price for it.
 
 The same mistake was in `open_loan`, `approve_collateral_change` and `accept_shipment`, which compared only the quantity with the request.
 A loan's terms, which the bank guards, now record and show the goods, and all three compare them. A request that an earlier release stored has none,
-and is opened as before.
+and is [refused](bug-old-loan-request-pledges-other-goods.md).
 
 **Rejected** on paper, since each would have kept the arguments optional:
 - The buyer's peer checks the receipt's history. That costs block reads for each settlement, and a deletion ends the chain of versions.

@@ -107,9 +107,15 @@ record LoanCollateral(GrainState state, LoanId id) {
     }
     state.requireIssuerRole(item.title());
     state.requireQuantity(item.title(), receipt, item.quantity());
-    if (item.goods() != null) {
-      state.requireGoods(item.title(), receipt, item.goods());
+    if (item.goods() == null) {
+      throw new ContractRejection(
+          "the request predates contract version 3 and records no goods for "
+              + state.describeTitle(item.title())
+              + ", so "
+              + state.getName(id.borrowerId())
+              + " must request the amendment again, or the loan under a new name");
     }
+    state.requireGoods(item.title(), receipt, item.goods());
     return receipt;
   }
 }

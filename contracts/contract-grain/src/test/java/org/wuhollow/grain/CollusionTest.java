@@ -144,18 +144,77 @@ class CollusionTest extends GrainTestBase {
     invoke(
         seller,
         "request_loan bank=bank loan=L1 receipts=elevator/1 principal=100 account=main maturity=2030-06-01T00:00:00Z");
-    String key =
-        new LoanId(bank.organization().id(), seller.organization().id(), "L1").buildTermsKey();
-    LoanTerms terms = LoanTerms.decode(harness.findEntry(key).orElseThrow().value());
-    forgeRecord(key, terms.toVersionOne().withStatus(terms.status()).encode());
-
     invoke(bank, "open_loan borrower=seller loan=L1 bank_account=main");
+    convertTermsToVersionTwo("L1");
+
     invoke(seller, "request_collateral_change bank=bank loan=L1 receipts=elevator/2,elevator/1");
     invoke(bank, "approve_collateral_change borrower=seller loan=L1 amendment=1");
     assertFields("get_receipt" + RECEIPT, "status=pledged");
     invoke(seller, "repay_loan bank=bank loan=L1");
 
     assertFields("get_receipt" + RECEIPT, "holder=seller", "status=live");
+  }
+
+  @Test
+  void requestOfVersionTwoPledgesNoRewrittenGoods() {
+    String loan =
+        " bank=bank receipts=elevator/1 principal=100 account=main maturity=2030-06-01T00:00:00Z";
+    invoke(seller, "request_loan loan=L1" + loan);
+    convertTermsToVersionTwo("L1");
+
+    forgeReceiptWithout(bank, receipt -> rewriteField(receipt, "grade"));
+
+    assertRejected(bank, "open_loan borrower=seller loan=L1 bank_account=main", "records no goods");
+    assertRejected(seller, "request_loan loan=L1" + loan, "already exists");
+    invoke(seller, "request_loan loan=L2" + loan);
+    invoke(bank, "open_loan borrower=seller loan=L2 bank_account=main");
+  }
+
+  @Test
+  void amendmentOfVersionTwoCanOnlyReleaseReceipts() {
+    String change = "request_collateral_change bank=bank loan=L1 receipts=";
+    String approval = "approve_collateral_change borrower=seller loan=L1 amendment=";
+    issueReceipt(2, "corn", "9");
+    invoke(
+        seller,
+        "request_loan bank=bank loan=L1 receipts=elevator/1,elevator/2 principal=100 account=main maturity=2030-06-01T00:00:00Z");
+    invoke(bank, "open_loan borrower=seller loan=L1 bank_account=main");
+    invoke(seller, change + "elevator/2");
+    convertTermsToVersionTwo("L1");
+    invoke(bank, approval + 1);
+    invoke(seller, change + "elevator/1");
+    convertTermsToVersionTwo("L1");
+
+    forgeReceiptWithout(bank, receipt -> rewriteField(receipt, "grade"));
+
+    assertRejected(bank, approval + 2, "records no goods");
+    invoke(seller, change + "elevator/1");
+    invoke(bank, approval + 3);
+  }
+
+  private void convertTermsToVersionTwo(String loanName) {
+    String key =
+        new LoanId(bank.organization().id(), seller.organization().id(), loanName).buildTermsKey();
+    LoanTerms terms = LoanTerms.decode(harness.findEntry(key).orElseThrow().value());
+    var amendment =
+        new LoanTerms.Amendment(
+            terms.amendment().number(),
+            terms.amendment().collateral().stream()
+                .map(LoanTerms.Collateral::withoutGoods)
+                .toList());
+    forgeRecord(
+        key,
+        new LoanTerms(
+                terms.status(),
+                terms.principal(),
+                terms.interest(),
+                terms.maturityMs(),
+                terms.account(),
+                terms.toVersionOne().collateral(),
+                terms.servicing(),
+                amendment,
+                0)
+            .encode());
   }
 
   private static Receipt rewriteField(Receipt receipt, String field) {
