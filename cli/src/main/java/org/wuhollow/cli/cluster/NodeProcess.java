@@ -38,15 +38,23 @@ public record NodeProcess(NodeDirectory directory, Process process, long logOffs
 
   /**
    * Returns the cause that the node reported. Without one, returns the last error record, or else
-   * the last plain lines, which the JVM itself writes.
+   * the last plain lines, which the JVM itself writes, without stack frames.
    */
   public String readExitCause() throws IOException {
     Path file = getLogFile(directory);
-    List<String> lines;
+    String text;
     try (InputStream log = Files.newInputStream(file)) {
       log.skipNBytes(Math.max(logOffset, Files.size(file) - MAX_TAIL_BYTES));
-      lines = new String(log.readAllBytes(), UTF_8).lines().toList();
+      text = new String(log.readAllBytes(), UTF_8);
     }
+    int completeLength = text.lastIndexOf('\n') + 1;
+    String cause = selectCause(text.substring(0, completeLength).lines().toList());
+    return completeLength == text.length()
+        ? cause
+        : cause + " (the log is truncated, so its disk may be full)";
+  }
+
+  private static String selectCause(List<String> lines) {
     String lastError = null;
     for (String line : lines) {
       if (line.startsWith("error: ")) {
@@ -62,7 +70,8 @@ public record NodeProcess(NodeDirectory directory, Process process, long logOffs
     if (lastError != null) {
       return lastError;
     }
-    List<String> plainLines = lines.stream().filter(line -> !line.startsWith("{")).toList();
+    List<String> plainLines =
+        lines.stream().filter(line -> !line.startsWith("{") && !line.startsWith("\t")).toList();
     return plainLines.isEmpty()
         ? "it logged no error"
         : String.join(

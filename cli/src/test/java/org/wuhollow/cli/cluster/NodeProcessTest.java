@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.node.NodeDirectory;
@@ -35,10 +34,33 @@ final class NodeProcessTest {
     assertThat(readExitCause(LIBRARY_ERROR.substring(0, 45))).contains("disk may be full");
   }
 
+  @Test
+  void reportsALogThatEndsAtAnyOffsetOfARecord() throws IOException {
+    for (int length = 1; length < LIBRARY_ERROR.length(); length++) {
+      assertThat(readExitCauseOfText(LIBRARY_ERROR.substring(0, length)))
+          .contains("disk may be full");
+    }
+  }
+
+  @Test
+  void reportsTheExceptionInsteadOfItsStackFrames() throws IOException {
+    String exception = "Exception in thread \"main\" java.lang.InternalError: failed write";
+    String trace = exception + "\n" + "\tat org.wuhollow.Node.run(Node.java:1)\n".repeat(9);
+
+    assertThat(readExitCauseOfText(trace + "\t... 3 more\n")).isEqualTo(exception);
+    assertThat(readExitCauseOfText(trace + "\tat org.wuh"))
+        .contains(exception, "disk may be full")
+        .doesNotContain("at org");
+  }
+
   private String readExitCause(String... lines) throws IOException {
+    return readExitCauseOfText(String.join("\n", lines) + "\n");
+  }
+
+  private String readExitCauseOfText(String text) throws IOException {
     var directory = new NodeDirectory(path);
     Files.createDirectories(directory.getLogDirectory());
-    Files.write(NodeProcess.getLogFile(directory), List.of(lines));
+    Files.writeString(NodeProcess.getLogFile(directory), text);
     return new NodeProcess(directory, new ProcessBuilder("true").start(), 0).readExitCause();
   }
 
