@@ -16,5 +16,4 @@ Two of the tester's leads were fixed with it:
 | `doctor` passed a directory whose `node_id` or signing key is not the configuration's. | A warning, since a new node's directory can precede its update. | `DoctorTest.otherIdOrSigningKeyIsReported` |
 | `cluster up` quoted a log record that a full disk had truncated. | It says so. | `NodeProcessTest.doesNotQuoteATruncatedRecord` |
 
-`member renew` still adds no signing key to a certificate if the directory lacks that key. Taking it from the configuration could give a removed node's
-directory its successor's identity. The changelog names `--node`.
+Later fixes: [a moved signing key](bug-renewal-without-signing-key.md) and [other truncations of the log](bug-truncated-node-log.md).

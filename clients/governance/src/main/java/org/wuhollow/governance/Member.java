@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.core.config.ConfigurationValidator;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -22,6 +23,8 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.node.NodeSettings;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.ApprovalFiles;
@@ -246,12 +249,13 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
   /** Replaces the TLS credentials of the clients and of all nodes here, and returns their paths. */
   public List<Path> renewCertificates(CertificateAuthority authority, Duration validity)
       throws IOException {
+    NetworkConfiguration configuration = readKnownConfiguration();
     Instant now = Instant.now();
     authority.issueClientCredential(now, validity).write(organization.getCredentialFile());
     List<Path> files = new ArrayList<>(List.of(organization.getCredentialFile()));
     for (NodeDirectory node :
         Stream.concat(listAdmittedNodes().stream(), listPendingNodes().stream()).toList()) {
-      renewNodeCertificate(authority, validity, node);
+      renewNodeCertificate(authority, validity, node, configuration);
       files.add(node.getCredentialFile());
     }
     return files;
@@ -261,7 +265,8 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
   public List<Path> renewAllCertificates(List<NodeDirectory> otherNodes, Duration validity)
       throws IOException {
     CertificateAuthority authority = organization.loadCertificateAuthority();
-    checkListedRoot(authority);
+    NetworkConfiguration configuration = readKnownConfiguration();
+    checkListedRoot(authority, configuration);
     for (NodeDirectory node : otherNodes) {
       if (!TlsCredential.read(node.getCredentialFile()).getOrganizationName().equals(getName())) {
         throw new IllegalArgumentException(node.path() + " is not a node of " + getName());
@@ -272,15 +277,20 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
     }
     List<Path> files = new ArrayList<>(renewCertificates(authority, validity));
     for (NodeDirectory node : otherNodes) {
-      renewNodeCertificate(authority, validity, node);
+      renewNodeCertificate(authority, validity, node, configuration);
       files.add(node.getCredentialFile());
     }
     return files;
   }
 
-  private void checkListedRoot(CertificateAuthority authority) throws IOException {
-    Organization entry =
-        hasJoined() ? UpdatesFile.readConfiguration(getPath()).findOrganization(getName()) : null;
+  private @Nullable NetworkConfiguration readKnownConfiguration() throws IOException {
+    return hasJoined() ? UpdatesFile.readConfiguration(getPath()) : null;
+  }
+
+  private void checkListedRoot(
+      CertificateAuthority authority, @Nullable NetworkConfiguration configuration)
+      throws IOException {
+    Organization entry = configuration == null ? null : configuration.findOrganization(getName());
     if (entry != null
         && !entry
             .getTlsRootsList()
@@ -292,17 +302,46 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
   }
 
   static void renewNodeCertificate(
-      CertificateAuthority authority, Duration validity, NodeDirectory node) throws IOException {
+      CertificateAuthority authority,
+      Duration validity,
+      NodeDirectory node,
+      @Nullable NetworkConfiguration configuration)
+      throws IOException {
     Path file = node.getCredentialFile();
-    // The signing key and the settings may have been moved to the node's host.
+    ByteString signingKey = findSigningKey(node, configuration);
     TlsCredential credential =
-        Files.exists(node.getSigningKeyFile()) && Files.exists(node.getSettingsFile())
+        signingKey != null
             ? authority.issueNodeCredential(
-                node.loadSettings().name(),
-                node.loadSigningKey().getVerifyingKey().getBytes(),
-                Instant.now(),
-                validity)
+                node.loadSettings().name(), signingKey, Instant.now(), validity)
             : authority.renewCredential(TlsCredential.read(file), Instant.now(), validity);
     credential.write(file);
+  }
+
+  /**
+   * Returns the node's public key, or null if the certificate keeps its subject. Its key file and
+   * settings may have been moved to its host. The name alone does not identify it, since a removed
+   * node shares that with its replacement.
+   */
+  private static @Nullable ByteString findSigningKey(
+      NodeDirectory node, @Nullable NetworkConfiguration configuration) throws IOException {
+    if (!Files.exists(node.getSettingsFile())) {
+      return null;
+    }
+    if (Files.exists(node.getSigningKeyFile())) {
+      return node.loadSigningKey().getVerifyingKey().getBytes();
+    }
+    if (configuration == null || TlsCredential.read(node.getCredentialFile()).hasSigningKey()) {
+      return null;
+    }
+    NodeSettings settings = node.loadSettings();
+    List<ByteString> keys =
+        configuration.listAllNodes().stream()
+            .filter(
+                entry ->
+                    entry.getId() == settings.nodeId() && entry.getName().equals(settings.name()))
+            .map(NodeDefinition::getSigningKey)
+            .distinct()
+            .toList();
+    return keys.size() == 1 ? keys.getFirst() : null;
   }
 }

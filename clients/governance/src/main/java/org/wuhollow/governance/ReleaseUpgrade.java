@@ -95,12 +95,12 @@ public final class ReleaseUpgrade {
       NodeDirectory directory = cluster.getNode(name);
       TlsCredential credential = TlsCredential.read(directory.getCredentialFile());
       String owner = credential.getOrganizationName();
-      if (!credential.certificate().getSubjectX500Principal().getName().contains("UID=")
-          && cluster.listOrganizationNames().contains(owner)) {
+      if (!credential.hasSigningKey() && cluster.listOrganizationNames().contains(owner)) {
         Member.renewNodeCertificate(
             cluster.loadOrganization(owner).loadCertificateAuthority(),
             CertificateAuthority.DEFAULT_VALIDITY,
-            directory);
+            directory,
+            known);
         progress.accept(
             "Renewed the certificate of " + name + ", which has the name of a removed node");
       }

@@ -14,6 +14,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -226,6 +227,37 @@ final class MemberFilesTest {
     assertThatThrownBy(() -> member.renewAllCertificates(List.of(), Duration.ofDays(1)))
         .hasMessageContaining("does not list");
     assertThat(getFile("keys/tls.pem")).hasBinaryContent(credential);
+  }
+
+  @Test
+  void renewalTakesAMovedSigningKeyFromTheConfiguration() throws IOException {
+    for (String name : List.of("o1", "p1", "p2")) {
+      NodeDirectory node = member.nodes().getNode(name);
+      // Release 0.2.0 put no signing key into a certificate.
+      member
+          .organization()
+          .loadCertificateAuthority()
+          .issueNodeCredential(name, ByteString.EMPTY, Instant.now(), Duration.ofDays(1))
+          .write(node.getCredentialFile());
+      Files.delete(node.getSigningKeyFile());
+    }
+    Files.delete(member.nodes().getNode("p1").getSettingsFile());
+    // The directory of a removed node has the name, but not the ID, of its replacement.
+    member.nodes().getNode("p2").updateSettings(Map.of("node_id", 9));
+
+    member.renewAllCertificates(List.of(), Duration.ofDays(1));
+
+    byte[] signingKey = configuration.findNode("o1").getSigningKey().toByteArray();
+    assertThat(readSubject("o1")).contains("CN=o1", "UID=" + HexFormat.of().formatHex(signingKey));
+    assertThat(readSubject("p1")).doesNotContain("UID=");
+    assertThat(readSubject("p2")).doesNotContain("UID=");
+  }
+
+  private String readSubject(String nodeName) throws IOException {
+    return TlsCredential.read(member.nodes().getNode(nodeName).getCredentialFile())
+        .certificate()
+        .getSubjectX500Principal()
+        .getName();
   }
 
   @Test

@@ -65,6 +65,15 @@ public record TlsCredential(
     return CertificateSubject.parse(certificate).organizationName();
   }
 
+  public String getCommonName() {
+    return CertificateSubject.parse(certificate).commonName();
+  }
+
+  /** Returns whether the subject has a UID, which releases up to 0.2.0 did not set. */
+  public boolean hasSigningKey() {
+    return !CertificateSubject.parse(certificate).signingKey().isEmpty();
+  }
+
   /**
    * Returns the hash that revokes a certificate. Anyone can change an ECDSA signature, so it covers
    * only the key.
