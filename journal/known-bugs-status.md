@@ -107,4 +107,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | An orderer fetches the whole ledger before it prunes | Refuted by reading: it prunes every 5 s during the fetch |  |
 | Peers: two liars halt a stale peer; an update of a discarded chain; stale proposals; a clock far ahead | Fixed. Stale proposals need a documented manual step. | [bug-liars-halt-a-stale-peer](bug-liars-halt-a-stale-peer.md), [bug-recovery-learns-discarded-update](bug-recovery-learns-discarded-update.md), [bug-discarded-update-makes-proposals-stale](bug-discarded-update-makes-proposals-stale.md), [bug-clock-ahead-after-halt](bug-clock-ahead-after-halt.md) |
 | Peers: ready with an expired certificate; unbounded filters; the warm-up's ports | Fixed | [bug-expired-peers-stay-ready](bug-expired-peers-stay-ready.md), [bug-reference-filters-grow](bug-reference-filters-grow.md), [bug-warm-up-takes-node-port](bug-warm-up-takes-node-port.md) |
+| Calls stay unresolved after the bundle limits fall | Fixed | [bug-lowered-bundle-limit](bug-lowered-bundle-limit.md) |
+| A loan request of 0.2.0 pledges other goods | Fixed | [bug-old-loan-request-pledges-other-goods](bug-old-loan-request-pledges-other-goods.md) |
+| Commands: `member renew` without the signing key; a truncated `node.log` | Fixed | [bug-renewal-without-signing-key](bug-renewal-without-signing-key.md), [bug-truncated-node-log](bug-truncated-node-log.md) |
 | A transaction fails for 10 s after a peer's kill | One possible cause is fixed | [bug-operation-waits-for-one-witness](bug-operation-waits-for-one-witness.md) |

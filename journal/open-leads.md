@@ -16,11 +16,8 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen once: a ledger reopened in `HistoryRecoveryTest`, for an unknown reason.
 - Seen once, at a load average of 100 to 200 on 32 cores: `BenchmarkTest` had one of 122 gateway reads unanswered. Its outcome was not kept.
 - `TrustRule` counts members without peers. If a third or fewer run peers, no snapshot is accepted, and a peer replays instead.
-- `member renew` adds no `UID` if the signing key was moved to the node's host. `doctor` does not compare `node_id` with the configuration.
-- Seen once: if a full disk truncates `node.log`, `cluster up` prints part of a stack trace as the cause.
 - A start deletes a reference run with a damaged page. An organization's only peer is then not ready while those blocks are offline.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and an upgrade with a grain JAR, an offline archive or a full disk.
 
 ## Clients and contracts
-- A loan request that 0.2.0 stored has no goods, so `open_loan` compares only the quantity. The changelog says to repeat such requests.
 - Seen: a rival's flood of rejected calls cut a holder's rate on one receipt from 28 to 6 a second.
