@@ -10,6 +10,8 @@ read it, and `open_loan` paid out. So did `approve_collateral_change` accept it 
 **Rejected:** completing the request under its name. The borrower could record the rewritten goods between the bank's read and its opening.
 A request of version 1 is still confirmed under its name, as 0.2.0 documented. It cannot be opened before that, and shows fixed goods afterwards, so the bank must read it then.
 
+On a real cluster that was upgraded from 0.2.0, the old request was rejected and withdrawn, a new one opened, and the audit passed.
+
 **Cost.** Pending requests must be repeated after the upgrade.
 
 **Tests.** `CollusionTest`: `requestOfVersionTwoPledgesNoRewrittenGoods` and `amendmentOfVersionTwoCanOnlyReleaseReceipts`.

@@ -9,4 +9,4 @@
 The first version looked the key up by name if `node.yaml` was absent too. That could give a removed node's directory its replacement's identity, so such a
 certificate keeps its subject, and needs `--node` with the complete directory.
 
-**Test.** `MemberFilesTest.renewalTakesAMovedSigningKeyFromTheConfiguration`.
+**Test.** `MemberFilesTest.renewalTakesAMovedSigningKeyFromTheConfiguration`. A real peer of 0.2.0 got its `UID` only with the fix, and then served.

@@ -2,7 +2,9 @@ package org.wuhollow.orderer.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +29,19 @@ class LedgerQuotaTest {
   })
   void limitsTheSumOverAllOrderers(
       String plugin, int usedCount, int liarCount, int liarBytesPerMs, double expectedMbPerSecond) {
+    assertThat(measureAdmittedRates(plugin, usedCount, liarCount, liarBytesPerMs).sum())
+        .isBetween(0.95 * expectedMbPerSecond, 1.1 * expectedMbPerSecond);
+  }
+
+  /** Two liars report as correct orderers do, but order other bytes than the member's. */
+  @Test
+  void keepsTheQuotaIfLiarsImitateCorrectOrderers() {
+    assertThat(measureAdmittedRates("bft", 7, 0, 0).sorted().limit(5).sum()).isGreaterThan(0.95);
+  }
+
+  /** Returns the MB/s that each used orderer admits. */
+  private static DoubleStream measureAdmittedRates(
+      String plugin, int usedCount, int liarCount, int liarBytesPerMs) {
     NetworkConfiguration genesis =
         TestNetworks.createGenesis(
             plugin, 7, limits -> limits.setMaxOrganizationBytesPerSecond(1_000_000));
@@ -37,7 +52,7 @@ class LedgerQuotaTest {
                 .setOrganizationId(1)
                 .setBytesPerSecond(Long.MAX_VALUE)
                 .build());
-    long admittedBytes = 0;
+    long[] admittedBytes = new long[usedCount];
     for (long nowMs = 0; nowMs < 40_000; nowMs++) {
       for (LedgerQuota quota : quotas) {
         if (!quota.isExceeded(1, genesis, nowMs)) {
@@ -45,7 +60,7 @@ class LedgerQuotaTest {
           for (LedgerQuota observer : quotas) {
             observer.recordOrderedBatch(quotas.indexOf(quota), 10_000, nowMs);
           }
-          admittedBytes += nowMs >= 20_000 ? 10_000 : 0;
+          admittedBytes[quotas.indexOf(quota)] += nowMs >= 20_000 ? 10_000 : 0;
         }
         for (int index = usedCount; index < usedCount + liarCount; index++) {
           quota.recordOrderedBatch(index, liarBytesPerMs, nowMs);
@@ -61,9 +76,8 @@ class LedgerQuotaTest {
         }
       }
     }
-    assertThat(admittedBytes / 20e6)
-        .isBetween(0.95 * expectedMbPerSecond, 1.1 * expectedMbPerSecond);
     assertThat(quotas.getFirst().isExceeded(2, genesis, 40_000)).isFalse();
+    return Arrays.stream(admittedBytes).mapToDouble(byteCount -> byteCount / 20e6);
   }
 
   @Test
