@@ -15,6 +15,7 @@ responses of all channels in the process; the node that holds the most loses a c
 downloads still fit.
 
 We first blamed Netty's pool. A shorter reuse queue and the older allocator changed nothing, and no pool at all still took twice the budget.
+The pool was [a cause after all](bug-stalled-event-loops-exceed-the-budget.md).
 
 **Limits.** Responses that no call has requested are bounded per connection, by its window. Both budgets can be full at once, which we did not
 measure; [a failed allocation](bug-direct-memory-hang.md) closes one connection.

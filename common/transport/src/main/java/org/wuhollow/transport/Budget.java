@@ -26,9 +26,17 @@ public final class Budget {
     }
   }
 
+  /** Evicted leases may exceed the limit by this fraction before the others must wait. */
+  private static final double OVERCOMMIT_FRACTION = 1.0 / 8;
+
   private final long limit;
   private final Map<Object, Account> accounts = new HashMap<>();
   private long totalAmount;
+
+  /** What evicted leases held that their holders have not closed yet. */
+  private long totalEvictedAmount;
+
+  private volatile boolean isOvercommitted;
 
   public Budget(long limit) {
     this.limit = limit;
@@ -57,17 +65,22 @@ public final class Budget {
       Account largest =
           Collections.max(accounts.values(), Comparator.comparingLong(account -> account.amount));
       Lease lease = Collections.max(largest.leases, Comparator.comparingLong(held -> held.amount));
-      lease.close();
+      lease.evict();
       evicted.add(lease);
     }
     return evicted;
   }
 
-  /** What one connection, queue or cache holds. A closed or evicted lease ignores all calls. */
+  private void updateOvercommitment() {
+    isOvercommitted = totalAmount + totalEvictedAmount - limit > limit * OVERCOMMIT_FRACTION;
+  }
+
+  /** What one connection, queue or cache holds. A closed or evicted lease acquires nothing. */
   public final class Lease {
     private final Account account;
     private final Runnable onEviction;
     private long amount;
+    private long evictedAmount;
     private volatile boolean isClosed;
 
     private Lease(Account account, Runnable onEviction) {
@@ -80,10 +93,8 @@ public final class Budget {
       List<Lease> evicted;
       synchronized (Budget.this) {
         addAmount(addedAmount);
-        if (totalAmount <= limit) {
-          return;
-        }
-        evicted = evictExcess();
+        evicted = totalAmount <= limit ? List.of() : evictExcess();
+        updateOvercommitment();
       }
       evicted.forEach(lease -> lease.onEviction.run());
     }
@@ -91,6 +102,7 @@ public final class Budget {
     public void release(long releasedAmount) {
       synchronized (Budget.this) {
         addAmount(-releasedAmount);
+        updateOvercommitment();
       }
     }
 
@@ -98,14 +110,35 @@ public final class Budget {
       return isClosed;
     }
 
-    /** Releases all that the lease holds. */
+    /**
+     * Returns true while the holder must acquire no more, because the holders of evicted leases
+     * have not freed their resources and closed them yet.
+     */
+    boolean isBudgetOvercommitted() {
+      return isOvercommitted;
+    }
+
+    /** Releases all that the lease holds, or held at its eviction. */
     public void close() {
       synchronized (Budget.this) {
-        addAmount(-amount);
-        isClosed = true;
-        if (account.leases.remove(this) && account.leases.isEmpty()) {
-          accounts.remove(account.key);
-        }
+        leaveAccount();
+        totalEvictedAmount -= evictedAmount;
+        evictedAmount = 0;
+        updateOvercommitment();
+      }
+    }
+
+    private void evict() {
+      evictedAmount = amount;
+      totalEvictedAmount += amount;
+      leaveAccount();
+    }
+
+    private void leaveAccount() {
+      addAmount(-amount);
+      isClosed = true;
+      if (account.leases.remove(this) && account.leases.isEmpty()) {
+        accounts.remove(account.key);
       }
     }
 

@@ -82,6 +82,7 @@ final class NodeChannel extends ManagedChannel {
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
                 (int) TransportLimits.CONNECT_TIMEOUT.toMillis())
             .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, TransportLimits.WRITE_WATER_MARK)
+            .withOption(ChannelOption.ALLOCATOR, TransportLimits.BUFFER_ALLOCATOR)
             .withOption(ChannelOption.RECVBUF_ALLOCATOR, TransportLimits.READ_BUFFER_ALLOCATOR)
             .addTransportFilter(tracing.createClientFilter())
             .directExecutor()

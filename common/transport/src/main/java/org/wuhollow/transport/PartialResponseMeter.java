@@ -36,14 +36,8 @@ final class PartialResponseMeter extends ClientStreamTracer.Factory {
     Budget.Lease lease =
         BUDGET.openLease(nodeName, () -> socket.eventLoop().execute(() -> closeSocket(socket)));
     leasesBySocket.put(socket, lease);
-    var unused =
-        socket
-            .closeFuture()
-            .addListener(
-                ignored -> {
-                  leasesBySocket.remove(socket);
-                  lease.close();
-                });
+    socket.pipeline().addFirst(new ResponseBackpressureHandler(lease));
+    var unused = socket.closeFuture().addListener(ignored -> leasesBySocket.remove(socket));
   }
 
   @Override

@@ -46,6 +46,7 @@ public final class RpcServer implements AutoCloseable {
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .withChildOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK, TransportLimits.WRITE_WATER_MARK)
+            .withChildOption(ChannelOption.ALLOCATOR, TransportLimits.BUFFER_ALLOCATOR)
             .withChildOption(ChannelOption.RECVBUF_ALLOCATOR, TransportLimits.READ_BUFFER_ALLOCATOR)
             .directExecutor()
             .decompressorRegistry(TransportLimits.DECOMPRESSORS)

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first handler of an accepted socket. It measures the event-loop time of each read, which
- * includes TLS, decoding and the service's handler, and stops reading while the account is in debt.
- * Confined to the socket's event loop, except for {@link #abort}.
+ * includes TLS, decoding and the service's handler, and stops reading while the account is in debt
+ * or the memory budget is overcommitted. Confined to the socket's event loop, except for {@link
+ * #abort}.
  */
 final class ServerConnection extends ChannelDuplexHandler {
   /** The TLS engine and the HTTP/2 state of an idle connection. */
@@ -51,14 +52,7 @@ final class ServerConnection extends ChannelDuplexHandler {
     memory = memoryLease;
     timeBudget = memberTimeBudget;
     socket.pipeline().addLast(new ResponseMeter(memoryLease));
-    var unused =
-        socket
-            .closeFuture()
-            .addListener(
-                ignored -> {
-                  slot.close();
-                  memoryLease.close();
-                });
+    var unused = socket.closeFuture().addListener(ignored -> slot.close());
     slot.acquire(1);
     memoryLease.acquire(CONNECTION_BYTES);
   }
@@ -117,8 +111,23 @@ final class ServerConnection extends ChannelDuplexHandler {
     context.fireChannelInactive();
   }
 
+  /** Netty removes this handler last, after TLS and HTTP/2 have freed their buffers. */
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    if (memory != null) {
+      memory.close();
+    }
+  }
+
+  private long getDelayNanos(long nowNanos) {
+    boolean lacksMemory = memory != null && (memory.isClosed() || memory.isBudgetOvercommitted());
+    return Math.max(
+        timeBudget.getDelayNanos(nowNanos),
+        lacksMemory ? TransportLimits.MEMORY_POLL_INTERVAL.toNanos() : 0);
+  }
+
   private void scheduleResumption(ChannelHandlerContext context) {
-    long delayNanos = timeBudget.getDelayNanos(System.nanoTime());
+    long delayNanos = getDelayNanos(System.nanoTime());
     var unused = context.executor().schedule(() -> resumeReading(context), delayNanos, NANOSECONDS);
   }
 
@@ -146,7 +155,7 @@ final class ServerConnection extends ChannelDuplexHandler {
   private boolean processRead(ChannelHandlerContext context, ByteBuf buffer) {
     while (buffer.isReadable()) {
       long startNanos = System.nanoTime();
-      if (quantumUsedNanos > QUANTUM_NANOS || timeBudget.getDelayNanos(startNanos) > 0) {
+      if (quantumUsedNanos > QUANTUM_NANOS || getDelayNanos(startNanos) > 0) {
         return false;
       }
       context.fireChannelRead(

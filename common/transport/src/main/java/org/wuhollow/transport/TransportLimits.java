@@ -2,6 +2,7 @@ package org.wuhollow.transport;
 
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
@@ -25,6 +26,9 @@ public final class TransportLimits {
           Runtime.getRuntime().maxMemory() / 4,
           Runtime.getRuntime().maxMemory() * 5 / 16);
 
+  /** A connection that waits for evicted ones to free their memory checks this often. */
+  static final Duration MEMORY_POLL_INTERVAL = Duration.ofMillis(1);
+
   public static final int MAX_STREAMS_PER_CONNECTION = 256;
 
   /** Protobuf fields in one message, nested ones included. */
@@ -39,6 +43,9 @@ public final class TransportLimits {
   /** HTTP/2 passes at most the high mark to the socket per flush. */
   static final WriteBufferWaterMark WRITE_WATER_MARK =
       new WriteBufferWaterMark(SOCKET_TRANSFER_BYTES / 2, SOCKET_TRANSFER_BYTES);
+
+  /** gRPC's own allocator retains each event loop's peak, so their sum exceeds the budget. */
+  static final ByteBufAllocator BUFFER_ALLOCATOR = ByteBufAllocator.DEFAULT;
 
   /** Has Netty's defaults, except for the largest buffer. */
   static final RecvByteBufAllocator READ_BUFFER_ALLOCATOR =

@@ -4,13 +4,18 @@ import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -26,6 +31,17 @@ final class SmallHeapProcess implements AutoCloseable {
   SmallHeapProcess(
       Path directory, NetworkConfiguration configuration, TlsCredential credential, int streamCount)
       throws IOException {
+    this(directory, configuration, credential, streamCount, Duration.ZERO);
+  }
+
+  /** Each event loop stalls at random for up to {@code maxStall}, as on an overloaded host. */
+  SmallHeapProcess(
+      Path directory,
+      NetworkConfiguration configuration,
+      TlsCredential credential,
+      int streamCount,
+      Duration maxStall)
+      throws IOException {
     credential.write(directory.resolve("process.pem"));
     Files.write(directory.resolve("process.genesis"), configuration.getGenesis().toByteArray());
     process =
@@ -38,7 +54,8 @@ final class SmallHeapProcess implements AutoCloseable {
                 System.getProperty("java.class.path"),
                 SmallHeapProcess.class.getName(),
                 directory.toString(),
-                Integer.toString(streamCount))
+                Integer.toString(streamCount),
+                Long.toString(maxStall.toNanos()))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
   }
@@ -54,9 +71,26 @@ final class SmallHeapProcess implements AutoCloseable {
     process.destroyForcibly();
   }
 
+  private static void stallEventLoops(long maxStallNanos) {
+    var random = new Random(1);
+    Runnable stall =
+        () -> {
+          if (random.nextInt(100) == 0) {
+            LockSupport.parkNanos(random.nextLong(maxStallNanos));
+          }
+        };
+    for (EventExecutor loop : EventLoops.GROUP) {
+      var _ = loop.scheduleWithFixedDelay(stall, 1, 1, TimeUnit.MILLISECONDS);
+    }
+  }
+
   public static void main(String[] arguments) throws Exception {
     Path directory = Path.of(arguments[0]);
     int streamCount = Integer.parseInt(arguments[1]);
+    long maxStallNanos = Long.parseLong(arguments[2]);
+    if (maxStallNanos > 0) {
+      stallEventLoops(maxStallNanos);
+    }
     var configuration =
         NetworkConfiguration.fromGenesis(
             ByteString.copyFrom(Files.readAllBytes(directory.resolve("process.genesis"))));

@@ -574,26 +574,24 @@ class TransportTest {
 
   @Test
   void concurrentRequestsLeaveDirectMemoryInASmallHeap() throws Exception {
-    var request = HeadRequest.newBuilder().setNonce(ByteString.copyFrom(new byte[3 << 20])).build();
     try (var server =
         new SmallHeapProcess(directory, configuration, issueNode(north, "orderer1"), 0)) {
-      List<ListenableFuture<HeadResponse>> responses = new ArrayList<>();
-      for (TlsCredential credential :
-          List.of(
-              issueNode(south, "south-peer1"),
-              south.issueClientCredential(now, VALIDITY),
-              north.issueClientCredential(now, VALIDITY))) {
-        var stub =
-            DeliveryServiceGrpc.newFutureStub(openTransport(credential).getChannel(1))
-                .withWaitForReady();
-        for (int index = 0; index < 30; index++) {
-          responses.add(stub.getHead(request));
-        }
-      }
-      Futures.successfulAsList(responses).get(120, SECONDS);
+      sendLargeRequests();
 
       assertThat(server.readPeakDirectBytes())
           .isBetween(3L << 20, SmallHeapProcess.HEAP_BYTES * 7L / 8);
+    }
+  }
+
+  @Test
+  void stalledEventLoopsLeaveDirectMemoryInASmallHeap() throws Exception {
+    try (var server =
+        new SmallHeapProcess(
+            directory, configuration, issueNode(north, "orderer1"), 0, Duration.ofMillis(1_500))) {
+      sendLargeRequests();
+
+      assertThat(server.readPeakDirectBytes())
+          .isBetween(3L << 20, SmallHeapProcess.HEAP_BYTES / 2L);
     }
   }
 
@@ -621,6 +619,25 @@ class TransportTest {
       assertThat(client.readPeakDirectBytes())
           .isBetween(3L << 20, SmallHeapProcess.HEAP_BYTES * 7L / 8);
     }
+  }
+
+  /** Sends 30 requests of 3 MiB at once on each of three connections, and waits for their end. */
+  private void sendLargeRequests() throws Exception {
+    var request = HeadRequest.newBuilder().setNonce(ByteString.copyFrom(new byte[3 << 20])).build();
+    List<ListenableFuture<HeadResponse>> responses = new ArrayList<>();
+    for (TlsCredential credential :
+        List.of(
+            issueNode(south, "south-peer1"),
+            south.issueClientCredential(now, VALIDITY),
+            north.issueClientCredential(now, VALIDITY))) {
+      var stub =
+          DeliveryServiceGrpc.newFutureStub(openTransport(credential).getChannel(1))
+              .withWaitForReady();
+      for (int index = 0; index < 30; index++) {
+        responses.add(stub.getHead(request));
+      }
+    }
+    Futures.successfulAsList(responses).get(120, SECONDS);
   }
 
   private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
