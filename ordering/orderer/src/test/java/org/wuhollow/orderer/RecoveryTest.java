@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,14 +20,15 @@ import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.PayloadRequest;
+import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.LogOptions;
 import org.wuhollow.storage.SegmentedLog;
-import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class RecoveryTest {
   private static final int BUNDLE_BYTES = 2_000;
+  private static final Path FIRST_HEIGHT_FILE = SimulatedCluster.DATA_DIRECTORY.resolve("first_height");
   private static final OrdererSettings SMALL_SETTINGS =
       new OrdererSettings(8 << 20, 4_000, 8_000, 2);
 
@@ -287,7 +289,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure("pruned blocks count as retained if their records and the next are damaged")
   void damagedRecordsOfPrunedBlocksDoNotLowerTheFirstHeight() throws IOException {
     SimulatedCluster cluster = startAndPruneSecondOrderer();
     long firstHeight = cluster.orderers.get(2).getBlockSource().getFirstHeight();
@@ -303,13 +304,180 @@ class RecoveryTest {
     assertServesRetainedBlocks(cluster, 2);
   }
 
+  /** Release 0.2.0 pruned without the file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void absentOrDamagedFirstHeightIsStoredAgain(boolean isAbsent) throws IOException {
+    SimulatedCluster cluster = startAndPruneSecondOrderer();
+    long firstHeight = getFirstHeight(cluster);
+    cluster.crash(2);
+    damageFirstHeightFile(cluster, isAbsent);
+    cluster.start(2);
+    assertThat(getFirstHeight(cluster)).isEqualTo(firstHeight);
+    pruneSecondOrderer(cluster);
+    cluster.crash(2);
+    Path segment = truncateFirstHeaderSegment(cluster);
+
+    cluster.start(2);
+    cluster.events.runFor(10_000);
+
+    assertThat(getFirstHeight(cluster)).isEqualTo(firstHeight);
+    assertThat(listSegments(cluster, "headers")).doesNotContain(segment);
+    assertServesRetainedBlocks(cluster, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossOfTheFirstHeightAndTheOldestHeadersDiscardsNoBlock(boolean isAbsent) throws IOException {
+    SimulatedCluster cluster = startAndPruneSecondOrderer();
+    long firstHeight = getFirstHeight(cluster);
+    cluster.crash(2);
+    damageFirstHeightFile(cluster, isAbsent);
+    truncateFirstHeaderSegment(cluster);
+
+    cluster.start(2);
+    pruneSecondOrderer(cluster);
+
+    assertThat(getFirstHeight(cluster)).isLessThanOrEqualTo(firstHeight);
+    assertServesRetainedBlocks(cluster, 2);
+  }
+
+  @Test
+  void firstHeightDoesNotApplyToBlocksThatAreFetchedAgain() throws IOException {
+    SimulatedCluster cluster = startAndPruneSecondOrderer();
+    cluster.crash(2);
+    cluster.disks.get(2).deleteRecursively(SimulatedCluster.DATA_DIRECTORY.resolve("headers"));
+    cluster.start(2);
+    cluster.assertConvergence();
+    cluster.events.runFor(1_000);
+    cluster.crash(2);
+
+    cluster.start(2);
+
+    assertThat(listUnreadableHeights(cluster)).isEmpty();
+  }
+
+  /** As after a copy of a running orderer's directory that took the file last. */
+  @Test
+  void firstHeightAboveTheHeadNeverApplies() {
+    SimulatedCluster cluster = startWithSixtyBlocks();
+    cluster.events.runFor(1_000);
+    cluster.crash(2);
+    new AtomicFile(cluster.disks.get(2), FIRST_HEIGHT_FILE).write(new byte[] {61});
+    cluster.start(2);
+    cluster.orderBlocks(1, 3, BUNDLE_BYTES);
+    cluster.assertConvergence();
+    cluster.crash(2);
+
+    cluster.start(2);
+
+    assertThat(listUnreadableHeights(cluster)).isEmpty();
+  }
+
+  @Test
+  void powerLossAtEachStepOfPruningLeavesNoDeletionUnrecorded() throws IOException {
+    long prunedFirstHeight = getFirstHeight(startAndPruneSecondOrderer());
+    boolean isInterrupted = true;
+    for (int operationCount = 0; isInterrupted; operationCount++) {
+      SimulatedCluster cluster = startWithSixtyBlocks();
+      cluster.events.runFor(1_000);
+      List<Path> payloadSegments = listSegments(cluster, "payloads");
+      isInterrupted =
+          runUntilPowerLoss(cluster, operationCount, () -> pruneSecondOrderer(cluster));
+      boolean hasAllPayloads = listSegments(cluster, "payloads").equals(payloadSegments);
+      truncateFirstHeaderSegment(cluster);
+
+      cluster.start(2);
+      cluster.events.runFor(10_000);
+
+      assertThat(getFirstHeight(cluster))
+          .as("after %d operations", operationCount)
+          .isIn(prunedFirstHeight, hasAllPayloads ? 1 : prunedFirstHeight);
+      assertHeaderLogIsRepaired(cluster);
+    }
+  }
+
+  @Test
+  void powerLossAtEachStepOfTheRepairLeavesNoDamagedSegment() throws IOException {
+    SimulatedCluster cluster = startAndPruneSecondOrderer();
+    long firstHeight = getFirstHeight(cluster);
+    cluster.crash(2);
+    InMemoryFileSystem damagedDisk = cluster.disks.get(2);
+    Path segment = listSegments(cluster, "headers").getFirst();
+    damagedDisk.flipBit(segment, getFileSize(damagedDisk, segment) - 100);
+    boolean isInterrupted = true;
+    for (int operationCount = 0; isInterrupted; operationCount++) {
+      cluster.disks.put(2, damagedDisk.copy());
+      cluster.start(2);
+      isInterrupted =
+          runUntilPowerLoss(cluster, operationCount, () -> cluster.events.runFor(10_000));
+
+      cluster.start(2);
+      cluster.events.runFor(10_000);
+
+      assertThat(getFirstHeight(cluster)).isEqualTo(firstHeight);
+      assertHeaderLogIsRepaired(cluster);
+      cluster.crash(2);
+    }
+  }
+
+  /** Returns whether {@code action} needed more than {@code operationCount} disk operations. */
+  private static boolean runUntilPowerLoss(
+      SimulatedCluster cluster, int operationCount, Runnable action) {
+    cluster.disks.get(2).failAfterOperations(operationCount);
+    try {
+      action.run();
+      return false;
+    } catch (UncheckedIOException _) {
+      return true;
+    } finally {
+      cluster.crash(2);
+    }
+  }
+
+  /** The audit reads every segment, so the damaged one must be gone. */
+  private static void assertHeaderLogIsRepaired(SimulatedCluster cluster) {
+    Path directory = SimulatedCluster.DATA_DIRECTORY.resolve("headers");
+    try (var log =
+        SegmentedLog.open(cluster.disks.get(2).copy(), directory, LogOptions.startingAt(1))) {
+      assertThat(log.listSegmentFirstIndexes().get(1)).isGreaterThan(getFirstHeight(cluster));
+      for (long height = log.getFirstIndex(); height <= 60; height++) {
+        assertThat(log.read(height)).isNotEmpty();
+      }
+    }
+    assertServesRetainedBlocks(cluster, 2);
+  }
+
+  private static void damageFirstHeightFile(SimulatedCluster cluster, boolean isDeleted)
+      throws IOException {
+    AtomicFile file = new AtomicFile(cluster.disks.get(2), FIRST_HEIGHT_FILE);
+    if (isDeleted) {
+      file.delete();
+    } else {
+      cluster.disks.get(2).flipBit(FIRST_HEIGHT_FILE, 12);
+    }
+  }
+
+  private static long getFirstHeight(SimulatedCluster cluster) {
+    return cluster.orderers.get(2).getBlockSource().getFirstHeight();
+  }
+
   private static SimulatedCluster startAndPruneSecondOrderer() {
+    SimulatedCluster cluster = startWithSixtyBlocks();
+    pruneSecondOrderer(cluster);
+    return cluster;
+  }
+
+  private static SimulatedCluster startWithSixtyBlocks() {
     SimulatedCluster cluster = new SimulatedCluster("bft", 4, 1, limits -> limits);
     cluster.settings = new OrdererSettings(8 << 20, 4_000, 27_000, 1);
     cluster.startAll().orderBlocks(1, 60, BUNDLE_BYTES);
+    return cluster;
+  }
+
+  private static void pruneSecondOrderer(SimulatedCluster cluster) {
     List.of(1, 2, 3, 4).forEach(id -> cluster.orderers.get(2).reportPeerHeight(id, 41));
     cluster.events.runFor(10_000);
-    return cluster;
   }
 
   private static Path truncateFirstHeaderSegment(SimulatedCluster cluster) throws IOException {

@@ -18,6 +18,7 @@ import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.chain.LaneCursors;
+import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.protocol.Block;
@@ -58,6 +59,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   private final CoalescingTimer flushTimer;
   private final ConcurrentNavigableMap<Long, Block> cache = new ConcurrentSkipListMap<>();
   private final RepairedBlocks repairedBlocks;
+  private final FirstHeightFile firstHeightFile;
   private final HeaderScrubber scrubber;
 
   /** A record is written only after the payloads that it points to are durable. */
@@ -65,6 +67,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
 
   private long cachedBytes;
   private boolean isFlushing;
+  private boolean isWritingFirstHeight;
   private volatile Head head;
   private volatile long firstHeight = 1;
 
@@ -75,6 +78,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     flushTimer = new CoalescingTimer(environment.scheduler(), this::startFlush);
     head = new Head(ChainTip.ofGenesis(environment.genesisConfiguration()), null);
     repairedBlocks = new RepairedBlocks(environment);
+    firstHeightFile = new FirstHeightFile(environment);
     payloads = new PayloadStore(environment);
     configurations = new ConfigurationChain(environment);
     headerLog =
@@ -108,7 +112,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
       if (getHeight() != headerLog.getNextIndex() - 1) {
         throw new MalformedDataException("its header has height " + getHeight());
       }
-      firstHeight = findFirstCompleteHeight();
+      recoverFirstHeight();
       recoverConfigurationBlock();
     }
     if (record != null && getTip().getEpoch() == configurations.getCurrent().getNumber()) {
@@ -154,6 +158,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   private void restartAtLastConfiguration() {
     head = new Head(ChainTip.ofGenesis(environment.genesisConfiguration()), null);
     headerLog.saveSuffixCopy(1);
+    firstHeightFile.delete();
     resetHeaderLog(1);
     Block block = configurations.findLastBlock();
     payloads.recoverLiveBatches(
@@ -303,7 +308,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
       payloads.relocateLiveBatches(segments.get(segments.size() - 3));
     }
     HeaderRecord record = findRecord(Math.min(committedHeight, headerLog.getSyncedNextIndex() - 1));
-    if (record == null) {
+    if (record == null || isWritingFirstHeight) {
       return;
     }
     long neededSegment =
@@ -311,19 +316,39 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     int firstRetainedSegment = (int) neededSegment - environment.settings().retainedSegmentCount();
     if (firstRetainedSegment > 0) {
       long retainedIndex = segments.get(firstRetainedSegment);
-      long retainedHeight = findFirstHeightFrom(retainedIndex);
-      firstHeight = retainedHeight;
-      repairedBlocks.deleteBlocksBelow(retainedHeight);
-      environment
-          .scheduler()
-          .executeBlocking(
-              () -> payloads.getLog().deletePrefix(retainedIndex),
-              () -> headerLog.deletePrefix(retainedHeight));
+      deleteBlocksBelow(findFirstHeightFrom(retainedIndex), retainedIndex);
+    } else if (firstHeight > Math.max(firstHeightFile.getHeight(), headerLog.getFirstIndex())
+        && firstHeight <= committedHeight) {
+      // The file is damaged, or an earlier release pruned without it.
+      deleteBlocksBelow(firstHeight, segments.getFirst());
     }
   }
 
-  private long findFirstCompleteHeight() {
-    return findFirstHeightFrom(payloads.getLog().getFirstIndex());
+  /** Stores {@code retainedHeight} first, since damaged records would not show it. */
+  private void deleteBlocksBelow(long retainedHeight, long retainedPayloadIndex) {
+    isWritingFirstHeight = true;
+    Scheduler scheduler = environment.scheduler();
+    scheduler.executeBlocking(
+        () -> firstHeightFile.writeHeight(retainedHeight),
+        () -> {
+          isWritingFirstHeight = false;
+          // A gap can have raised it meanwhile.
+          firstHeight = Math.max(firstHeight, retainedHeight);
+          repairedBlocks.deleteBlocksBelow(retainedHeight);
+          scheduler.executeBlocking(
+              () -> payloads.getLog().deletePrefix(retainedPayloadIndex),
+              () -> headerLog.deletePrefix(retainedHeight));
+        });
+  }
+
+  private void recoverFirstHeight() {
+    if (firstHeightFile.getHeight() > getHeight()) {
+      firstHeightFile.delete();
+    }
+    firstHeight = firstHeightFile.getHeight();
+    // Completes an interrupted pruning, or replacement of the first segment.
+    headerLog.deletePrefix(firstHeight);
+    firstHeight = findFirstHeightFrom(payloads.getLog().getFirstIndex());
   }
 
   /** Returns the lowest height from which no block has a payload below {@code payloadIndex}. */
