@@ -7,7 +7,14 @@
 
 **Cause.** A peer is not ready below a header that is proven final (`KnownHead`), and it does not learn of a vouch.
 
-**Fix.** The procedure in docs/rejoin.md now restarts such peers. The code is unchanged: a peer that dropped a final header
-because other orderers show less would answer from a restored orderer's [second chain](bug-restored-orderers-fork.md).
+**Open.** The peer does not resume by itself, unless the new chain reaches that height. Two ways were considered, and neither was built:
 
-**Test.** None is new. The tester's script showed that the restart ends the wait.
+- Dropping a final header because a quorum of orderers shows less would answer from a restored orderer's [second chain](bug-restored-orderers-fork.md).
+- The orderers could report the vouch. But the header proves that the vouch gave up a final block, which its operator may not have known,
+  and the waiting peer is the only sign of that while the absent node can still be brought back. A peer must not be ready below a final block that it knows of.
+
+**Mitigation.** The procedure in docs/rejoin.md restarts such peers. Once no node has shown the header for 20 s, the peer's status has the
+`wait_reason` `absent_blocks`, with both remedies.
+
+**Tests.** `SynchronizerTest.peerReportsAnAbsentFinalHeadAndWaitsForIt`, and on real processes `OrdererFaultTest.peerThatKnowsOfGivenUpBlocks*`,
+of which `*ResumesByItself` is expected to fail.

@@ -261,6 +261,14 @@ public final class PeerNode implements AutoCloseable {
     details.put("hot_keys", hotKeys.get());
     details.put("waiting_for", sync.awaitedOrderers());
     details.put("is_cut_off", sync.isCutOff());
+    if (sync.isKnownHeadAbsent() && !sync.isCutOff() && ledger.findHalt().isEmpty()) {
+      details.put("wait_reason", "absent_blocks");
+      details.put(
+          "wait_description",
+          "The blocks up to known_height are final, but no node shows them any more. Start or"
+              + " reconnect the absent orderers and peers. Only if 'wuhollow vouch"
+              + " --continue-from-peers' has given those blocks up, restart this peer.");
+    }
     ledger.findHalt().ifPresent(halt -> details.put("halt", halt.formatMessage(environment)));
     details.put(
         "commit_hash_mismatches",

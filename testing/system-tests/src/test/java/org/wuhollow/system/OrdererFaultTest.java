@@ -23,6 +23,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.marker.MarkerService;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Orderers that fail for long, or return with an old or empty disk, as real processes. */
 final class OrdererFaultTest {
@@ -194,6 +195,68 @@ final class OrdererFaultTest {
     depositCash("after-loss");
     startAndWaitUntilReady(absentPeers);
     assertEveryDepositAppliedOnce();
+  }
+
+  @Test
+  void peerThatKnowsOfGivenUpBlocksNamesTheRestartThatEndsItsWait() throws Exception {
+    String peer = giveUpBlocksThatAPeerKnowsOf();
+
+    waitForReport(
+        peer,
+        "a wait for absent blocks",
+        report ->
+            report.state() == NodeReport.State.RECOVERING
+                && report.details().path("wait_reason").asText().equals("absent_blocks")
+                && report.details().path("wait_description").asText().contains("restart"));
+
+    cluster.getProcesses().killNodes(List.of(peer));
+    startAndWaitUntilReady(List.of(peer));
+  }
+
+  @Test
+  @ExpectedFailure("a peer that saw the header of a block that a vouch gave up needs a restart")
+  void peerThatKnowsOfGivenUpBlocksResumesByItself() throws Exception {
+    String peer = giveUpBlocksThatAPeerKnowsOf();
+
+    Thread.sleep(25_000);
+
+    assertThat(cluster.getProcesses().fetchStatus(List.of(peer)).getFirst().state())
+        .isEqualTo(NodeReport.State.READY);
+  }
+
+  /** The only holder of the blocks shows its head, but cannot serve block 1. Returns the peer. */
+  private String giveUpBlocksThatAPeerKnowsOf() throws Exception {
+    startCluster("bft", 4);
+    List<String> holder = List.of(orderers.getLast());
+    List<String> emptied = orderers.subList(0, 3);
+    cluster.getProcesses().waitUntilCaughtUp(orderers, TestCluster.TIMEOUT);
+    Path data = getDataDirectory(holder.getFirst());
+    waitForReport(
+        holder.getFirst(),
+        "a stored header",
+        _ -> data.resolve("headers/00000000000000000001.log").toFile().length() > 100);
+    List<String> peers = killAllNodes();
+    for (String name : Stream.concat(emptied.stream(), peers.stream()).toList()) {
+      LocalFileSystem.INSTANCE.deleteRecursively(getDataDirectory(name));
+    }
+    Path segment = data.resolve("payloads/00000000000000000000.log");
+    byte[] content = Files.readAllBytes(segment);
+    content[100] ^= 1;
+    Files.write(segment, content);
+    cluster.getProcesses().startNodes(holder);
+    cluster.getProcesses().startNodes(peers);
+    waitForReport(
+        peers.getFirst(),
+        "a known head",
+        report -> report.details().path("known_height").asLong() > 0);
+    cluster.getProcesses().killNodes(holder);
+    cluster.getProcesses().startNodes(emptied);
+    for (String name : emptied) {
+      waitForReport(name, "a wait", report -> report.details().has("wait_reason"));
+    }
+    emptied.forEach(name -> runVouch(name, "--continue-from-peers").assertSuccess());
+    cluster.getProcesses().waitUntilReady(emptied, TestCluster.TIMEOUT, _ -> {});
+    return peers.getFirst();
   }
 
   @ParameterizedTest

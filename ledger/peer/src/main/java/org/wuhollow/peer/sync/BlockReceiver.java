@@ -65,7 +65,7 @@ final class BlockReceiver implements LocalPeer {
   private final LongSupplier clockMs;
   private final Consumer<VerifiedBlock> onVerified;
   private final long maxBacklogBytes;
-  private final KnownHead knownHead = new KnownHead();
+  private final KnownHead knownHead;
   private final WaitClock waitClock;
   private final ForkDetector forkDetector;
   private final DiscardedChainFilter discardedChains;
@@ -100,6 +100,7 @@ final class BlockReceiver implements LocalPeer {
     var head = ledger.getHead();
     forkDetector.recordBlock(head.height(), head.blockHash());
     ledger.findHalt().ifPresent(halt -> forkDetector.checkHeader(halt.conflictingHeader()));
+    knownHead = new KnownHead(clockMs);
     waitClock = new WaitClock(clockMs);
     lastBlockTimeMs = clockMs.getAsLong();
     nextHistoryTimeMs = clockMs.getAsLong();
@@ -112,6 +113,10 @@ final class BlockReceiver implements LocalPeer {
 
   ForkDetector.@Nullable Fork findFork() {
     return forkDetector.findFork();
+  }
+
+  boolean isKnownHeadAbsent() {
+    return knownHead.isAbsent(getConfiguration(), verifier.getHeight());
   }
 
   /** Returns 0 before the first stream. */

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.sync;
 
+import java.util.function.LongSupplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.SignedHeader;
 
@@ -8,9 +9,17 @@ import org.wuhollow.protocol.SignedHeader;
  * its signers are orderers: retired keys must not delay readiness. Thread-safe.
  */
 final class KnownHead {
+  private static final long ABSENCE_TIMEOUT_MS = 20_000;
+
+  private final LongSupplier clockMs;
   private SignedHeader header = SignedHeader.getDefaultInstance();
   private long height;
   private long configurationNumber;
+  private long lastShownTimeMs;
+
+  KnownHead(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+  }
 
   /** {@code configuration} was in force before {@code newHeader} was verified. */
   synchronized void recordHeader(
@@ -20,6 +29,18 @@ final class KnownHead {
       header = newHeader;
       configurationNumber = configuration.getNumber();
     }
+    if (newHeight == height) {
+      lastShownTimeMs = clockMs.getAsLong();
+    }
+  }
+
+  /**
+   * Returns whether the header is above {@code receivedHeight}, and no node shows it any more. It
+   * still counts: orderers that have returned from old disks show a lower head too.
+   */
+  synchronized boolean isAbsent(NetworkConfiguration configuration, long receivedHeight) {
+    return getHeight(configuration) > receivedHeight
+        && clockMs.getAsLong() - lastShownTimeMs >= ABSENCE_TIMEOUT_MS;
   }
 
   synchronized long getHeight(NetworkConfiguration configuration) {

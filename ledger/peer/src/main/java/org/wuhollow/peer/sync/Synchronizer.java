@@ -24,11 +24,13 @@ public final class Synchronizer implements AutoCloseable {
    * Where the peer stands.
    *
    * @param knownHeight the highest height that is proven final
+   * @param isKnownHeadAbsent whether this peer lacks that block, and no node shows it any more
    * @param awaitedOrderers the names of orderers that could complete the quorum for readiness
    */
   public record SyncStatus(
       long receivedHeight,
       long knownHeight,
+      boolean isKnownHeadAbsent,
       int sourceId,
       int subscriberCount,
       List<String> awaitedOrderers,
@@ -153,6 +155,7 @@ public final class Synchronizer implements AutoCloseable {
     return new SyncStatus(
         receiver.getReceivedHeight(),
         receiver.getKnownHeight(),
+        receiver.isKnownHeadAbsent(),
         receiver.getSourceId(),
         service.getSubscriberCount(),
         monitor.listAwaitedOrderers().stream().map(NodeDefinition::getName).toList(),

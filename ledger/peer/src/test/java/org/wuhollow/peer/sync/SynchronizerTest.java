@@ -338,6 +338,32 @@ class SynchronizerTest {
     assertThat(synchronizer.getStatus().knownHeight()).isEqualTo(2);
   }
 
+  /** Orderer 14 shows block 5 and is lost, while all other nodes end at block 3. */
+  @Test
+  void peerReportsAnAbsentFinalHeadAndWaitsForIt() throws Exception {
+    appendBlocks(3);
+    startCurrentPeer();
+    for (int nodeId : List.of(1, 2, 3, 4, 5, 11, 12, 13, 14)) {
+      network.getNode(nodeId).maxDeliveredHeight = 3;
+      showHead(nodeId, chain.getBlock(3));
+    }
+    appendBlocks(2);
+    showHead(14, chain.getBlock(5));
+    advanceTime(60_000);
+    assertThat(synchronizer.getStatus().knownHeight()).isEqualTo(5);
+    assertThat(synchronizer.getStatus().isKnownHeadAbsent()).isFalse();
+    network.getNode(14).isDown = true;
+
+    advanceTime(60_000);
+
+    assertThat(synchronizer.getStatus().isKnownHeadAbsent()).isTrue();
+    assertThat(ledger.get().isReady()).isFalse();
+    network.getNode(14).maxDeliveredHeight = Long.MAX_VALUE;
+    network.getNode(14).isDown = false;
+    waitUntilCurrent();
+    assertThat(synchronizer.getStatus().isKnownHeadAbsent()).isFalse();
+  }
+
   /** The other chain ends below, at, just above or far above this peer's height. */
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 50})
