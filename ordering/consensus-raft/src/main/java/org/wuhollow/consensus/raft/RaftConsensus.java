@@ -203,6 +203,7 @@ final class RaftConsensus implements Consensus {
   }
 
   private void applyDecisions(List<DecisionReader.Decision> decisions) {
+    slownessBackoff.recordDecision();
     for (DecisionReader.Decision decision : decisions) {
       if (isClosed) {
         return;

@@ -18,9 +18,16 @@ final class SlownessBackoff {
   private long gracePeriodMs = MIN_GRACE_PERIOD_MS;
   private int reportedTermCount;
   private long lastReportedTerm = -1;
+  private boolean wasSlowAtLastCheck;
+  private boolean wasLastDecisionSlow;
 
   long getGracePeriodMs() {
     return gracePeriodMs;
+  }
+
+  /** The idle time after a slow decision does not show that the leader has become fast. */
+  void recordDecision() {
+    wasLastDecisionSlow = wasSlowAtLastCheck;
   }
 
   /** Must be called regularly while this replica follows a leader of {@code term}. */
@@ -35,7 +42,8 @@ final class SlownessBackoff {
               MIN_GRACE_PERIOD_MS,
               MAX_GRACE_PERIOD_MS);
     }
-    if (isSlow) {
+    wasSlowAtLastCheck = isSlow;
+    if (isSlow || wasLastDecisionSlow) {
       stableSinceMs = nowMs;
     } else if (nowMs - stableSinceMs >= STABLE_DURATION_MS) {
       reportedTermCount = 0;

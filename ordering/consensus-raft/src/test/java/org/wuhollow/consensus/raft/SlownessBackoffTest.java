@@ -22,6 +22,27 @@ class SlownessBackoffTest {
     assertThat(measureReportDelayMs(8)).isEqualTo(2_000);
   }
 
+  @Test
+  void idleTimeResetsTheGracePeriodOnlyAfterAFastDecision() {
+    for (long term = 1; term <= 3; term++) {
+      measureReportDelayMs(term);
+      decideAndStayIdle(term);
+    }
+    assertThat(measureReportDelayMs(4)).isEqualTo(32_000);
+
+    decideAndStayIdle(4);
+    decideAndStayIdle(4);
+
+    assertThat(measureReportDelayMs(5)).isEqualTo(2_000);
+  }
+
+  private void decideAndStayIdle(long term) {
+    backoff.recordDecision();
+    assertThat(backoff.shouldReport(term, false, nowMs)).isFalse();
+    nowMs += 5_000;
+    assertThat(backoff.shouldReport(term, false, nowMs)).isFalse();
+  }
+
   private long measureReportDelayMs(long term) {
     long startMs = nowMs;
     while (!backoff.shouldReport(term, true, nowMs)) {
