@@ -141,6 +141,25 @@ class RestartScenarioTest extends ScriptedScenario {
     orderBlocks(3);
   }
 
+  /** The orderers see what they see if that peer shows a discarded chain. */
+  @Test
+  void continuationKeepsTheBlocksOfARunningPeerThatCannotServeThemYet() {
+    startNetwork(4, Topology.Change.NONE);
+    int holderId = listPeerIds().getLast();
+    listPeerIds().stream().filter(id -> id != holderId).forEach(id -> peers.setMaxHeight(id, 1));
+    restoreAllAfterFurtherBlocks();
+    listPeerIds().forEach(id -> peers.setFalseMarker(id, createMarker(0)));
+    peers.setWithholdsBlocks(true);
+    machines.forEach(Machine::start);
+
+    continueFromPeers();
+
+    assertWaiting(Reason.PEER_BLOCKS, List.of(holderId));
+    peers.setWithholdsBlocks(false);
+    waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
+    orderBlocks(3);
+  }
+
   @Test
   void vouchedOrderersWithoutMarkersFirstFetchThePeersBlocks() {
     startNetwork(4, Topology.Change.NONE);
