@@ -9,7 +9,7 @@
 **Fix.** `EventLoop` records when each thread's task started. While one has run for 15 s, the node reports `wait_reason` `disk` and is not `ready`.
 The check is outside the core, since an fsync can block the event loop too. Voting and admission are unchanged, so slow disks still make progress.
 
-**Limit.** An idle orderer writes nothing, so it notices the disk only at the next block.
+An idle orderer needs [a probe](bug-idle-orderer-misses-hung-disk.md) too.
 
 **Cost.** A clock reading for each task.
 

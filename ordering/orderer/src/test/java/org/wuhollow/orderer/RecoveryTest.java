@@ -28,7 +28,8 @@ import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class RecoveryTest {
   private static final int BUNDLE_BYTES = 2_000;
-  private static final Path FIRST_HEIGHT_FILE = SimulatedCluster.DATA_DIRECTORY.resolve("first_height");
+  private static final Path FIRST_HEIGHT_FILE =
+      SimulatedCluster.DATA_DIRECTORY.resolve("first_height");
   private static final OrdererSettings SMALL_SETTINGS =
       new OrdererSettings(8 << 20, 4_000, 8_000, 2);
 
@@ -382,8 +383,7 @@ class RecoveryTest {
       SimulatedCluster cluster = startWithSixtyBlocks();
       cluster.events.runFor(1_000);
       List<Path> payloadSegments = listSegments(cluster, "payloads");
-      isInterrupted =
-          runUntilPowerLoss(cluster, operationCount, () -> pruneSecondOrderer(cluster));
+      isInterrupted = runUntilPowerLoss(cluster, operationCount, () -> pruneSecondOrderer(cluster));
       boolean hasAllPayloads = listSegments(cluster, "payloads").equals(payloadSegments);
       truncateFirstHeaderSegment(cluster);
 

@@ -168,6 +168,25 @@ class OrdererNodeTest {
   }
 
   @Test
+  void idleOrdererNoticesAHungDisk() throws Exception {
+    var fileSystem = new InMemoryFileSystem();
+    fileSystems.put(1, fileSystem);
+    startNetwork("bft", 1);
+    NodeContext context = nodes.get(1).context();
+    orderBundle(1, 1);
+    // Lets the last writes of that block end. One that is later would only hide the fault.
+    TimeUnit.SECONDS.sleep(3);
+
+    // Every operation of the file system needs its monitor.
+    synchronized (fileSystem) {
+      waitUntil(() -> "disk".equals(context.getStatus().details().get("wait_reason")));
+      assertThat(context.getStatus().isReady()).isFalse();
+    }
+
+    waitUntil(() -> context.getStatus().isReady());
+  }
+
+  @Test
   void refusesBadRequestsAndKeepsServing() throws Exception {
     startNetwork("raft", 1);
     orderBundle(1, 1);

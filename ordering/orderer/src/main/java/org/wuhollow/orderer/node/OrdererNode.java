@@ -79,6 +79,7 @@ public final class OrdererNode implements AutoCloseable {
   private final BundleReceiver bundleReceiver;
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private @Nullable RpcServer server;
+  private @Nullable DiskProbe diskProbe;
 
   private OrdererNode(NodeContext context, EventLoop loop, Wiring wiring) {
     this.context = context;
@@ -184,6 +185,8 @@ public final class OrdererNode implements AutoCloseable {
                   new UpdateEndpoint(orderer.getBlockSource()),
                   delivery));
       orderer.start();
+      diskProbe = new DiskProbe(context.getFileSystem(), context.getDataDirectory(), loop);
+      diskProbe.scheduleProbe();
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
@@ -272,7 +275,8 @@ public final class OrdererNode implements AutoCloseable {
     }
     delivery.close();
     loop.stop();
-    try (loop) {
+    try (var _ = diskProbe;
+        loop) {
       loop.runAndWait(orderer::close);
     }
   }
