@@ -26,3 +26,4 @@ If the headers are damaged before that, nothing shows the pruning point, so the 
 Pruning takes two more fsyncs, and needs one free block on the disk. A single orderer has no source for the copy, and keeps the damage.
 
 **Tests.** `RecoveryTest` (`damagedHeaderThatNobodyReads*`, `damagedFileHeader*`, `retainedBlocksWithDamagedRecords*`, `damagedRecordsOfPruned*`, `*FirstHeight*`, `firstHeight*` and `powerLossAtEachStep*`).
+On real processes, the audit failed after a truncation of the first segment, and now passes, also for a directory that 0.2.0 had pruned.

@@ -4,12 +4,12 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
-- Seen: with fsyncs of 1.5 s at all orderers, leaders keep changing, although the height rises. `raft` took 8 terms for 5 blocks in 135 s.
+- Seen: with fsyncs of 1.5 s at all orderers, `bft` [changes its leader](bug-idle-time-resets-slowness-backoff.md) about every 20 s, although the height rises.
 - Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
   [likely cause](bug-raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
-- Seen once: just after the upgrade from 0.2.0, three of four intact `bft` orderers did not resume within 80 s without the fourth.
 - After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bug-orderer-trusts-too-few-signers.md).
-- An orderer whose disk hangs on an idle network may start no disk operation, and so stay ready.
+- A peer does not compare its known head with the block that later takes that height. It notices such a fork only if a node shows the head again.
+- An orderer repairs a damaged block only from orderers. If all have pruned it, the audit fails until the orderer prunes it too.
 - The fixes against forged headers ran with lying orderers only in simulations.
 
 ## Peers and tools
