@@ -63,6 +63,7 @@ public final class PeerNode implements AutoCloseable {
   private volatile boolean isServing;
   private volatile Supplier<List<Map<String, Object>>> hotKeys = List::of;
   private volatile Supplier<List<Long>> missingReferenceHeights = List::of;
+  private volatile Supplier<List<Long>> damagedReferenceHeights = List::of;
 
   private PeerNode(NodeContext context, UnaryOperator<BindableService> serviceDecorator)
       throws IOException, InterruptedException {
@@ -136,7 +137,12 @@ public final class PeerNode implements AutoCloseable {
       recovery.maintainLedger(
           ledger,
           knownHeight,
-          () -> missingReferenceHeights.get().stream().findFirst().orElse(Long.MAX_VALUE));
+          () ->
+              Stream.concat(
+                      missingReferenceHeights.get().stream(),
+                      damagedReferenceHeights.get().stream())
+                  .min(Long::compare)
+                  .orElse(Long.MAX_VALUE));
       resources.close();
       isServing = false;
       try {
@@ -182,6 +188,7 @@ public final class PeerNode implements AutoCloseable {
             context, self.getOrganizationId(), ledger, recovery.createOrganizationPeers());
     resources.push(references);
     missingReferenceHeights = references::listMissingHeights;
+    damagedReferenceHeights = references::listDamagedHeights;
     var blocks = new BlockSource(ledger::getFirstHeight, ledger::readBlock);
     SessionService sessions =
         SessionService.start(
@@ -207,7 +214,9 @@ public final class PeerNode implements AutoCloseable {
             ledger,
             context.getSigningKey(),
             self,
-            () -> references.listMissingHeights().isEmpty(),
+            () ->
+                references.listMissingHeights().isEmpty()
+                    && references.listDamagedHeights().isEmpty(),
             () -> sumFileBytes(StateStores.getStateDirectory(context.getDirectory())));
     resources.push(recoveryService);
     var markers = new MarkerService(context, self.getOrganizationId());
@@ -254,6 +263,7 @@ public final class PeerNode implements AutoCloseable {
     details.put("configuration_number", head.configuration().getNumber());
     details.put("first_height", ledger.getFirstHeight());
     details.put("missing_reference_heights", missingHeights);
+    details.put("damaged_reference_heights", damagedReferenceHeights.get());
     details.put("received_height", sync.receivedHeight());
     details.put("known_height", sync.knownHeight());
     details.put("source_node_id", sync.sourceId());

@@ -85,7 +85,16 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
    * Returns the first and last height of the lowest gap, or no heights if the index is complete.
    */
   public List<Long> listMissingHeights() {
-    return index.findGap().map(gap -> List.of(gap.first(), gap.last())).orElse(List.of());
+    return listBounds(index.findGap());
+  }
+
+  /** Returns the first and last height of the lowest damaged run, or no heights. */
+  public List<Long> listDamagedHeights() {
+    return listBounds(index.findDamagedSpan());
+  }
+
+  private static List<Long> listBounds(Optional<HeightSpan> span) {
+    return span.map(bounds -> List.of(bounds.first(), bounds.last())).orElse(List.of());
   }
 
   @Override

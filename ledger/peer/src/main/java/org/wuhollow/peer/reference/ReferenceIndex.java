@@ -6,11 +6,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -20,8 +21,9 @@ import org.wuhollow.storage.MergePolicy;
 
 /**
  * Finds the holder of a reference. New holders go to memory and then to runs. Whatever the runs do
- * not cover, after a crash, a snapshot, damage or an upgrade, is a gap: a background thread fills
- * it, and until then no reference is reported as unused. Thread-safe.
+ * not cover, after a crash, a snapshot or an upgrade, is a gap: a background thread fills it, and
+ * until then no reference is reported as unused. That thread also repairs damaged runs.
+ * Thread-safe.
  */
 final class ReferenceIndex implements Closeable {
   private static final Duration HEIGHT_TIMEOUT = Duration.ofSeconds(1);
@@ -49,11 +51,15 @@ final class ReferenceIndex implements Closeable {
   private final RecentHolders recent;
   private final List<GapSource> gapSources;
   private final Throttle mergeThrottle = new Throttle(MERGE_CORE_FRACTION, MERGE_BYTES_PER_SECOND);
-  private final Map<HeightSpan, DamagedRunException> reportedDamage = new ConcurrentHashMap<>();
   private final Semaphore maintenanceRequests = new Semaphore(0);
 
   /** Confined to the maintenance thread. */
   private final List<ReferenceRun> unverifiedRuns;
+
+  /** Confined to the maintenance thread. */
+  private final Map<ReferenceRun, RunRepair> repairs = new HashMap<>();
+
+  private long nextRepairNanos = System.nanoTime();
 
   private final Thread flushThread;
   private final Thread maintenanceThread;
@@ -91,19 +97,23 @@ final class ReferenceIndex implements Closeable {
           .or(() -> Optional.ofNullable(lookup.holder()))
           .filter(holder -> holder.getHeight() <= height);
     } catch (DamagedRunException e) {
-      reportDamage(e);
       throw new IncompleteException("a damaged file is being replaced");
     }
   }
 
   Optional<HeightSpan> findGap() {
     long flushedHeight = recent.getFlushedHeight();
-    return RunDirectory.findGap(runs.listRuns(), flushedHeight);
+    return RunDirectory.findGap(runs.listRuns(), new HeightSpan(1, flushedHeight));
+  }
+
+  /** Returns the span of the lowest run that awaits its repair. */
+  Optional<HeightSpan> findDamagedSpan() {
+    return listDamagedRuns().stream().findFirst().map(ReferenceRun::getSpan);
   }
 
   /**
-   * Reads the first run that reaches {@code height}. A height in memory is flushed for the next
-   * call.
+   * Reads the first undamaged run that reaches {@code height}. A height in memory is flushed for
+   * the next call.
    */
   <T> Optional<T> readRun(long height, Function<ReferenceRun, T> reader) {
     recent.sealThrough(height);
@@ -111,11 +121,10 @@ final class ReferenceIndex implements Closeable {
       return runs.readRuns(
           current ->
               current.stream()
-                  .filter(run -> run.getSpan().last() >= height)
+                  .filter(run -> run.getSpan().last() >= height && !run.isDamaged())
                   .findFirst()
                   .map(reader));
     } catch (DamagedRunException e) {
-      reportDamage(e);
       return Optional.empty();
     }
   }
@@ -130,7 +139,11 @@ final class ReferenceIndex implements Closeable {
     Threads.stopLoop(maintenanceThread);
     recent.close();
     Uninterruptibles.joinUninterruptibly(flushThread);
-    runs.close();
+    try (runs) {
+      for (RunRepair repair : repairs.values()) {
+        repair.close();
+      }
+    }
   }
 
   static <T> List<T> selectMergeInputs(List<T> runs, ToLongFunction<T> holderCounter) {
@@ -140,7 +153,7 @@ final class ReferenceIndex implements Closeable {
 
   private static Optional<Holder> searchRuns(
       List<ReferenceRun> runs, ReferenceKey key, long flushedHeight) {
-    Optional<HeightSpan> gap = RunDirectory.findGap(runs, flushedHeight);
+    Optional<HeightSpan> gap = RunDirectory.findGap(runs, new HeightSpan(1, flushedHeight));
     if (gap.isPresent()) {
       throw new IncompleteException(
           "it lacks heights " + gap.get().first() + " to " + gap.get().last());
@@ -154,10 +167,8 @@ final class ReferenceIndex implements Closeable {
     return Optional.empty();
   }
 
-  private void reportDamage(DamagedRunException damage) {
-    if (reportedDamage.putIfAbsent(damage.getSpan(), damage) == null) {
-      maintenanceRequests.release();
-    }
+  private List<ReferenceRun> listDamagedRuns() {
+    return runs.listRuns().stream().filter(ReferenceRun::isDamaged).toList();
   }
 
   private void flushTables() throws InterruptedException {
@@ -180,14 +191,10 @@ final class ReferenceIndex implements Closeable {
     try {
       while (!Thread.interrupted()) {
         maintenanceRequests.drainPermits();
-        for (DamagedRunException damage : List.copyOf(reportedDamage.values())) {
-          runs.removeDamagedRun(damage);
-          reportedDamage.remove(damage.getSpan());
-        }
         try {
           runMaintenanceStep();
-        } catch (DamagedRunException e) {
-          reportDamage(e);
+        } catch (DamagedRunException repairedByALaterStep) {
+          awaitMaintenanceRequest();
         }
       }
     } catch (IOException e) {
@@ -199,26 +206,63 @@ final class ReferenceIndex implements Closeable {
     runs.removeRedundantRuns();
     Optional<HeightSpan> gap = findGap();
     if (gap.isPresent()) {
-      fillGap(gap.get());
+      if (!runs.reopenUnreadableRun() && !fillGap(gap.get(), runs)) {
+        Thread.sleep(GAP_RETRY_INTERVAL);
+      }
       return;
     }
     runs.loadSmallestFilters();
+    if (!repairRuns() && !mergeRuns() && !verifyNextPages()) {
+      awaitMaintenanceRequest();
+    }
+  }
+
+  /** A search that finds damage only marks its run, so the wait has a timeout. */
+  private void awaitMaintenanceRequest() throws InterruptedException {
+    var _ = maintenanceRequests.tryAcquire(GAP_RETRY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Returns whether any repair has advanced. One that lacks its source delays no other. */
+  private boolean repairRuns() throws IOException, InterruptedException {
+    for (var entry : Map.copyOf(repairs).entrySet()) {
+      if (entry.getValue().isObsolete()) {
+        repairs.remove(entry.getKey());
+        entry.getValue().close();
+      }
+    }
+    if (System.nanoTime() - nextRepairNanos < 0) {
+      return false;
+    }
+    for (ReferenceRun run : listDamagedRuns()) {
+      RunRepair repair = repairs.get(run);
+      if (repair == null) {
+        repair = new RunRepair(runs, run);
+        repairs.put(run, repair);
+      }
+      boolean hasAdvanced = repair.runStep(this::fillGap, mergeThrottle::pauseAfter);
+      nextRepairNanos = System.nanoTime() + (hasAdvanced ? 0 : GAP_RETRY_INTERVAL.toNanos());
+      if (hasAdvanced) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Merges only runs above the last damaged one. Returns false if no merge is due. */
+  private boolean mergeRuns() throws IOException, InterruptedException {
+    List<ReferenceRun> current = runs.listRuns();
+    List<ReferenceRun> intactRuns = current.stream().filter(run -> !run.isDamaged()).toList();
+    List<ReferenceRun> candidates =
+        current.reversed().stream().takeWhile(intactRuns::contains).toList().reversed();
     // Runs above the flushed height, of a ledger that lost its last blocks, may not be adjacent.
     long flushedHeight = recent.getFlushedHeight();
-    List<ReferenceRun> inputs =
-        selectMergeInputs(
-            runs.listRuns().stream()
-                .takeWhile(run -> run.getSpan().last() <= flushedHeight)
-                .toList(),
-            ReferenceRun::getHolderCount);
-    if (!inputs.isEmpty()) {
-      runs.addMergedRun(
-          new HeightSpan(inputs.getFirst().getSpan().first(), inputs.getLast().getSpan().last()),
-          inputs,
-          this::paceMerge);
-    } else if (!verifyNextPages()) {
-      maintenanceRequests.acquire();
-    }
+    return runs.mergeIfDue(
+        candidates.stream().takeWhile(run -> run.getSpan().last() <= flushedHeight).toList(),
+        (startNanos, sizeBytes) -> {
+          // A merge can take minutes, so it gives way to a new repair.
+          intactRuns.forEach(ReferenceRun::requireUndamaged);
+          mergeThrottle.pauseAfter(startNanos, sizeBytes);
+        });
   }
 
   /**
@@ -227,7 +271,7 @@ final class ReferenceIndex implements Closeable {
    */
   private boolean verifyNextPages() throws InterruptedException {
     unverifiedRuns.retainAll(runs.listRuns());
-    unverifiedRuns.removeIf(ReferenceRun::isVerified);
+    unverifiedRuns.removeIf(run -> run.isVerified() || run.isDamaged());
     if (unverifiedRuns.isEmpty()) {
       return false;
     }
@@ -236,22 +280,14 @@ final class ReferenceIndex implements Closeable {
     return true;
   }
 
-  private void fillGap(HeightSpan gap) throws IOException, InterruptedException {
+  private boolean fillGap(HeightSpan gap, RunDirectory target)
+      throws IOException, InterruptedException {
     for (GapSource source : gapSources) {
-      if (source.fillGap(gap, runs)) {
-        return;
+      if (source.fillGap(gap, target)) {
+        return true;
       }
     }
-    Thread.sleep(GAP_RETRY_INTERVAL);
-  }
-
-  /** A merge can take minutes, so it gives way to a repair. */
-  private void paceMerge(long startNanos, long sizeBytes) throws InterruptedException {
-    Optional<DamagedRunException> damage = reportedDamage.values().stream().findAny();
-    if (damage.isPresent()) {
-      throw damage.get();
-    }
-    mergeThrottle.pauseAfter(startNanos, sizeBytes);
+    return false;
   }
 
   private static UncheckedIOException createWriteFailure(IOException cause) {

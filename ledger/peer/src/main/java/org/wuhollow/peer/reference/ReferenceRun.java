@@ -5,13 +5,19 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An immutable file with the holders of a span of heights, sorted by key. Thread-safe until it is
- * closed. Every read can throw {@link DamagedRunException}.
+ * closed. Every read can throw {@link DamagedRunException}, but a search does so only if the intact
+ * pages cannot decide it.
  */
 final class ReferenceRun implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReferenceRun.class);
+
   /**
    * Keys are uniform, so interpolation needs about three reads. Bisection bounds the worst case.
    */
@@ -19,6 +25,8 @@ final class ReferenceRun implements Closeable {
 
   private final PageFile file;
   private final RunHeader header;
+  private final AtomicReference<@Nullable DamagedRunException> firstDamage =
+      new AtomicReference<>();
 
   /** Null until it is loaded, which a start does not wait for, and beyond the memory budget. */
   private volatile @Nullable ReferenceFilter filter;
@@ -41,6 +49,22 @@ final class ReferenceRun implements Closeable {
 
   long countPages() {
     return header.countPages();
+  }
+
+  long getFirstFilterPage() {
+    return header.getFirstFilterPage();
+  }
+
+  /** Returns whether any read has failed. */
+  boolean isDamaged() {
+    return firstDamage.get() != null;
+  }
+
+  void requireUndamaged() {
+    DamagedRunException damage = firstDamage.get();
+    if (damage != null) {
+      throw damage;
+    }
   }
 
   boolean hasFilter() {
@@ -90,11 +114,16 @@ final class ReferenceRun implements Closeable {
 
   @Nullable Holder findHolder(ReferenceKey key) {
     ReferenceFilter loaded = filter;
-    boolean mayContain =
-        loaded == null
-            ? ReferenceFilter.mayLineContain(readFilterLine(key), key)
-            : loaded.mayContain(key);
+    boolean mayContain = loaded == null ? mayStoredFilterContain(key) : loaded.mayContain(key);
     return mayContain ? searchPages(key) : null;
+  }
+
+  private boolean mayStoredFilterContain(ReferenceKey key) {
+    try {
+      return ReferenceFilter.mayLineContain(readFilterLine(key), key);
+    } catch (DamagedRunException _) {
+      return true;
+    }
   }
 
   /** A line can continue on the next page. */
@@ -104,16 +133,27 @@ final class ReferenceRun implements Closeable {
     long page = header.getFirstFilterPage() + offset / PageFile.CONTENT_BYTES;
     int offsetInPage = (int) (offset % PageFile.CONTENT_BYTES);
     int length = Math.min(line.length, PageFile.CONTENT_BYTES - offsetInPage);
-    file.readPages(page, 1).get(offsetInPage, line, 0, length);
+    readPages(page, 1).get(offsetInPage, line, 0, length);
     if (length < line.length) {
-      file.readPages(page + 1, 1).get(0, line, length, line.length - length);
+      readPages(page + 1, 1).get(0, line, length, line.length - length);
     }
     return line;
   }
 
   /** Returns at most {@code maxCount} whole pages. */
   ByteBuffer readPages(long firstPage, int maxCount) {
-    return file.readPages(firstPage, Math.clamp(countPages() - firstPage, 0, maxCount));
+    try {
+      return file.readPages(firstPage, Math.clamp(countPages() - firstPage, 0, maxCount));
+    } catch (DamagedRunException e) {
+      // An interrupt makes a read fail too.
+      if (!Thread.currentThread().isInterrupted() && firstDamage.compareAndSet(null, e)) {
+        LOG.warn(
+            "{}. Its intact pages stay in use until it is rebuilt, which can need its blocks or"
+                + " another peer of this organization.",
+            e.getMessage());
+      }
+      throw e;
+    }
   }
 
   Iterator<Holder> iterateInKeyOrder() {
@@ -152,9 +192,11 @@ final class ReferenceRun implements Closeable {
           step < MAX_INTERPOLATION_STEPS
               ? (key.getQuantile() - startQuantile) / (endQuantile - startQuantile)
               : 0.5;
-      long page =
+      long estimatedPage =
           Math.clamp(startPage + (long) (fraction * (endPage - startPage)), startPage, endPage - 1);
-      ByteBuffer records = file.readPages(page, 1);
+      IntactPage intact = readIntactPage(estimatedPage, startPage, endPage);
+      long page = intact.number();
+      ByteBuffer records = intact.records();
       int count = header.countHolders(page);
       ReferenceKey firstKey = Holder.readKey(records, 0);
       ReferenceKey lastKey = Holder.readKey(records, count - 1);
@@ -171,6 +213,24 @@ final class ReferenceRun implements Closeable {
     return null;
   }
 
+  /** Any page from {@code startPage} up to but excluding {@code endPage} narrows a search. */
+  private IntactPage readIntactPage(long preferredPage, long startPage, long endPage) {
+    // The offsets are 0, 1, -1, 2, -2, 4 and so on.
+    for (long offset = 0;
+        offset < endPage - startPage;
+        offset = offset > 0 ? -offset : Math.max(1, -2 * offset)) {
+      long page = preferredPage + offset;
+      try {
+        if (page >= startPage && page < endPage) {
+          return new IntactPage(page, readPages(page, 1));
+        }
+      } catch (DamagedRunException _) {
+        // The run is marked for a repair.
+      }
+    }
+    throw new DamagedRunException(file, "page " + preferredPage + " is damaged or unreadable");
+  }
+
   private static @Nullable Holder searchRecords(ByteBuffer records, int count, ReferenceKey key) {
     for (int i = 0; i < count; i++) {
       if (Holder.readKey(records, i).equals(key)) {
@@ -179,6 +239,8 @@ final class ReferenceRun implements Closeable {
     }
     return null;
   }
+
+  private record IntactPage(long number, ByteBuffer records) {}
 
   /** Reads pages in order, a batch at a time. */
   private final class PageCursor {

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -28,6 +30,7 @@ import org.wuhollow.storage.FileSystem;
 final class RunDirectory implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RunDirectory.class);
   private static final String TEMPORARY_SUFFIX = ".tmp";
+  private static final String STAGING_SUFFIX = ".staging";
 
   /** Writes all pages of a run. */
   @FunctionalInterface
@@ -43,6 +46,9 @@ final class RunDirectory implements Closeable {
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
   private final Queue<ReferenceRun> redundantRuns = new ConcurrentLinkedQueue<>();
+
+  /** Of the files that could not be opened. Each stays until other runs cover its span. */
+  private final Set<HeightSpan> unreadableSpans = new HashSet<>();
 
   /** Ascending by height. */
   private volatile List<ReferenceRun> runs = List.of();
@@ -67,11 +73,39 @@ final class RunDirectory implements Closeable {
           publishRun(openRun(directory.resolve(name), span.get()));
         } else if (name.endsWith(TEMPORARY_SUFFIX)) {
           fileSystem.deleteIfExists(directory.resolve(name));
+        } else if (name.endsWith(STAGING_SUFFIX)) {
+          fileSystem.deleteRecursively(directory.resolve(name));
         }
       } catch (DamagedRunException e) {
-        removeDamagedRun(e);
+        LOG.warn("{}. Its references are indexed again.", e.getMessage());
+        span.ifPresent(unreadableSpans::add);
       }
     }
+  }
+
+  /** Opens a directory for runs that no search uses and that a restart discards. */
+  RunDirectory openStagingDirectory(HeightSpan span) throws IOException {
+    Path path = directory.resolve(span.first() + "-" + span.last() + STAGING_SUFFIX);
+    return new RunDirectory(fileSystem, path, owner);
+  }
+
+  void closeAndDelete() throws IOException {
+    close();
+    fileSystem.deleteRecursively(directory);
+  }
+
+  /** Returns whether a file that could not be opened before is a run now. */
+  boolean reopenUnreadableRun() {
+    for (HeightSpan span : List.copyOf(unreadableSpans)) {
+      try {
+        publishRun(openRun(directory.resolve(span.toFileName()), span));
+        unreadableSpans.remove(span);
+        return true;
+      } catch (DamagedRunException | IOException _) {
+        // Its span remains a gap.
+      }
+    }
+    return false;
   }
 
   List<ReferenceRun> listRuns() {
@@ -88,16 +122,16 @@ final class RunDirectory implements Closeable {
     }
   }
 
-  /** Returns the lowest span from height 1 to {@code lastHeight} that {@code runs} do not cover. */
-  static Optional<HeightSpan> findGap(List<ReferenceRun> runs, long lastHeight) {
-    long firstMissing = 1;
-    long lastMissing = lastHeight;
+  /** Returns the lowest part of {@code span} that {@code runs} do not cover. */
+  static Optional<HeightSpan> findGap(List<ReferenceRun> runs, HeightSpan span) {
+    long firstMissing = span.first();
+    long lastMissing = span.last();
     for (ReferenceRun run : runs) {
       if (run.getSpan().first() > firstMissing) {
-        lastMissing = Math.min(lastHeight, run.getSpan().first() - 1);
+        lastMissing = Math.min(span.last(), run.getSpan().first() - 1);
         break;
       }
-      firstMissing = run.getSpan().last() + 1;
+      firstMissing = Math.max(firstMissing, run.getSpan().last() + 1);
     }
     return firstMissing > lastMissing
         ? Optional.empty()
@@ -129,12 +163,30 @@ final class RunDirectory implements Closeable {
     }
   }
 
+  /** Returns false if no merge of the adjacent {@code candidates} is due. */
+  boolean mergeIfDue(List<ReferenceRun> candidates, RunWriter.Pacer pacer)
+      throws IOException, InterruptedException {
+    List<ReferenceRun> inputs =
+        ReferenceIndex.selectMergeInputs(candidates, ReferenceRun::getHolderCount);
+    if (!inputs.isEmpty()) {
+      addMergedRun(
+          new HeightSpan(inputs.getFirst().getSpan().first(), inputs.getLast().getSpan().last()),
+          inputs,
+          pacer);
+    }
+    return !inputs.isEmpty();
+  }
+
+  /** Omits the holders outside {@code span}. */
   void addMergedRun(HeightSpan span, List<ReferenceRun> inputs, RunWriter.Pacer pacer)
       throws IOException, InterruptedException {
+    boolean coversInputs = inputs.stream().allMatch(run -> span.contains(run.getSpan()));
     Iterator<Holder> holders =
-        Iterators.mergeSorted(
-            inputs.stream().map(ReferenceRun::iterateInKeyOrder).toList(),
-            Holder.BY_KEY_THEN_POSITION);
+        Iterators.filter(
+            Iterators.mergeSorted(
+                inputs.stream().map(ReferenceRun::iterateInKeyOrder).toList(),
+                Holder.BY_KEY_THEN_POSITION),
+            holder -> coversInputs || span.contains(holder.getHeight()));
     long maxCount = inputs.stream().mapToLong(ReferenceRun::getHolderCount).sum();
     addRun(span, file -> new RunWriter(file, pacer).writeRun(owner, holders, maxCount));
   }
@@ -144,16 +196,25 @@ final class RunDirectory implements Closeable {
     Path path = directory.resolve(span.toFileName());
     fileSystem.rename(writeTemporaryFile(span, content), path);
     fileSystem.syncDirectory(directory);
+    try {
+      publishRun(openRunWithFilter(path, span));
+    } catch (DamagedRunException e) {
+      deleteUnusedFile(span);
+      throw e;
+    }
+  }
+
+  private ReferenceRun openRunWithFilter(Path path, HeightSpan span) throws IOException {
     ReferenceRun run = openRun(path, span);
     try {
       if (sumLoadedFilterBytes() + run.getFilterBytes() <= maxFilterBytes) {
         run.loadFilter();
       }
+      return run;
     } catch (DamagedRunException e) {
       run.close();
       throw e;
     }
-    publishRun(run);
   }
 
   long sumLoadedFilterBytes() {
@@ -179,7 +240,9 @@ final class RunDirectory implements Closeable {
         unloadFilter(run);
       }
     }
-    selectedRuns.stream().filter(run -> !run.hasFilter()).forEach(ReferenceRun::loadFilter);
+    selectedRuns.stream()
+        .filter(run -> !run.hasFilter() && !run.isDamaged())
+        .forEach(ReferenceRun::loadFilter);
   }
 
   private void unloadFilter(ReferenceRun run) {
@@ -195,17 +258,20 @@ final class RunDirectory implements Closeable {
   void removeRedundantRuns() throws IOException {
     for (ReferenceRun run = redundantRuns.poll(); run != null; run = redundantRuns.poll()) {
       run.close();
-      HeightSpan span = run.getSpan();
-      if (runs.stream().noneMatch(other -> other.getSpan().equals(span))) {
-        fileSystem.deleteIfExists(directory.resolve(span.toFileName()));
+      deleteUnusedFile(run.getSpan());
+    }
+    for (HeightSpan span : List.copyOf(unreadableSpans)) {
+      if (findGap(runs, span).isEmpty()) {
+        deleteUnusedFile(span);
+        unreadableSpans.remove(span);
       }
     }
   }
 
-  void removeDamagedRun(DamagedRunException damage) throws IOException {
-    LOG.warn("{}. Its references are indexed again.", damage.getMessage());
-    replaceRuns(damage.getSpan()::equals, List.of());
-    fileSystem.deleteIfExists(directory.resolve(damage.getSpan().toFileName()));
+  private void deleteUnusedFile(HeightSpan span) throws IOException {
+    if (runs.stream().noneMatch(run -> run.getSpan().equals(span))) {
+      fileSystem.deleteIfExists(directory.resolve(span.toFileName()));
+    }
   }
 
   @Override
@@ -249,7 +315,9 @@ final class RunDirectory implements Closeable {
   private void publishRun(ReferenceRun run) {
     lock.writeLock().lock();
     try {
-      if (runs.stream().anyMatch(other -> other.getSpan().contains(run.getSpan()))) {
+      if (runs.stream()
+          .map(ReferenceRun::getSpan)
+          .anyMatch(span -> span.contains(run.getSpan()) && !span.equals(run.getSpan()))) {
         redundantRuns.add(run);
       } else {
         replaceRuns(run.getSpan()::contains, List.of(run));

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -107,10 +108,93 @@ class ReferenceIndexTest {
     }
 
     try (ReferenceIndex index = openIndex(20)) {
-      waitUntil(() -> index.findGap().isPresent());
+      waitUntil(() -> index.findDamagedSpan().isPresent());
       areBlocksOnline.set(true);
-      waitUntil(() -> index.findGap().isEmpty());
-      assertHolder(index, 20, 20);
+      waitUntil(() -> index.findDamagedSpan().isEmpty());
+      assertThat(countRefusedHolders(index, 20)).isZero();
+    }
+  }
+
+  @Test
+  void intactPagesOfADamagedRunAnswerWhileItsBlocksAreOffline() throws Exception {
+    Path path = writeRun(20);
+    flipBit(path, 200);
+
+    for (int height = 20; height < 30; height++) {
+      try (ReferenceIndex index = openIndex(height)) {
+        assertThat(countRefusedHolders(index, height)).isEqualTo(RunHeader.HOLDERS_PER_PAGE);
+        for (Holder unused : createHolders(99)) {
+          assertThat(index.findHolder(unused.key(), height)).isEmpty();
+        }
+        waitUntil(() -> listRunNames().size() <= 6);
+        assertThat(index.findGap()).isEmpty();
+        addBlocks(index, height + 1, height + 1);
+      }
+      assertThat(fileSystem.exists(path)).isTrue();
+    }
+
+    var runs = new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE);
+    try (var index = new ReferenceIndex(runs, 30, List.of(this::fillOneHeight), fatalErrors::add)) {
+      areBlocksOnline.set(true);
+      waitUntil(() -> countRefusedHolders(index, 30) == 0);
+    }
+    assertThat(fileSystem.listNames(DIRECTORY)).isEqualTo(listRunNames());
+  }
+
+  @Test
+  void damagedFilterIsRebuiltWithoutBlocks() throws Exception {
+    Path path = writeRun(20);
+    byte[] expected = readFile(path);
+    flipBit(path, expected.length / PageFile.PAGE_BYTES - 2);
+
+    try (ReferenceIndex index = openIndex(20)) {
+      assertThat(countRefusedHolders(index, 20)).isZero();
+      waitUntil(() -> Arrays.equals(readFile(path), expected));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void runIsUsedAgainOnceItsPageIsReadable(int page) throws Exception {
+    Path path = writeRun(20);
+    flipBit(path, page);
+
+    try (ReferenceIndex index = openIndex(20)) {
+      assertThat(countRefusedHolders(index, 20)).isPositive();
+      assertThat(fileSystem.exists(path)).isTrue();
+      flipBit(path, page);
+      waitUntil(() -> countRefusedHolders(index, 20) == 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void powerLossDuringARepairLosesNoIntactPage(int page) throws Exception {
+    Random random = new Random(1);
+    for (int operationCount = 0; operationCount < 60; operationCount++) {
+      areBlocksOnline.set(true);
+      Path path = writeRun(2);
+      flipBit(path, page);
+      byte[] damagedContent = readFile(path);
+      var runs = new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE);
+      fileSystem.failAfterOperations(operationCount);
+      try (var index =
+          new ReferenceIndex(runs, 2, List.of(this::fillOneHeight), fatalErrors::add)) {
+        waitUntil(() -> !fatalErrors.isEmpty() || countRefusedHolders(index, 2) == 0);
+      } catch (IOException injectedFailure) {
+        fatalErrors.add(injectedFailure);
+      }
+      fileSystem.crash(random);
+      fatalErrors.clear();
+
+      areBlocksOnline.set(false);
+      if (fileSystem.exists(path) && Arrays.equals(readFile(path), damagedContent)) {
+        flipBit(path, page);
+      }
+      try (ReferenceIndex index = openIndex(2)) {
+        assertThat(countRefusedHolders(index, 2)).isZero();
+      }
+      fileSystem.deleteRecursively(DIRECTORY);
     }
   }
 
@@ -239,12 +323,55 @@ class ReferenceIndexTest {
     assertThat(rewrittenCount).isLessThan(6 * addedCount);
   }
 
+  private Path writeRun(int lastHeight) throws Exception {
+    try (ReferenceIndex index = openIndex(0)) {
+      addBlocks(index, 1, lastHeight);
+    }
+    return DIRECTORY.resolve(listRunNames().getFirst());
+  }
+
+  private void flipBit(Path path, long page) throws IOException {
+    try (FileHandle file = fileSystem.openForWriting(path)) {
+      byte[] bytes = file.readBytes(page * PageFile.PAGE_BYTES, 1);
+      bytes[0] ^= 1;
+      file.write(page * PageFile.PAGE_BYTES, ByteBuffer.wrap(bytes));
+      file.sync();
+    }
+  }
+
+  private byte[] readFile(Path path) throws IOException {
+    try (FileHandle file = fileSystem.openForReading(path)) {
+      return file.readBytes(0, Math.toIntExact(file.getSize()));
+    }
+  }
+
+  /** Asserts that each holder up to {@code lastHeight} is found unless its search is refused. */
+  private static int countRefusedHolders(ReferenceIndex index, int lastHeight)
+      throws InterruptedException {
+    int refusedCount = 0;
+    for (int height = 1; height <= lastHeight; height++) {
+      for (Holder holder : createHolders(height)) {
+        try {
+          assertThat(index.findHolder(holder.key(), lastHeight)).contains(holder);
+        } catch (ReferenceIndex.IncompleteException _) {
+          refusedCount++;
+        }
+      }
+    }
+    return refusedCount;
+  }
+
   private ReferenceIndex openIndex(long height) throws IOException {
     return new ReferenceIndex(
         new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE),
         height,
         List.of(this::fillGap),
         fatalErrors::add);
+  }
+
+  private boolean fillOneHeight(HeightSpan gap, RunDirectory runs)
+      throws IOException, InterruptedException {
+    return fillGap(new HeightSpan(gap.first(), gap.first()), runs);
   }
 
   private boolean fillGap(HeightSpan gap, RunDirectory runs)
