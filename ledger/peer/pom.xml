@@ -34,6 +34,11 @@
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-contract-grain</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-audit</artifactId>
       <scope>test</scope>
     </dependency>

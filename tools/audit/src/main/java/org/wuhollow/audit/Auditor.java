@@ -25,6 +25,7 @@ import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.grain.GrainInvariants;
+import org.wuhollow.audit.index.ReportIndexComparison;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.log.StoredNode;
 import org.wuhollow.audit.state.ReplayState;
@@ -81,8 +82,11 @@ public final class Auditor {
             checkpointDirectory == null ? null : CheckpointLock.acquireLock(checkpointDirectory);
         var store = new RunStore(checkpointDirectory);
         var delegationStore = new RunStore(checkpointDirectory, "delegations-");
+        var reportIndexes =
+            new ReportIndexComparison(
+                auditor.networkId, auditor.findings, options.maxPassHeapBytes());
         ExecutorService executor = createExecutor()) {
-      return auditor.runChecks(store, delegationStore, executor);
+      return auditor.runChecks(store, delegationStore, reportIndexes, executor);
     } catch (UncheckedIOException e) {
       IOException cause = Objects.requireNonNull(e.getCause());
       throw checkpointDirectory == null
@@ -142,7 +146,11 @@ public final class Auditor {
     return Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
   }
 
-  private AuditReport runChecks(RunStore store, RunStore delegationStore, Executor executor)
+  private AuditReport runChecks(
+      RunStore store,
+      RunStore delegationStore,
+      ReportIndexComparison reportIndexes,
+      Executor executor)
       throws IOException {
     List<LedgerSummary.Peer> remotePeers = new ArrayList<>();
     List<OrdererChain> allOrderers = new ArrayList<>(orderers);
@@ -165,7 +173,8 @@ public final class Auditor {
             : new Checkpoint(checkpointDirectory, networkId, store, delegationStore, invariants);
     var references = new ReferenceComparison(findings);
     var indexes = new IndexComparison(findings);
-    List<AuditObserver> observers = new ArrayList<>(List.of(invariants, references, indexes));
+    List<AuditObserver> observers =
+        new ArrayList<>(List.of(invariants, references, indexes, reportIndexes));
     observers.addAll(options.observers());
     var delegations = new DelegationHistory(new ReplayState(delegationStore));
     Replay replay =
@@ -197,6 +206,7 @@ public final class Auditor {
         .forEach(references::addSpan);
     for (PeerLedger peer : peers) {
       new IndexChecksums(peer, findings, span -> indexes.addSpan(span, startHeight)).checkIndexes();
+      reportIndexes.addIndexes(peer);
     }
     var comparison =
         new PeerComparison(peers, remotePeers, startHeight, verifier, findings, executor);

@@ -9,10 +9,11 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +22,7 @@ import java.util.zip.CRC32C;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.AtomicFiles;
 import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.index.IndexFiles;
 import org.wuhollow.audit.log.PeerLedger;
 
 /**
@@ -47,7 +49,7 @@ record IndexChecksums(PeerLedger peer, Findings findings, Consumer<IndexSpan> sp
     Path data = peer.directory().resolve("data");
     checkTree(data.resolve("duplicate-index"), this::checkDuplicateFile);
     checkTree(data.resolve("status-index"), this::checkStatusFile);
-    checkTree(data.resolve("report-index"), IndexChecksums::checkReportFile);
+    checkTree(data.resolve("report-index"), IndexFiles::readVerifiedFile);
   }
 
   private void checkTree(Path path, FileCheck check) {
@@ -72,21 +74,22 @@ record IndexChecksums(PeerLedger peer, Findings findings, Consumer<IndexSpan> sp
   /** A generation's decisions are complete only once it has tables. */
   private void checkDuplicateFile(Path file) throws IOException {
     String name = file.getFileName().toString();
-    if (name.endsWith(".tables")) {
-      AtomicFiles.readPayload(file);
-    } else if (name.endsWith(".decisions")
-        && Files.exists(file.resolveSibling(name.replace(".decisions", ".tables")))) {
-      checkDecisions(file);
+    byte[] payload = name.endsWith(".tables") ? AtomicFiles.readPayload(file) : new byte[0];
+    if (payload.length > 0) {
+      var tables = new DecisionTables(payload);
+      checkTree(
+          file.resolveSibling(name.replace(".tables", ".decisions")),
+          decisions -> checkDecisions(decisions, tables));
     }
   }
 
-  private void checkDecisions(Path file) throws IOException {
+  private void checkDecisions(Path file, DecisionTables tables) throws IOException {
+    DecisionTables.Summary summary = tables.getSummary();
+    List<DecisionTables.Keys> keys = new ArrayList<>();
+    long position = 0;
+    long entrySum = 0;
     try (DataInputStream input = openFile(file)) {
-      long decisionCount = Math.ceilDiv(Files.size(file), DECISION_BYTES);
-      long startPosition = 0;
-      long position = 0;
-      long entrySum = 0;
-      for (int index = 0; index < decisionCount; index++) {
+      for (int index = 0; index < summary.decisionCount(); index++) {
         var checksum = new CRC32C();
         ByteBuffer entry = readEntry(input, DECISION_BYTES - Integer.BYTES, checksum);
         require(
@@ -94,15 +97,32 @@ record IndexChecksums(PeerLedger peer, Findings findings, Consumer<IndexSpan> sp
             "a decision fails its checksum");
         ByteString id = ByteString.copyFrom(entry, ID_BYTES);
         position = entry.getLong();
-        startPosition = index == 0 ? position - 1 : startPosition;
-        entrySum +=
-            IndexSpan.hashDecision(
-                id, Byte.toUnsignedInt(entry.get(entry.position() + Integer.BYTES)), position);
+        int subject = entry.getInt();
+        int flag = Byte.toUnsignedInt(entry.get());
+        keys.add(new DecisionTables.Keys(id, ByteString.copyFrom(entry)));
+        entrySum += IndexSpan.hashDecision(keys.getLast(), flag, subject, position);
       }
-      spans.accept(
-          new IndexSpan(
-              peer.name(), file, IndexSpan.Kind.DUPLICATE, startPosition, position, entrySum));
+      require(input.read() < 0, "bytes follow its last decision");
     }
+    if (position != summary.lastPosition()
+        || position <= summary.floorPosition()
+        || !tables.findsAll(keys)) {
+      findings.addFailure(
+          peer.name(),
+          position / VERSIONS_PER_BLOCK,
+          "the lookup tables of " + file + " do not match its decisions");
+      return;
+    }
+    spans.accept(
+        new IndexSpan(
+            peer.name(),
+            file,
+            IndexSpan.Kind.DUPLICATE,
+            Math.max(VERSIONS_PER_BLOCK, summary.floorPosition()),
+            position,
+            entrySum,
+            summary.minExpiryHeight(),
+            summary.maxExpiryHeight()));
   }
 
   private void checkStatusFile(Path file) throws IOException {
@@ -150,7 +170,9 @@ record IndexChecksums(PeerLedger peer, Findings findings, Consumer<IndexSpan> sp
               IndexSpan.Kind.STATUS,
               firstHeight * VERSIONS_PER_BLOCK,
               (lastHeight + 1) * VERSIONS_PER_BLOCK,
-              entrySum));
+              entrySum,
+              0,
+              Long.MAX_VALUE));
     }
   }
 
@@ -160,26 +182,8 @@ record IndexChecksums(PeerLedger peer, Findings findings, Consumer<IndexSpan> sp
     return IndexSpan.hashStatusEntry(idPrefix, height * VERSIONS_PER_BLOCK + entry.getChar() + 1);
   }
 
-  private static void checkReportFile(Path file) throws IOException {
-    // The size must be that of the open file, since a running peer replaces its manifest.
-    try (var channel = Files.newByteChannel(file)) {
-      var input = new DataInputStream(Channels.newInputStream(channel));
-      int checksum = computeChecksum(input, channel.size() - Integer.BYTES);
-      require(input.readInt() == checksum, "it fails its checksum");
-    }
-  }
-
   private static DataInputStream openFile(Path file) throws IOException {
     return new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES));
-  }
-
-  /** Returns the CRC32C of the next {@code byteCount} bytes of {@code input}. */
-  private static int computeChecksum(DataInputStream input, long byteCount) throws IOException {
-    var checksum = new CRC32C();
-    for (long remaining = byteCount; remaining > 0; remaining -= BUFFER_BYTES) {
-      readEntry(input, (int) Math.min(remaining, BUFFER_BYTES), checksum);
-    }
-    return (int) checksum.getValue();
   }
 
   private static ByteBuffer readEntry(DataInputStream input, int byteCount, CRC32C checksum)

@@ -1,12 +1,15 @@
 package org.wuhollow.audit;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.Findings;
+import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.Transaction;
@@ -19,6 +22,7 @@ final class IndexComparison implements AuditObserver {
   private static final class Sums {
     long statusSum;
     long decisionSum;
+    final LongSummaryStatistics expiryHeights = new LongSummaryStatistics();
   }
 
   private final Findings findings;
@@ -55,7 +59,18 @@ final class IndexComparison implements AuditObserver {
           transaction.id().asReadOnlyByteBuffer().getLong()
               >>> (Long.SIZE - IndexSpan.STATUS_PREFIX_BITS);
       interval.getValue().statusSum += IndexSpan.hashStatusEntry(idPrefix, position);
-      interval.getValue().decisionSum += IndexSpan.hashDecision(transaction.id(), flag, position);
+      Proposal proposal = transaction.proposal();
+      ByteString reference =
+          validated.verdict().isOutcome() && proposal.checkedHeight() >= 0
+              ? IndexSpan.encodeReference(proposal)
+              : IndexSpan.NO_REFERENCE;
+      interval.getValue().decisionSum +=
+          IndexSpan.hashDecision(
+              new DecisionTables.Keys(transaction.id(), reference),
+              flag,
+              Math.max(0, validated.verdict().subject()),
+              position);
+      interval.getValue().expiryHeights.accept(proposal.expiryHeight());
     }
   }
 
@@ -63,7 +78,7 @@ final class IndexComparison implements AuditObserver {
   public void onFinish(long height) {
     for (IndexSpan span : spans) {
       if (span.endPosition() <= (height + 1) * StateValue.VERSIONS_PER_BLOCK
-          && span.entrySum() != computeExpectedSum(span)) {
+          && !matchesReplay(span)) {
         findings.addFailure(
             span.peer(),
             span.startPosition() / StateValue.VERSIONS_PER_BLOCK,
@@ -72,11 +87,22 @@ final class IndexComparison implements AuditObserver {
     }
   }
 
-  private long computeExpectedSum(IndexSpan span) {
-    return sumsByEndPosition.tailMap(span.startPosition(), false).entrySet().stream()
-        .takeWhile(entry -> entry.getKey() <= span.endPosition())
-        .map(Map.Entry::getValue)
-        .mapToLong(sums -> span.kind() == IndexSpan.Kind.STATUS ? sums.statusSum : sums.decisionSum)
-        .sum();
+  private boolean matchesReplay(IndexSpan span) {
+    List<Sums> intervals =
+        sumsByEndPosition.tailMap(span.startPosition(), false).entrySet().stream()
+            .takeWhile(entry -> entry.getKey() <= span.endPosition())
+            .map(Map.Entry::getValue)
+            .toList();
+    long expectedSum =
+        intervals.stream()
+            .mapToLong(
+                sums -> span.kind() == IndexSpan.Kind.STATUS ? sums.statusSum : sums.decisionSum)
+            .sum();
+    return span.entrySum() == expectedSum
+        && intervals.stream()
+            .allMatch(
+                sums ->
+                    sums.expiryHeights.getMin() >= span.minExpiryHeight()
+                        && sums.expiryHeights.getMax() <= span.maxExpiryHeight());
   }
 }

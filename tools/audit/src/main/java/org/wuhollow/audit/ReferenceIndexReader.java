@@ -32,7 +32,6 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
   private static final int CONTENT_BYTES = PAGE_BYTES - Integer.BYTES;
   private static final int HOLDERS_PER_PAGE = 63;
   private static final int KEYS_PER_FILTER_LINE = 32;
-  private static final int FILTER_LINE_BYTES = 64;
 
   List<ReferenceSpan> readSpans(Findings findings) throws IOException {
     List<ReferenceSpan> spans = new ArrayList<>();
@@ -69,19 +68,26 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
       ByteBuffer header = readPage(input, firstHeight, lastHeight, 0);
       require(header.getLong() == MAGIC_AND_VERSION, "it is not a run of version 1");
       long remainingCount = header.getLong();
-      long filterBytes = (header.getLong() / KEYS_PER_FILTER_LINE + 1) * FILTER_LINE_BYTES;
+      long filterBytes =
+          (header.getLong() / KEYS_PER_FILTER_LINE + 1) * ReferenceFilterCheck.LINE_BYTES;
+      require(filterBytes > 0 && filterBytes <= Files.size(file), "it is truncated");
+      var filter = new ReferenceFilterCheck(filterBytes);
       int organizationId = header.getInt(header.position() + Digest.BYTES);
       long lastPageNumber =
           Math.ceilDiv(remainingCount, HOLDERS_PER_PAGE) + Math.ceilDiv(filterBytes, CONTENT_BYTES);
       long holderSum = 0;
       for (long pageNumber = 1; pageNumber <= lastPageNumber; pageNumber++) {
         ByteBuffer page = readPage(input, firstHeight, lastHeight, pageNumber);
+        if (remainingCount == 0) {
+          filter.addFilterPage(page.limit(CONTENT_BYTES));
+        }
         for (int index = 0;
             index < HOLDERS_PER_PAGE && remainingCount > 0;
             index++, remainingCount--) {
-          holderSum += hashNextHolder(page);
+          holderSum += hashNextHolder(page, filter);
         }
       }
+      require(filter.findsAllKeys(), "its filter or its order of keys is wrong");
       return new ReferenceSpan(
           peer.name(),
           organizationId,
@@ -92,8 +98,9 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
   }
 
   /** Returns 0 for a holder outside the heights. */
-  private long hashNextHolder(ByteBuffer page) {
+  private long hashNextHolder(ByteBuffer page, ReferenceFilterCheck filter) {
     ByteString key = ByteString.copyFrom(page, ReferenceSpan.KEY_BYTES);
+    filter.addKey(key);
     long outcome = page.getLong();
     ByteString transactionId =
         ByteString.copyFrom(page.position(page.position() + Long.BYTES), Digest.BYTES);

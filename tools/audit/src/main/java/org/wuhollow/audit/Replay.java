@@ -192,6 +192,7 @@ final class Replay {
   private void commitBlock(PreparedBlock prepared) {
     BlockContext context = prepared.block.context();
     Header header = context.header();
+    observers.forEach(observer -> observer.onBlockStart(header));
     BlockVerdict verdict =
         statefulValidator.commitBlock(context, prepared.candidates, this::publishTransaction);
     position =

@@ -41,8 +41,21 @@ class ReferenceIndexAuditTest extends AuditTestBase {
         .endsWith("page 1 fails its checksum");
   }
 
-  /** Writes the bank's run for blocks 1 to 7. Its holder, if it has one, is in block 3. */
+  @Test
+  void filterThatHidesAHolderFails() throws IOException {
+    writeRun(Files.createDirectory(storePeer("only").resolveSibling("reference-index")), 1, 0);
+
+    assertThat(runAudit().failures()).singleElement().asString().contains("its filter");
+  }
+
   private static Path writeRun(Path directory, int holderCount) throws IOException {
+    // The holder's key is 0, which sets the lowest bit of each word.
+    return writeRun(directory, holderCount, holderCount);
+  }
+
+  /** Writes the bank's run for blocks 1 to 7. Its holder, if it has one, is in block 3. */
+  private static Path writeRun(Path directory, int holderCount, long filterWord)
+      throws IOException {
     int pageCount = 2 + holderCount;
     ByteBuffer run = ByteBuffer.allocate(pageCount * PAGE_BYTES);
     run.put("WHRF".getBytes(UTF_8))
@@ -52,6 +65,9 @@ class ReferenceIndexAuditTest extends AuditTestBase {
         .put(new byte[32])
         .putInt(TestNetwork.BANK);
     run.putLong(PAGE_BYTES + 16, ((3L << 16) + 1) << 8);
+    for (int index = 0; index < 8; index++) {
+      run.putLong((pageCount - 1) * PAGE_BYTES + index * Long.BYTES, filterWord);
+    }
     for (int page = 0; page < pageCount; page++) {
       var checksum = new CRC32C();
       checksum.update(ByteBuffer.allocate(24).putLong(1).putLong(7).putLong(page).flip());

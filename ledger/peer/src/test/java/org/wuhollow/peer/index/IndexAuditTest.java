@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import java.io.IOException;
-import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,13 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
-import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.core.codec.Checksums;
 import org.wuhollow.peer.fixture.RandomBlockGenerator;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Audits the duplicate, status and report index files that the peer's own code writes. */
 class IndexAuditTest {
@@ -105,15 +104,51 @@ class IndexAuditTest {
     assertThat(Auditor.audit(AuditOptions.of(otherPeer)).failures()).isEmpty();
   }
 
-  @Test
-  @ExpectedFailure("the audit does not compare the entries of a report index with the blocks")
-  void reportIndexWithAFalseTotalFails() throws IOException {
-    Path directory = Files.createDirectories(peer.resolve("data/report-index/1-totals/0000000001"));
-    var totals = new TotalBuffer(new Indexer() {});
-    totals.addAmount("issued", 1, BigInteger.TEN);
-    Run.create(directory.resolve("00000000.run"), totals);
+  /** A field is an offset in the payload; the tables begin at 96. */
+  @ParameterizedTest
+  @CsvSource({"secret, 44, 1", "last_position, 68, 1", "min_expiry, 76, 16", "max_expiry, 84, 14"})
+  void duplicateIndexWithAFalseSummaryFails(String field, int offset, long value)
+      throws IOException {
+    var file =
+        new AtomicFile(
+            LocalFileSystem.INSTANCE, listFiles(peer, "duplicate-index", ".tables").getFirst());
+    file.write(ByteBuffer.wrap(file.read().orElseThrow()).putLong(offset, value).array());
 
-    assertThat(runAudit().failures()).isNotEmpty();
+    assertThat(runAudit().failures())
+        .as(field)
+        .singleElement()
+        .asString()
+        .contains("duplicate-index");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void lookupTableWithoutOneEntryFails(int tableIndex) throws IOException {
+    var file =
+        new AtomicFile(
+            LocalFileSystem.INSTANCE, listFiles(peer, "duplicate-index", ".tables").getFirst());
+    ByteBuffer payload = ByteBuffer.wrap(file.read().orElseThrow());
+    int offset = 96 + tableIndex * (payload.limit() - 96) / 2;
+    while (payload.getInt(offset) == 0) {
+      offset += Integer.BYTES;
+    }
+    file.write(payload.putInt(offset, 0).array());
+
+    assertThat(runAudit().failures()).singleElement().asString().contains("the lookup tables of");
+  }
+
+  /** The subject is at offset 40 of a decision, the reference at 45, and the checksum at 65. */
+  @ParameterizedTest
+  @CsvSource({"43, 44, 1", "45, 65, 0"})
+  void decisionWithAFalseSubjectOrReferenceFails(int startOffset, int endOffset, byte value)
+      throws IOException {
+    Path file = listFiles(peer, "duplicate-index", ".decisions").getFirst();
+    byte[] content = Files.readAllBytes(file);
+    Arrays.fill(content, startOffset, endOffset, value);
+    ByteBuffer.wrap(content).putInt(65, Checksums.computeCrc32c(content, 0, 65));
+    Files.write(file, content);
+
+    assertThat(runAudit().failures()).singleElement().asString().contains(file + " differ");
   }
 
   private AuditReport runAudit() throws IOException {
@@ -130,7 +165,9 @@ class IndexAuditTest {
             IntStream.range(10 * height, 10 * height + 10)
                 .mapToObj(
                     number ->
-                        new TestTransaction(firstSalt + number, 15).addWrite("open/a" + number, 1))
+                        new TestTransaction(firstSalt + number, 15)
+                            .setReference("reference" + number)
+                            .addWrite("open/a" + number, 1))
                 .toArray(TestTransaction[]::new));
       }
       waitUntil(

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.check;
 
+import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.Configuration;
@@ -14,6 +15,8 @@ public interface AuditObserver {
 
   /** Called with the genesis configuration, and with each update before its block's end. */
   default void onConfiguration(Configuration configuration) {}
+
+  default void onBlockStart(Header header) {}
 
   /** Called for every transaction, valid or not, with the state right after it. */
   default void onTransaction(ValidatedTransaction transaction) {}

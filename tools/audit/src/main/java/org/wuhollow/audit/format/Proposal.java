@@ -78,6 +78,10 @@ public record Proposal(
     return contractId == 0 && functionId == Integer.MAX_VALUE && !reference.isEmpty();
   }
 
+  public boolean isReferenceAUuid() {
+    return UUID_TEXT.matcher(reference.toStringUtf8()).matches();
+  }
+
   private static ByteString readReference(Decoder decoder, int rulesVersion) {
     int length = decoder.readInt();
     if (rulesVersion > 1 && length == PACKED_UUID) {

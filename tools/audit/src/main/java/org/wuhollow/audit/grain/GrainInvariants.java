@@ -39,7 +39,6 @@ import org.wuhollow.protocol.Organization;
  * opening and across each transaction holds at every height, and a failure names its transaction.
  */
 public final class GrainInvariants implements AuditObserver {
-  private static final String CONTRACT_NAME = "grain";
   private static final Set<String> IMMUTABLE_KEY_TYPES = Set.of("lot", "site", "memo");
   private static final String SUBJECT = "the grain transactions";
   private static final int WEIGHT_SCALE = 3;
@@ -99,7 +98,7 @@ public final class GrainInvariants implements AuditObserver {
         .forEach(
             organization -> organizationNames.put(organization.getId(), organization.getName()));
     for (ContractDefinition definition : configuration.getContractsList()) {
-      if (definition.getName().equals(CONTRACT_NAME)) {
+      if (definition.getName().equals(GrainIndexEntries.CONTRACT_NAME)) {
         if (!isOpeningChecked) {
           isOpeningChecked = true;
           state.forEachRowInParallel(definition.getId(), this::checkOpeningRecord);

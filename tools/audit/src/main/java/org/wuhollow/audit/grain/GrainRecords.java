@@ -12,6 +12,9 @@ import org.wuhollow.audit.state.StateValue;
 /** Decodes the fields of grain values that the invariants and the history checks concern. */
 final class GrainRecords {
   private static final int DEFAULT_TOLERANCE_BASIS_POINTS = 50;
+  private static final int MAX_TOLERANCE_BASIS_POINTS = 500;
+  private static final int MAX_RECEIPT_FLAGS = 15;
+  private static final int MAX_UNIT = 1;
   private static final List<String> COMMODITIES =
       List.of("corn", "soybeans", "wheat", "sorghum", "barley", "oats", "rye", "canola", "rice");
 
@@ -168,7 +171,7 @@ final class GrainRecords {
     Decoder decoder = openValue(value);
     return new Receipt(
         readTitle(decoder, true),
-        decoder.readInt(),
+        readAtMost(decoder, MAX_RECEIPT_FLAGS),
         decoder.readText(),
         decoder.readList(Decoder::readUvarint),
         decoder.readText());
@@ -184,6 +187,7 @@ final class GrainRecords {
     int holderId = decoder.readInt();
     TitleStatus status = readConstant(decoder, TitleStatus.VALUES);
     int bankId = status.isControlledByBank() ? decoder.readInt() : 0;
+    require(bankId != 0 || !status.isControlledByBank(), "its controlling bank has the ID 0");
     String agreement = status.isControlledByBank() ? decoder.readText() : "";
     return new Title(
         goods,
@@ -192,7 +196,7 @@ final class GrainRecords {
         status,
         bankId,
         agreement,
-        isReceipt && decoder.readInt() == 1 ? readOffer(decoder) : null);
+        isReceipt && readAtMost(decoder, 1) == 1 ? readOffer(decoder) : null);
   }
 
   static Lot decodeLot(StateValue value) {
@@ -232,14 +236,17 @@ final class GrainRecords {
         decoder.readInt(),
         decoder.readText(),
         readOutturn(decoder),
-        decoder.hasRemaining() ? decoder.readInt() : DEFAULT_TOLERANCE_BASIS_POINTS,
-        decoder.hasRemaining() && decoder.readInt() == 1
-            ? new AcceptedOutturn(decoder.readUvarint(), decoder.readInt(), decoder.readText())
+        decoder.hasRemaining()
+            ? readAtMost(decoder, MAX_TOLERANCE_BASIS_POINTS)
+            : DEFAULT_TOLERANCE_BASIS_POINTS,
+        decoder.hasRemaining() && readAtMost(decoder, 1) == 1
+            ? new AcceptedOutturn(
+                decoder.readUvarint(), readAtMost(decoder, MAX_UNIT), decoder.readText())
             : null);
   }
 
   private static long readOutturn(Decoder decoder) {
-    if (decoder.readInt() == 0) {
+    if (readAtMost(decoder, 1) == 0) {
       return 0;
     }
     decoder.skipBytes(); // ticket
@@ -331,7 +338,7 @@ final class GrainRecords {
         decoder.readText(),
         readConstant(decoder, COMMODITIES),
         decoder.readText(),
-        decoder.readInt());
+        readAtMost(decoder, MAX_UNIT));
   }
 
   private static Money readMoney(Decoder decoder) {
@@ -349,6 +356,12 @@ final class GrainRecords {
     Collateral collateral = new Collateral(decoder.readInt(), decoder.readUvarint());
     decoder.readUvarint(); // quantity
     return collateral;
+  }
+
+  private static int readAtMost(Decoder decoder, int maximum) {
+    int number = decoder.readInt();
+    require(number <= maximum, "a field exceeds its maximum");
+    return number;
   }
 
   private static <T> T readConstant(Decoder decoder, List<T> constants) {

@@ -2,6 +2,7 @@ package org.wuhollow.audit.grain;
 
 import static org.wuhollow.audit.format.BadDataException.require;
 
+import java.util.List;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.grain.GrainRecords.Title;
 import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
@@ -34,15 +35,19 @@ final class TitleInvariant {
   }
 
   static void checkRecord(Title title, StateValue value) {
+    require(
+        hasExpectedGuards(title, value.guards()),
+        "its stored guard is not its holder or its controlling bank");
+    require(title.quantity() > 0, "its quantity is 0");
+  }
+
+  static boolean hasExpectedGuards(Title title, List<Integer> guards) {
     int controllerId = title.status().isControlledByBank() ? title.bankId() : title.holderId();
     // From contract version 3 on, the holder stays a guard unless the title secures a loan.
     boolean securesLoan = title.status() == TitleStatus.PLEDGED && !title.agreement().isEmpty();
-    require(
-        value.guards().contains(controllerId)
-            && value.guards().stream()
-                .allMatch(id -> id == controllerId || (id == title.holderId() && !securesLoan)),
-        "its stored guard is not its holder or its controlling bank");
-    require(title.quantity() > 0, "its quantity is 0");
+    return guards.contains(controllerId)
+        && guards.stream()
+            .allMatch(id -> id == controllerId || (id == title.holderId() && !securesLoan));
   }
 
   private static void checkCreation(Effects effects, Effects.TitleChange change) {

@@ -1,0 +1,2 @@
+/** Compares the peers' report indexes with the replay. */
+package org.wuhollow.audit.index;
