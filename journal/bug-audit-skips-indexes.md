@@ -15,9 +15,8 @@ decision file's entries with the replay's.
 rejections after its other transactions. Its test was wrong too: the two ledgers differed only in their writes, which no transaction ID covers, so
 their indexes were equal. They now have different salts.
 
-**Open.** The entries of report indexes, and the duplicate index's hash tables, subjects and references, are not compared. For reports that
-needs a second implementation of the contract's indexes. A summary omits all these files.
+**Later.** [The audit now compares](bug-audit-trusts-index-entries.md) the report indexes and the lookup tables too.
 
 **Cost.** Each audit reads these files once, and computes two hashes per transaction and one per entry; the time was not measured.
 
-**Test.** `IndexAuditTest`, with an expected failure for the report indexes.
+**Test.** `IndexAuditTest`.

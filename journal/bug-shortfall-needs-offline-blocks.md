@@ -16,3 +16,6 @@ forger chooses when it is wrong. The `receipt` report at that height needs the s
 Validators read no values, so a check on the commit path would add one state read for each changed receipt, and still not cover earlier releases and snapshots.
 
 **Tests.** `ForgedHistoryTest.sumAtAnOnlineHeightNeedsNoOfflineBlock`, `monitorHidesNoChangeOfASum`.
+
+**A third review** (a model; by reading) agrees, and changed no code. In the test, the replaced value of `open/1` is only in block 1, and could have counted towards either sum.
+The one right source is another member's copy of that block. Reports cannot fetch blocks, and that was not built.

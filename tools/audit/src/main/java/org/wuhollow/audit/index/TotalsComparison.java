@@ -22,7 +22,7 @@ import org.wuhollow.protocol.ContractDefinition;
 
 /**
  * Compares an index of totals: the movements of stock by interval, and the reserved postings with
- * which the peer follows each balance. See docs/storage-formats.md.
+ * which the peer follows each balance.
  */
 final class TotalsComparison implements GenerationComparison {
   private static final long INTERVAL_MS = 15 * 60_000;

@@ -1,0 +1,26 @@
+# One damaged page deleted a whole reference run
+
+**Found by** a tester, which is a model, by reading.
+
+**Symptom.** A start verifies each run of the reference index, and deleted one with a damaged page. An organization's only peer then was not ready,
+and endorsed no reference, until enough members had those blocks online again. One failed read had the same effect.
+
+**Cause.** Damage was repaired as a gap, so the intact pages were deleted before another copy existed.
+
+**Fix.** The run stays in use. A search probes around damaged pages, and is refused only if its key can be on one. `RunRepair` rewrites the run from its own
+holders if they are readable, and otherwise builds the span in a staging directory. The result is renamed over the run. A file that cannot be opened stays,
+and is retried, until other runs cover its span.
+
+**Rejected.** Adding the rebuilt parts beside the run: a run whose span another contains counts as redundant, and is deleted.
+
+**Remaining.** A damaged header, or a wrong size, still makes the span a gap, since the header says which pages are holders. Two peers do not combine the
+intact pages of their damaged copies.
+
+**Cost.** A repair needs free space of twice the run's size, and writes at the rate of a merge. Runs below a damaged one are not merged meanwhile.
+
+**Tests.** In `ReferenceIndexTest`, these failed before the fix: `intactPagesOfADamagedRunAnswerWhileItsBlocksAreOffline`, `damagedFilterIsRebuiltWithoutBlocks`,
+`runIsUsedAgainOnceItsPageIsReadable` and `powerLossDuringARepairLosesNoIntactPage`. `damagedPageIsReplacedAfterAStartWithoutAnySearch` waited for the gap;
+it now waits for the damaged span, and checks every holder instead of one.
+
+**On real processes,** with the fix only: four members with one peer each, and the oldest segment offline at all. The peer with a damaged page became ready and
+committed a new reference. Once the other members returned their segment, it repaired the run, and the audit passed.
