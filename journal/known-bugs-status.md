@@ -41,7 +41,7 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 | 33 | Both operations of a race committed | Refuted by reading: `SimulatedRun` executes calls serially. | [load-generator](load-generator.md) |
 | 34 | `80.000` becomes 80,000 | Fixed | [bug-import-guesses-notation](bug-import-guesses-notation.md) |
 | 35 | Gaps in exactly-once | Fixed. Old references still rest on the own peers' index, where reading found no wrong answer. | [bug-generated-reference-applies-after-rejection](bug-generated-reference-applies-after-rejection.md), [bug-version-1-reference-applies-twice](bug-version-1-reference-applies-twice.md) |
-| 36 | Gaps in the audit | Fixed, except for the entries of report indexes. | `IndexAuditTest` (EF), [bug-audit-skips-indexes](bug-audit-skips-indexes.md), [bug-audit-passes-uncompared-nodes](bug-audit-passes-uncompared-nodes.md), [bug-audit-passes-damaged-copies](bug-audit-passes-damaged-copies.md) |
+| 36 | Gaps in the audit | Fixed. A report index that the audit cannot compare gets a warning. | [bug-audit-trusts-index-entries](bug-audit-trusts-index-entries.md), [bug-audit-skips-indexes](bug-audit-skips-indexes.md), [bug-audit-passes-uncompared-nodes](bug-audit-passes-uncompared-nodes.md), [bug-audit-passes-damaged-copies](bug-audit-passes-damaged-copies.md) |
 | 37 | Forked or cut-off peers keep serving | Fixed. Several members that are cut off together still answer at their last height. | [bug-alarms-stop-nothing](bug-alarms-stop-nothing.md), [bug-cut-off-peer-stays-ready](bug-cut-off-peer-stays-ready.md) |
 | 38 | Block time steps back | Fixed | [bug-audit-fails-after-time-steps-back](bug-audit-fails-after-time-steps-back.md), [bug-daily-position-after-step-back](bug-daily-position-after-step-back.md) |
 | 39 | Unchecked answers; console previews | Fixed. Impossible to fix: the duplicate guard across browsers. | [bug-false-rejection](bug-false-rejection.md), [bug-console-review-binds-nothing](bug-console-review-binds-nothing.md), [bug-console-repeat-in-another-unit](bug-console-repeat-in-another-unit.md) |
@@ -114,3 +114,6 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | A loan request of 0.2.0 pledges other goods | Fixed | [bug-old-loan-request-pledges-other-goods](bug-old-loan-request-pledges-other-goods.md) |
 | Commands: `member renew` without the signing key; a truncated `node.log` | Fixed | [bug-renewal-without-signing-key](bug-renewal-without-signing-key.md), [bug-truncated-node-log](bug-truncated-node-log.md) |
 | A transaction fails for 10 s after a peer's kill | One possible cause is fixed | [bug-operation-waits-for-one-witness](bug-operation-waits-for-one-witness.md) |
+| A start deletes a reference run with a damaged page | Fixed | [bug-damaged-reference-run-is-deleted](bug-damaged-reference-run-is-deleted.md) |
+| `TrustRule` counts members without peers | Needed for safety, by argument | [members-without-peers](members-without-peers.md) |
+| A ledger reopened in `HistoryRecoveryTest` | No bug: it aligns a returned archive | [bug-stop-during-reopening-is-fatal](bug-stop-during-reopening-is-fatal.md) |

@@ -13,10 +13,9 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - The fixes against forged headers ran with lying orderers only in simulations.
 
 ## Peers and tools
-- Seen once: a ledger reopened in `HistoryRecoveryTest`, for an unknown reason.
 - Seen once, at a load average of 100 to 200 on 32 cores: `BenchmarkTest` had one of 122 gateway reads unanswered. Its outcome was not kept.
-- `TrustRule` counts members without peers. If a third or fewer run peers, no snapshot is accepted, and a peer replays instead.
-- A start deletes a reference run with a damaged page. An organization's only peer is then not ready while those blocks are offline.
+- A reference run with a damaged header [still leaves a gap](bug-damaged-reference-run-is-deleted.md), so an only peer waits for its blocks.
+- The audit does [not compare](bug-audit-trusts-index-entries.md) the block summary or the reference index's request hashes.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and an upgrade with a grain JAR, an offline archive or a full disk.
 
 ## Clients and contracts
