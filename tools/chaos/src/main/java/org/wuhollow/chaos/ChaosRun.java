@@ -223,9 +223,18 @@ public final class ChaosRun {
         .flatMap(List::stream)
         .anyMatch(fault -> fault.kind() == FaultKind.DAMAGED_FILE)) {
       cluster.waitUntil(
-          () -> Auditor.audit(AuditOptions.of(directory.path())).failures().isEmpty(),
-          () -> "the running nodes still fail the audit");
+          this::areDamagedNodesRepaired, () -> "nodes with damaged files still fail the audit");
     }
+  }
+
+  /** Any other failure gets no time to disappear before the final audit. */
+  private boolean areDamagedNodesRepaired() throws IOException {
+    List<String> failures =
+        Auditor.audit(AuditOptions.of(directory.path())).failures().stream()
+            .map(Object::toString)
+            .toList();
+    failures.forEach(failure -> progress.accept("audit of the running nodes: " + failure));
+    return failures.stream().noneMatch(supervisor::namesDamagedNode);
   }
 
   private AuditReport auditLedgers() throws IOException {

@@ -44,6 +44,10 @@ final class Supervisor {
     nodesWithDamage.add(node.getName());
   }
 
+  boolean namesDamagedNode(String message) {
+    return nodesWithDamage.stream().anyMatch(message::contains);
+  }
+
   void endRound() {
     nodesWithFullDisk.clear();
     exitCounts.clear();
