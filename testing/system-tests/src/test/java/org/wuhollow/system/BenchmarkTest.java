@@ -51,7 +51,9 @@ class BenchmarkTest {
       assertThat(report.at("/reads/answered").asLong()).isPositive();
       assertThat(report.at("/windows")).hasSize(5);
       JsonNode viaGateway = runBench(cluster, "http", "--via gateway --affected bank1");
-      assertThat(viaGateway.at("/reads/answered")).isEqualTo(viaGateway.at("/reads/offered"));
+      assertThat(viaGateway.at("/reads/answered"))
+          .as("%s", viaGateway.at("/failure_reasons"))
+          .isEqualTo(viaGateway.at("/reads/offered"));
       assertThat(viaGateway.at("/unresolved").asLong()).isZero();
       assertThat(viaGateway.at("/unaffected/committed").asLong())
           .isPositive()
