@@ -13,7 +13,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - The fixes against forged headers ran with lying orderers only in simulations.
 
 ## Peers and tools
-- Seen once, at a load average of 100 to 200 on 32 cores: `BenchmarkTest` had one of 122 gateway reads unanswered. Its outcome was not kept.
+- Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
 - A reference run with a damaged header [still leaves a gap](bug-damaged-reference-run-is-deleted.md), so an only peer waits for its blocks.
 - The audit does [not compare](bug-audit-trusts-index-entries.md) the block summary or the reference index's request hashes.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and an upgrade with a grain JAR, an offline archive or a full disk.
