@@ -219,7 +219,7 @@ final class GrainState implements OrganizationNames {
     try {
       context.add(key, weight, 0, Long.MAX_VALUE);
     } catch (DeltaRejection rejection) {
-      Long stock = rejection.getCurrentValue();
+      Long stock = rejection.getValueForMessage();
       if (stock == null && weight > 0 && context.get(key).isEmpty()) {
         context.put(key, IntegerValues.encode(weight));
         return;
@@ -240,7 +240,7 @@ final class GrainState implements OrganizationNames {
     try {
       context.add(key, amount.minorUnits(), 0, Long.MAX_VALUE);
     } catch (DeltaRejection rejection) {
-      Long balance = rejection.getCurrentValue();
+      Long balance = rejection.getValueForMessage();
       String description = describeAccount(bankId, ownerId, amount.currency(), account);
       if (balance == null) {
         throw new ContractRejection(description + " does not exist");

@@ -216,6 +216,8 @@ final class KeyState {
   }
 
   private DeltaRejection rejectDelta(String reason, @Nullable Long current) {
-    return new DeltaRejection("key " + key + " " + reason, current);
+    boolean dependsOnSnapshot = !isIndependentOfSnapshot();
+    return new DeltaRejection(
+        "key " + key + " " + reason, current, () -> recordRead(dependsOnSnapshot));
   }
 }

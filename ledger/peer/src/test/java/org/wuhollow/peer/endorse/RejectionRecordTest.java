@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.DeltaRejection;
 import org.wuhollow.contract.SnapshotKeys;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.core.config.OrganizationSet;
@@ -146,6 +147,18 @@ class RejectionRecordTest {
         .containsExactly(VALID, REJECTED);
     assertThat(ledger.commit(createDelta(-1), endorseRejection(true, credit)))
         .containsExactly(VALID, READ_CONFLICT);
+  }
+
+  @Test
+  void contendedRejectionDependsOnTheValueThatAFailedDeltaReturned() throws Exception {
+    assertThat(
+            ledger.commit(
+                createDelta(1),
+                endorseFailedDebit(DeltaRejection::getCurrentValue),
+                endorseFailedDebit(DeltaRejection::getValueForMessage)))
+        .containsExactly(VALID, READ_CONFLICT, REJECTED);
+    assertThat(ledger.commit(endorseFailedDebit(DeltaRejection::getCurrentValue)))
+        .containsExactly(REJECTED);
   }
 
   @Test
@@ -317,6 +330,18 @@ class RejectionRecordTest {
     ProposalOutcome outcome = executeRejection(transaction, isContended, accesses);
     assertThat(outcome.getFailure().getMessage()).isEmpty();
     return transaction.setResult(outcome.getResult());
+  }
+
+  private TestTransaction endorseFailedDebit(Consumer<DeltaRejection> handler) {
+    return endorseRejection(
+        true,
+        context -> {
+          try {
+            context.add("open/balance", -10, 0, 100);
+          } catch (DeltaRejection rejection) {
+            handler.accept(rejection);
+          }
+        });
   }
 
   private TestTransaction endorseLookup(Consumer<SnapshotKeys> lookup) {

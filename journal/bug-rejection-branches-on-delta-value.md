@@ -1,0 +1,13 @@
+# A contended rejection that branched on a failed delta's value was false
+
+**Found by** a tester (a model). An installed contract caught a `DeltaRejection`, and rejected if `getCurrentValue()` was below 100.
+While other calls added to the key, that rejection was settled at heights where the value was 100 or more. The grain contract only quotes the value.
+
+**Cause.** After one conflict, the record held only the condition that the delta fails, although the function had seen the exact value.
+
+**Fix.** `getCurrentValue()` records an exact read. The new `getValueForMessage()` does not, and the grain contract uses it.
+Making every failed delta an exact read would have let a busy account starve "insufficient funds" again.
+
+**Cost.** A rejection after `getCurrentValue()` needs its turn at a hot key, as one after `get` does. Validation is unchanged.
+
+**Test.** `RejectionRecordTest.contendedRejectionDependsOnTheValueThatAFailedDeltaReturned`.
