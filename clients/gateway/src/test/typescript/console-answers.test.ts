@@ -780,6 +780,41 @@ test("nodes that are warming up are neither ready nor halted", async () => {
   assert.equal(await page.locator(".badge", { hasText: "warming up" }).count(), 2);
 });
 
+for (const [label, name] of [
+  ["Collateral", "bank"],
+  ["Offers", "buyer"],
+  ["Stock", "warehouse"],
+] as const) {
+  test(`the cleared filter ${name} shows the member that the report applies`, async () => {
+    const page = await openConsole("bank1", label);
+    const earlierForm = await page.locator(".filters").elementHandle();
+    await applyFilters(page, { [name]: "" });
+    await earlierForm?.waitForElementState("hidden");
+    await page.locator(`.filters [name=${name}]:has([value=bank1]:checked)`).waitFor();
+  });
+}
+
+test("a form keeps and offers a member that has lost its role", async () => {
+  await issueReceipts([77001]);
+  const page = await signIn("trader1");
+  await page.getByRole("navigation").waitFor();
+  await page.route(/\/v1\/session\b/, async (route) => {
+    const session: Schemas["Session"] = await (await route.fetch()).json();
+    const members = session.members.map((member) =>
+      member.name === "warehouse1" ? { ...member, roles: [] } : member,
+    );
+    await route.fulfill({ json: { ...session, members } });
+  });
+  await page.reload();
+  await searchFor(page, "warehouse1/77001");
+  await clickButton(page, "Load out");
+  assert.equal(await page.locator("dialog [name=warehouse]").inputValue(), "warehouse1");
+  await submitForm(page);
+  await openPage(page, "Holdings");
+  await fillFields(page, ".filters", { warehouse: "warehouse1" });
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("governance follows a suspension that another member submits", async () => {
   const page = await openConsole("trader1", "Governance");
   const body = await approveChange("suspend");

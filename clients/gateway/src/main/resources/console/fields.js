@@ -11,15 +11,13 @@ const prefillsByInput = new WeakMap();
 
 /** @param {Field} field @param {Schemas["Session"]} session @param {boolean} isFilter */
 export function createField({ name, schema, isRequired, value }, session, isFilter) {
-  const choices = schema.enum ?? listMembers(session, schema["x-member"]);
+  const role = schema["x-member"];
+  const options =
+    schema.enum?.map(createOption) ?? (role && createMemberOptions(session, role, value));
   const attributes = { name, required: isRequired };
   const type = schema.format === "date-time" ? "datetime-local" : (schema.format ?? "text");
-  const control = choices
-    ? createElement(
-        "select",
-        attributes,
-        ...["", ...choices].map((choice) => createElement("option", { value: choice }, choice)),
-      )
+  const control = options
+    ? createElement("select", attributes, createOption(""), ...options)
     : createElement("input", { ...attributes, type, autocomplete: "off" });
   control.value = value ?? "";
   if (control.type === "text" && value && !isFilter) {
@@ -32,6 +30,27 @@ export function createField({ name, schema, isRequired, value }, session, isFilt
     control,
     !isFilter && schema.description && createElement("small", {}, schema.description),
   );
+}
+
+/** @param {string} value */
+function createOption(value) {
+  return createElement("option", { value }, value);
+}
+
+/**
+ * Records outlast roles and memberships, so the other members and `value` can be selected too.
+ * @param {Schemas["Session"]} session @param {string} role @param {string | undefined} value
+ */
+function createMemberOptions(session, role, value) {
+  const names = listMembers(session, role) ?? [];
+  const allNames = new Set([...session.members.map(({ name }) => name), ...(value ? [value] : [])]);
+  const otherOptions = [...allNames].filter((name) => !names.includes(name)).map(createOption);
+  return [
+    ...names.map(createOption),
+    ...(otherOptions.length > 0
+      ? [createElement("optgroup", { label: "Others" }, ...otherOptions)]
+      : []),
+  ];
 }
 
 /**

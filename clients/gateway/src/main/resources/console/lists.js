@@ -7,8 +7,8 @@ import { createAlert, createCard, createPagedTable } from "./widgets.js";
 const GRAIN_PATH = "/v1/contracts/grain";
 
 /**
- * A report or a list query of the grain contract.
- * @typedef {{path: string, filters: TextValues, rowsName?: string, cursorNames?: [string, string]}} Source
+ * A report or a list query of the grain contract. It applies `serverDefaults` to omitted filters.
+ * @typedef {{path: string, filters: TextValues, serverDefaults?: TextValues, rowsName?: string, cursorNames?: [string, string]}} Source
  */
 
 /**
@@ -76,7 +76,7 @@ export function createFilterForm(context, source) {
       name,
       schema: parameter?.schema ?? {},
       isRequired: name === "party" || (parameter?.required ?? false),
-      value: filters[name],
+      value: filters[name] ?? source.serverDefaults?.[name],
     };
     return createField(field, context.session, true);
   });

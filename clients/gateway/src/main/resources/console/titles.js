@@ -185,7 +185,11 @@ export async function renderOffers(context) {
     createHeader("Offers", "When you buy, the receipt and the cash move together."),
     await createFilteredList(
       context,
-      { path: "reports/offers", filters: { buyer: context.session.organization } },
+      {
+        path: "reports/offers",
+        filters: { buyer: context.session.organization },
+        serverDefaults: { buyer: context.session.organization },
+      },
       columns,
       "There are no open offers.",
     ),
@@ -197,7 +201,11 @@ export async function renderCollateral(context) {
   const { organization } = context.session;
   const source =
     selectMember(context.session, "bank") === organization
-      ? { path: "reports/collateral", filters: { bank: organization, holder: undefined } }
+      ? {
+          path: "reports/collateral",
+          filters: { bank: organization, holder: undefined },
+          serverDefaults: { bank: organization },
+        }
       : {
           path: "reports/holdings",
           filters: { holder: organization, bank: undefined, pledged: "true" },

@@ -87,7 +87,11 @@ export async function renderStock(context) {
     ),
     await createFilteredList(
       context,
-      { path: "reports/daily_position", filters },
+      {
+        path: "reports/daily_position",
+        filters,
+        serverDefaults: { warehouse: session.organization, time_zone: "UTC" },
+      },
       positionColumns,
       "The warehouse has no stock.",
     ),
