@@ -113,6 +113,8 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | Calls stay unresolved after the bundle limits fall | Fixed | [bug-lowered-bundle-limit](bug-lowered-bundle-limit.md) |
 | A loan request of 0.2.0 pledges other goods | Fixed | [bug-old-loan-request-pledges-other-goods](bug-old-loan-request-pledges-other-goods.md) |
 | Commands: `member renew` without the signing key; a truncated `node.log` | Fixed | [bug-renewal-without-signing-key](bug-renewal-without-signing-key.md), [bug-truncated-node-log](bug-truncated-node-log.md) |
+| A contended rejection that branches on a failed delta's value is false | Fixed | [bug-rejection-branches-on-delta-value](bug-rejection-branches-on-delta-value.md) |
+| Console: a member without its role; a cleared filter | Fixed | [bug-console-member-fields](bug-console-member-fields.md) |
 | A transaction fails for 10 s after a peer's kill | One possible cause is fixed | [bug-operation-waits-for-one-witness](bug-operation-waits-for-one-witness.md) |
 | A start deletes a reference run with a damaged page | Fixed | [bug-damaged-reference-run-is-deleted](bug-damaged-reference-run-is-deleted.md) |
 | `TrustRule` counts members without peers | Needed for safety, by argument | [members-without-peers](members-without-peers.md) |
