@@ -10,6 +10,8 @@ Making every failed delta an exact read would have let a busy account starve "in
 
 The tester's script had 2 false rejections of 25 before the fix, and 0 of 52 in three runs after it.
 
-**Cost.** A rejection after `getCurrentValue()` needs its turn at a hot key, as one after `get` does. Validation is unchanged.
+The same mistake, which the tester read, was in `SnapshotKeys.findEntry` and `areWrittenTogether`. A contended record now holds the versions that they saw.
 
-**Test.** `RejectionRecordTest.contendedRejectionDependsOnTheValueThatAFailedDeltaReturned`.
+**Cost.** A rejection after one of these three calls needs its turn at a hot key, as one after `get` does. Validation is unchanged.
+
+**Test.** `RejectionRecordTest.contendedRejectionDependsOnTheValueThatAFailedDeltaReturned` and `contendedRejectionDependsOnTheEntryThatALookupReturned`.

@@ -43,8 +43,9 @@ public final class Simulation implements ContractContext {
   private final List<SimulationResult.RangeRead> ranges = new ArrayList<>();
   private final List<SimulationResult.Event> events = new ArrayList<>();
   private final Set<Integer> requiredOrganizations = new TreeSet<>();
-  // What look-ups found absent. A rejection depends on that, unlike a transaction.
-  private final List<byte[]> absentKeys = new ArrayList<>();
+  // The absences and entries that look-ups found. A rejection depends on them, unlike a
+  // transaction.
+  private final List<SimulationResult.KeyAccess> lookupReads = new ArrayList<>();
   private final List<SimulationResult.RangeRead> emptyRanges = new ArrayList<>();
   private @Nullable KeyState lastKeyState;
   private long rangeRowCount;
@@ -184,13 +185,13 @@ public final class Simulation implements ContractContext {
 
       @Override
       public Optional<StateEntry> findEntry(String key) {
-        return Optional.ofNullable(lookUpRow(key)).map(Simulation::toEntry);
+        return Optional.ofNullable(lookUpExactRow(key)).map(Simulation::toEntry);
       }
 
       @Override
       public boolean areWrittenTogether(String firstKey, String secondKey) {
-        StateReader.Row first = lookUpRow(firstKey);
-        StateReader.Row second = lookUpRow(secondKey);
+        StateReader.Row first = lookUpExactRow(firstKey);
+        StateReader.Row second = lookUpExactRow(secondKey);
         return first != null && second != null && first.version() == second.version();
       }
 
@@ -209,11 +210,20 @@ public final class Simulation implements ContractContext {
     };
   }
 
+  /** Like {@link #lookUpRow}, but a rejection also depends on the version of a present row. */
+  private StateReader.@Nullable Row lookUpExactRow(String key) {
+    StateReader.Row row = lookUpRow(key);
+    if (row != null) {
+      lookupReads.add(new SimulationResult.KeyAccess(encodeKey(key, 1), row.version(), null));
+    }
+    return row;
+  }
+
   private StateReader.@Nullable Row lookUpRow(String key) {
     byte[] encodedKey = encodeKey(key, 1);
     StateReader.Row row = state.get(encodedKey);
     if (row == null) {
-      absentKeys.add(encodedKey);
+      lookupReads.add(new SimulationResult.KeyAccess(encodedKey, 0, null));
     }
     return row;
   }
@@ -290,7 +300,7 @@ public final class Simulation implements ContractContext {
   private SimulationResult buildConditions() {
     SortedMap<byte[], SimulationResult.KeyAccess> keys = new TreeMap<>(Arrays::compareUnsigned);
     keyStates.forEach((key, keyState) -> keys.put(key, keyState.toCondition(key)));
-    absentKeys.forEach(key -> keys.put(key, new SimulationResult.KeyAccess(key, 0, null)));
+    lookupReads.forEach(read -> keys.put(read.key(), read));
     return new SimulationResult(
         List.copyOf(keys.values()),
         Stream.concat(ranges.stream(), emptyRanges.stream()).toList(),

@@ -133,6 +133,18 @@ class RejectionRecordTest {
   }
 
   @Test
+  void contendedRejectionDependsOnTheEntryThatALookupReturned() throws Exception {
+    assertThat(
+            ledger.commit(
+                createDelta(1),
+                endorseLookup(keys -> keys.findEntry("open/balance")),
+                endorseLookup(keys -> keys.areWrittenTogether("open/balance", "open/balance"))))
+        .containsExactly(VALID, READ_CONFLICT, READ_CONFLICT);
+    assertThat(ledger.commit(endorseLookup(keys -> keys.findEntry("open/balance"))))
+        .containsExactly(REJECTED);
+  }
+
+  @Test
   void contendedRejectionHoldsExactlyWhileItsDeltaFails() throws Exception {
     Consumer<ContractContext> debit = context -> context.add("open/balance", -10, 0, 100);
     Consumer<ContractContext> credit = context -> context.add("open/balance", 97, 0, 100);
