@@ -19,4 +19,5 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and an upgrade with a grain JAR, an offline archive or a full disk.
 
 ## Clients and contracts
+- In the console, "Payments between banks" ignores the Party filter, and a presented credit past its expiry has no `expired` badge.
 - Seen: a rival's flood of rejected calls cut a holder's rate on one receipt from 28 to 6 a second.
