@@ -562,6 +562,7 @@ public final class Orderer implements AutoCloseable {
     }
     if (isCurrent && !status.isCurrent()) {
       hasBeenCurrent = true;
+      markers.recordCatchUp();
       LOG.info(
           "Current at height {} in epoch {}", store.getHeight(), getConfiguration().getNumber());
     }

@@ -24,8 +24,10 @@ import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.orderer.assembly.BlockAssembler;
+import org.wuhollow.orderer.catchup.PeerLedgerClient;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.orderer.consensus.Scheduler;
+import org.wuhollow.orderer.marker.MarkerClient;
 import org.wuhollow.orderer.runtime.Ed25519Signer;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
@@ -64,6 +66,7 @@ final class SimulatedCluster {
   final List<ByteString> acceptedBundles = new ArrayList<>();
   final Random random;
   MessageFilter filter = (_, _, _) -> true;
+  MarkerClient markerClient = MarkerClient.UNREACHABLE;
   OrdererSettings settings = OrdererSettings.DEFAULT;
   private final Map<Integer, ProcessScheduler> schedulers = new HashMap<>();
   private long bundleCount;
@@ -107,6 +110,8 @@ final class SimulatedCluster {
                 DATA_DIRECTORY,
                 new Random(random.nextLong()),
                 new OrdererMetrics(new SimpleMeterRegistry())),
+            markerClient,
+            PeerLedgerClient.UNREACHABLE,
             new OrdererListener() {
               @Override
               public void onFinalBlock(long height, Block block) {

@@ -35,17 +35,31 @@ public final class VoteMarkers {
     if (!request.hasMarker()) {
       return stored;
     }
+    boolean isFirstMarker = !isConfirmed(stored, request.getMarker().getEpoch());
     VoteMarker raised = merge(stored.getMarker(), request.getMarker());
-    VoteMarker marker = isConfirmed(stored) ? raised : merge(raised, request.getInitialMarker());
+    VoteMarker marker = isFirstMarker ? merge(raised, request.getInitialMarker()) : raised;
+    boolean isProvisional =
+        request.getMarker().getIsProvisional()
+            && (isFirstMarker || stored.getMarker().getIsProvisional());
     // Unknown fields would let the sender make the holder store any amount of data.
     return OptionalMarker.newBuilder()
-        .setMarker(marker.toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()))
+        .setMarker(
+            marker.toBuilder()
+                .setIsProvisional(isProvisional)
+                .setUnknownFields(UnknownFieldSet.getDefaultInstance()))
+        .setIsComplete(isComplete(request, marker) || isComplete(stored, marker))
         .build();
   }
 
-  /** Returns whether {@code stored} covers every marker that its holder has acknowledged. */
-  public static boolean isConfirmed(OptionalMarker stored) {
-    return stored.hasMarker() && !stored.getIsUnconfirmed();
+  private static boolean isComplete(OptionalMarker source, VoteMarker marker) {
+    return source.getIsComplete() && covers(source.getMarker(), marker);
+  }
+
+  /** Returns whether {@code stored} covers all that its holder acknowledged up to {@code epoch}. */
+  public static boolean isConfirmed(OptionalMarker stored, long epoch) {
+    return stored.hasMarker()
+        && !stored.getIsUnconfirmed()
+        && (!stored.getMarker().getIsProvisional() || stored.getMarker().getEpoch() >= epoch);
   }
 
   /** Returns the lowest marker that covers both. */

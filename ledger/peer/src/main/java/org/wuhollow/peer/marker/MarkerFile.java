@@ -12,13 +12,17 @@ import org.wuhollow.storage.FileSystem;
 
 /**
  * One orderer's marker: five 64-bit numbers and a CRC-32C, overwritten with one fsync. Damage
- * leaves no marker. That is safe, whereas falling back to the previous one would not be.
+ * leaves no marker. That is safe, whereas falling back to the previous one would not be. Whether
+ * the marker is complete stays in memory, so that no copy of the file can claim it.
  */
 final class MarkerFile implements AutoCloseable {
   private static final int FILE_BYTES = 5 * Long.BYTES + Integer.BYTES;
 
   /** Release 0.2.0 stored no authentication tag. */
   private static final int UNTAGGED_FILE_BYTES = FILE_BYTES - Long.BYTES;
+
+  /** Set in the epoch of a provisional marker. */
+  private static final long PROVISIONAL_BIT = Long.MIN_VALUE;
 
   private final FileHandle handle;
   private OptionalMarker stored = OptionalMarker.getDefaultInstance();
@@ -33,8 +37,13 @@ final class MarkerFile implements AutoCloseable {
       boolean hasTag = handle.getSize() >= FILE_BYTES;
       ByteBuffer bytes =
           ByteBuffer.wrap(handle.readBytes(0, hasTag ? FILE_BYTES : UNTAGGED_FILE_BYTES));
+      long epochField = bytes.getLong();
       VoteMarker marker =
-          VoteMarkers.create(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+          VoteMarkers.create(
+                  epochField & ~PROVISIONAL_BIT, bytes.getLong(), bytes.getLong(), bytes.getLong())
+              .toBuilder()
+              .setIsProvisional((epochField & PROVISIONAL_BIT) != 0)
+              .build();
       if (hasTag) {
         marker = marker.toBuilder().setAuthenticationTag(bytes.getLong()).build();
       }
@@ -55,7 +64,7 @@ final class MarkerFile implements AutoCloseable {
     VoteMarker marker = raised.getMarker();
     ByteBuffer bytes =
         ByteBuffer.allocate(FILE_BYTES)
-            .putLong(marker.getEpoch())
+            .putLong(marker.getEpoch() | (marker.getIsProvisional() ? PROVISIONAL_BIT : 0))
             .putLong(marker.getView())
             .putLong(marker.getPositionView())
             .putLong(marker.getPositionSequence())

@@ -55,6 +55,36 @@ class MarkerFileTest {
     assertThat(exchangeAndCrash(NONE)).isEqualTo(tagged.build());
   }
 
+  @Test
+  void markerIsCompleteOnlyInTheProcessThatReceivedItAsComplete() throws IOException {
+    OptionalMarker complete = createMarker(0, 3, 3, 7).toBuilder().setIsComplete(true).build();
+    exchangeAndCrash(complete);
+
+    try (var file = new MarkerFile(disk, DIRECTORY, 1)) {
+      assertThat(file.exchangeMarker(NONE)).isEqualTo(createMarker(0, 3, 3, 7));
+      assertThat(file.exchangeMarker(complete)).isEqualTo(complete);
+      assertThat(file.exchangeMarker(createMarker(0, 3, 3, 6))).isEqualTo(complete);
+      assertThat(file.exchangeMarker(NONE)).isEqualTo(complete);
+      assertThat(file.exchangeMarker(createMarker(0, 4, 3, 7)).getIsComplete()).isFalse();
+      assertThat(file.exchangeMarker(complete).getIsComplete()).isFalse();
+    }
+  }
+
+  @Test
+  void firstMarkerStaysProvisionalUntilItsOrdererHasCaughtUp() throws IOException {
+    OptionalMarker.Builder provisional = createMarker(2, 3, 3, 7).toBuilder();
+    provisional.getMarkerBuilder().setIsProvisional(true);
+    exchangeAndCrash(provisional.build());
+    provisional.getMarkerBuilder().setView(4);
+    exchangeAndCrash(provisional.build());
+    assertThat(exchangeAndCrash(NONE)).isEqualTo(provisional.build());
+
+    exchangeAndCrash(createMarker(2, 4, 3, 7));
+    exchangeAndCrash(provisional.build());
+
+    assertThat(exchangeAndCrash(NONE)).isEqualTo(createMarker(2, 4, 3, 7));
+  }
+
   private OptionalMarker exchangeAndCrash(OptionalMarker request) throws IOException {
     try (var file = new MarkerFile(disk, DIRECTORY, 1)) {
       return file.exchangeMarker(request);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.ConfigurationChain;
+import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.SuspensionRequest;
 import org.wuhollow.protocol.replication.SuspensionResponse;
 import org.wuhollow.protocol.replication.VoteMarker;
@@ -23,6 +24,9 @@ public final class MarkerExchange {
   /** The state of the first plugin of this process. */
   private @Nullable VoteMarker startState;
 
+  /** Whether an earlier process may have voted in a later epoch than the current one. */
+  private boolean isProvisional = true;
+
   public MarkerExchange(
       OrdererEnvironment environment, ConfigurationChain configurations, MarkerClient peerClient) {
     selfId = environment.selfId();
@@ -36,7 +40,20 @@ public final class MarkerExchange {
                 (configurations.getCurrent().findOrderer(holderId) == null
                         ? peerClient
                         : ordererClient)
-                    .exchangeMarker(holderId, authenticator.addTags(request), callback));
+                    .exchangeMarker(holderId, prepareRequest(request), callback));
+  }
+
+  private OptionalMarker prepareRequest(OptionalMarker request) {
+    OptionalMarker.Builder prepared = authenticator.addTags(request).toBuilder();
+    if (request.hasMarker()) {
+      prepared.getMarkerBuilder().setIsProvisional(isProvisional);
+    }
+    return prepared.build();
+  }
+
+  /** Records that the orderer holds the blocks of all decisions from before this process. */
+  public void recordCatchUp() {
+    isProvisional = false;
   }
 
   public void acceptRequest(int senderId, SuspensionRequest request) {

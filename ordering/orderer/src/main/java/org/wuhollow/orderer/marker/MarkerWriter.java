@@ -115,9 +115,10 @@ final class MarkerWriter {
         });
   }
 
+  /** Returns whether the holder's marker counts in every later epoch too. */
   private boolean hasConfirmedMarker(int peerId) {
     return VoteMarkers.isConfirmed(
-        lastResponses.getOrDefault(peerId, OptionalMarker.getDefaultInstance()));
+        lastResponses.getOrDefault(peerId, OptionalMarker.getDefaultInstance()), Long.MAX_VALUE);
   }
 
   private boolean isAwaited(int peerId) {
@@ -144,7 +145,10 @@ final class MarkerWriter {
           || !quorums.otherOrdererIds().contains(peerId)
           || !hasConfirmedMarker(peerId)) {
         peer.sent = written;
-        request.setMarker(written).setInitialMarker(learnedState);
+        request
+            .setMarker(written)
+            .setInitialMarker(learnedState)
+            .setIsComplete(VoteMarkers.covers(written, learnedState));
       }
       client.exchangeMarker(
           peerId,

@@ -48,7 +48,7 @@ record OwnPeerChange(MarkerQuorums quorums, long epoch) {
     Predicate<Integer> hasEarlierMarker =
         id -> {
           OptionalMarker answer = getAnswer.apply(id);
-          return VoteMarkers.isConfirmed(answer) && answer.getMarker().getEpoch() < epoch;
+          return VoteMarkers.isConfirmed(answer, epoch) && answer.getMarker().getEpoch() < epoch;
         };
     return epoch > 0
         && quorums.foreignPeers().minimizeWriteCount().hasReadQuorum(hasEarlierMarker)
