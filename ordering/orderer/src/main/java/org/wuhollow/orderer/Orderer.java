@@ -106,6 +106,7 @@ public final class Orderer implements AutoCloseable {
 
   private boolean isStopping;
   private boolean isLagging;
+  private long lastTickHeight;
 
   /** From then on bundles are admitted, and wait in the queue during a change of epoch. */
   private boolean hasBeenCurrent;
@@ -471,7 +472,10 @@ public final class Orderer implements AutoCloseable {
     markers.confirmStoredMarkers();
     OrdererWait wait = epoch == null ? null : epoch.findWait();
     giveUpLostBatch(wait != null && wait.reason() == OrdererWait.Reason.BATCH);
-    survey.repeatSurveyDuringWait(wait != null);
+    // The orderers that are ahead can have pruned or damaged the next block.
+    boolean isCatchUpStalled = isLagging && store.getHeight() == lastTickHeight;
+    lastTickHeight = store.getHeight();
+    survey.repeatSurveyDuringWait(wait != null || isCatchUpStalled);
     survey.sendQuestions(getConfiguration());
     if (latestKnownConfiguration.getNumber() > getConfiguration().getNumber()) {
       survey.sendQuestions(latestKnownConfiguration);

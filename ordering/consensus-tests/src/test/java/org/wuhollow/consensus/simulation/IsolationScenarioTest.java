@@ -24,4 +24,25 @@ class IsolationScenarioTest extends ScriptedScenario {
     network.clearFaults();
     waitUntil(() -> isolated.getStatus().isReady());
   }
+
+  @Test
+  void reconnectedOrdererFetchesFromThePeersWhatNoOrdererSupplies() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    Machine isolated = machines.getLast();
+    network.addRule(
+        (_, recipient, _, _) -> recipient.equals(isolated) ? SimulatedNetwork.Rule.DROP : 0,
+        FOREVER_MS);
+    // The others then no longer have the decisions of its epoch.
+    orderUpdate();
+    orderBlocks(3);
+
+    network.clearFaults();
+    network.addRule(
+        (_, _, message, _) -> message.hasBlockResponse() ? SimulatedNetwork.Rule.DROP : 0,
+        FOREVER_MS);
+
+    waitUntil(() -> isolated.getHeight() == workload.getFinalHeight());
+    stopOrderers(selectMachines(3));
+    orderBlocks(3);
+  }
 }
