@@ -305,6 +305,26 @@ class RecoveryTest {
     assertServesRetainedBlocks(cluster, 2);
   }
 
+  /** Each failed read scans the intact part of its segment. */
+  @Test
+  void startReadsOnlyAFewRecordsOfATruncatedSegment() throws IOException {
+    SimulatedCluster cluster = new SimulatedCluster("raft", 3, 1, limits -> limits);
+    cluster.settings = new OrdererSettings(8 << 20, 4_000, 2 << 20, 1);
+    cluster.startAll();
+    while (listSegments(cluster, "headers").size() < 2) {
+      cluster.orderBlocks(1, 100, 0);
+    }
+    cluster.assertConvergence();
+    cluster.crash(2);
+    truncateFirstHeaderSegment(cluster);
+    long openCount = cluster.disks.get(2).getReadOpenCount();
+
+    cluster.start(2);
+
+    assertThat(getFirstHeight(cluster)).isEqualTo(1);
+    assertThat(cluster.disks.get(2).getReadOpenCount() - openCount).isLessThan(1_000);
+  }
+
   /** Release 0.2.0 pruned without the file. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

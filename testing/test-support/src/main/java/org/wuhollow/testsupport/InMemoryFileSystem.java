@@ -28,6 +28,7 @@ public final class InMemoryFileSystem implements FileSystem {
   private long capacityBytes = Long.MAX_VALUE;
   private long remainingOperationCount = Long.MAX_VALUE;
   private long syncCount;
+  private long readOpenCount;
 
   /** Rises at each crash, which invalidates the open handles. */
   private int generation;
@@ -95,6 +96,11 @@ public final class InMemoryFileSystem implements FileSystem {
         .sum();
   }
 
+  /** Returns the number of calls of {@link #openForReading} so far. */
+  public synchronized long getReadOpenCount() {
+    return readOpenCount;
+  }
+
   /** Returns the number of file and directory syncs so far. */
   public synchronized long getSyncCount() {
     return syncCount;
@@ -115,6 +121,7 @@ public final class InMemoryFileSystem implements FileSystem {
 
   @Override
   public synchronized FileHandle openForReading(Path file) throws IOException {
+    readOpenCount++;
     return new Handle(getFile(file), false);
   }
 

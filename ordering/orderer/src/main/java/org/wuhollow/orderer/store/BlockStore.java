@@ -367,17 +367,25 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   }
 
   /**
-   * For a damaged record, returns the upper bound that the next intact one gives, so that a block
-   * counts as pruned only if that is certain.
+   * For a damaged record, returns the upper bound that a later intact one gives, so that a block
+   * counts as pruned only if that is certain. A failed read scans its segment, so this finds the
+   * end of the damage by exponential search.
    */
   private long findMinPayloadIndex(long height) {
-    for (long current = height; current < headerLog.getNextIndex(); current++) {
-      HeaderRecord record = findRecord(current);
-      if (record != null) {
-        return record.getMinPayloadIndex();
+    long minPayloadIndex = Long.MAX_VALUE;
+    long low = height;
+    long high = headerLog.getNextIndex();
+    while (low < high) {
+      long probedHeight = low + Math.min(low - height, high - low) / 2;
+      HeaderRecord record = findRecord(probedHeight);
+      if (record == null) {
+        low = probedHeight + 1;
+      } else {
+        high = probedHeight;
+        minPayloadIndex = record.getMinPayloadIndex();
       }
     }
-    return Long.MAX_VALUE;
+    return minPayloadIndex;
   }
 
   private @Nullable HeaderRecord findRecord(long height) {
