@@ -10,8 +10,8 @@ import org.wuhollow.protocol.NodeDefinition;
  * The nodes from which one peer can stream blocks.
  *
  * @param rankedIds all of them, the most preferred first: ancestors, orderers, other peers
- * @param fallbackIds peers to ask when no neighbor helps: the next ancestor, and the standby's
- *     parent
+ * @param fallbackIds peers to ask when no neighbor helps: the standby's parent. A further ancestor
+ *     would get a connection from each of up to 16 more descendants at every stall.
  * @param depth the number of peers between this one and its orderer
  */
 record Sources(
@@ -30,9 +30,8 @@ record Sources(
         tree.listSources(peerId).stream().map(NodeDefinition::getId).toList(),
         orderers.stream().map(NodeDefinition::getId).toList(),
         standbyId,
-        Stream.concat(
-                tree.getAncestors(peerId).stream().skip(NEIGHBOR_ANCESTOR_COUNT).limit(1),
-                standbyId.stream().flatMap(id -> tree.getAncestors(id).stream().limit(1)))
+        standbyId.stream()
+            .flatMap(id -> tree.getAncestors(id).stream().limit(1))
             .filter(node -> !orderers.contains(node))
             .map(NodeDefinition::getId)
             .toList(),

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.peer.sync.DeliverySimulation.Measurement;
 import org.wuhollow.peer.sync.DeliverySimulation.Reporter;
 import org.wuhollow.peer.sync.SourceSelector.Reason;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Peers 3, 2, 1 and 0 of a simulation form a chain under an orderer. */
 class DeliverySimulationTest {
@@ -52,7 +51,6 @@ class DeliverySimulationTest {
   }
 
   @Test
-  @ExpectedFailure("after 5% of 1,000 peers fail, a peer can have 40 or more connections")
   void peerConnectionCountIsBoundedWithSeed20() {
     thousandPeersSurviveThePowerLossOfFivePercentWithBoundedOrdererLoad(20);
   }
