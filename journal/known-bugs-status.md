@@ -27,7 +27,7 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 | 19 | Large query results close the session | Fixed | [bug-large-queries-close-session](bug-large-queries-close-session.md) |
 | 20 | Unexplained latencies | Speed only, not examined | [gateway-http2](gateway-http2.md), [single-machine-measurements](single-machine-measurements.md) |
 | 21 | A thousand clients time out or starve | Speed only, by one scaled run of each case | [cold-clients-and-lagging-members](cold-clients-and-lagging-members.md) |
-| 22 | Delivery failover misses its limits | Speed only, open: of 25 seeds, one misses the connection limit by one. | [loosened-checks](loosened-checks.md), `DeliverySimulationTest` (EF) |
+| 22 | Delivery failover misses its limits | Fixed on 25 seeds | [bug-peer-connection-count](bug-peer-connection-count.md) |
 | 23 | The slower signature provider only warns | Speed only | [release-check](release-check.md) |
 | 24 | Recovery took 46 s after a power loss | Speed only, not examined | [reference-runs](reference-runs.md) |
 | 25 | Slow snapshots are released after 30 minutes | Fixed. Slow signers and the restarting download are speed only, by reading. | [bug-slow-snapshot-never-ends](bug-slow-snapshot-never-ends.md) |
