@@ -8,6 +8,8 @@ Models ran these on one busy machine of 32 cores. Each row holds for its commit 
 | 3cbe5d7b | The four scripts that take a plugin, under both; the two races, ten times each | Passed |
 | 7b7ecb39 | The harvest workload on 14 organizations with one peer each and 7 orderers: 400,000 keys, 600 tx/s for 120 s | `bft` committed 71,928 of 71,928. `raft` committed 71,495 and refused 433. Both passed `audit --history`. |
 | d24a65ca | An independent checker of recorded histories, with faults under load, under both plugins | 27 checks, no violation |
+| fd187692 | That checker with 30 checks and more kinds of fault: four runs, 35,000 transactions | Two passed. In two, valid admin tokens got 403 for seconds after a key rotation. |
+| fd187692 | Upgrades with installed contracts, full disks and an absent archive; the demo from the archive | Passed, except for three bugs with old backups |
 | 7d32df56 | Upgrades of networks of 0.1.0 and 0.2.0 by the changelog | Passed |
 
 ## Replaced checks
@@ -22,5 +24,5 @@ A model that had not written the replacement reviewed each.
 ## A read that `BenchmarkTest` missed
 
 At a load average above 100, one of its 122 reads through a gateway had no answer, and the reason was not kept. A similar run on cold peers at such
-a load refused 35 of 4,884 reads, because a peer's queue had waited over 0.5 s; the next three runs refused none. That refusal is
+a load refused 35 of 4,884 reads, because a peer's queue had waited over 0.5 s; the next seven runs refused none. That refusal is
 [intended](../docs/endorsement.md#queues-and-budgets), and the likely cause. The test still requires every answer, and now prints the reasons.

@@ -51,5 +51,22 @@ A `bft` header then got [a quorum of signatures](bug-liars-of-a-later-set-sign-h
 In every pair, the idle p50 is higher, by 4 to 9 ms under `bft` and 2 to 6 ms under `raft`, and a peer takes 2 to 6 µs
 more per transaction. Each commit refused operations in one run. The changes were not measured one by one.
 
+The transport then changed [its allocator](bug-stalled-event-loops-exceed-the-budget.md), and `settle_trade` began to name its goods.
+The same method, with three runs each:
+
+| Case | Figure | 0.2.0, 0e797012 | b1bc57aa |
+|---|---|---|---|
+| 10 tx/s, `bft` | p50, ms | 45; 30; 28 | 35; 31; 31 |
+| | p99, ms | 176; 65; 59 | 67; 70; 71 |
+| 10 tx/s, `raft` | p50, ms | 44; 32; 29 | 33; 29; 31 |
+| | p99, ms | 167; 65; 66 | 59; 56; 54 |
+| About 62,000 tx/s, `bft` | Committed tx/s | 56,845; 62,010; 62,010 | 62,010; 62,010; 62,010 |
+| | p99 of admitted operations, ms | 880; 264; 179 | 349; 190; 199 |
+| | Peer CPU, µs per transaction | 33; 25; 22 | 29; 25; 25 |
+| | Ledger bytes per transaction | 191; 189; 189 | 196; 196; 196 |
+| All | Wait of the virtual cores, s | 75; 8; 3 | 5; 1; 3 |
+
+The host was contended in the first run of 0.2.0. In the last pair, with equal waits, the idle p50 is 2 to 3 ms higher and a peer takes 3 µs more.
+
 Not measured: the gateway, reports, installed contracts, rejections, a single orderer, and separate machines.
 Each `bug-*.md` states what its fix costs in availability, formats and protocols.
