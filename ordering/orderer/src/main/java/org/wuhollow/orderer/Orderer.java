@@ -272,6 +272,7 @@ public final class Orderer implements AutoCloseable {
       if (isAddedLater()) {
         LOG.warn("The operator vouches for the peers; this applies once this orderer is added");
         remainingVouch = Vouch.FOR_PEERS;
+        lostBatch.setVouched(true);
         survey.discardHeads();
         survey.restartSurvey();
         return new VouchOutcome.Accepted();
@@ -340,7 +341,7 @@ public final class Orderer implements AutoCloseable {
   private boolean isAcceptedSender(int senderId, OrdererMessage message) {
     return getConfiguration().findOrderer(senderId) != null
         || ((message.hasChainStatus() || message.hasBlockResponse())
-            && latestKnownConfiguration.getNumber() > getConfiguration().getNumber()
+            && hasMissedUpdate()
             && latestKnownConfiguration.findOrderer(senderId) != null);
   }
 
@@ -472,12 +473,11 @@ public final class Orderer implements AutoCloseable {
     markers.confirmStoredMarkers();
     OrdererWait wait = epoch == null ? null : epoch.findWait();
     giveUpLostBatch(wait != null && wait.reason() == OrdererWait.Reason.BATCH);
-    // The orderers that are ahead can have pruned or damaged the next block.
-    boolean isCatchUpStalled = isLagging && store.getHeight() == lastTickHeight;
+    boolean isCatchUpStalled = store.getHeight() == lastTickHeight && mayLackBlocks();
     lastTickHeight = store.getHeight();
     survey.repeatSurveyDuringWait(wait != null || isCatchUpStalled);
     survey.sendQuestions(getConfiguration());
-    if (latestKnownConfiguration.getNumber() > getConfiguration().getNumber()) {
+    if (hasMissedUpdate()) {
       survey.sendQuestions(latestKnownConfiguration);
     }
     statusExchange.setDiskAccepted(epoch != null && epoch.getGuard().isDiskAccepted());
@@ -491,6 +491,16 @@ public final class Orderer implements AutoCloseable {
     publishStatus();
     waitLogger.logIfDue(status, getConfiguration(), getTimeMs());
     tickTimer.scheduleWithin(TICK_MS);
+  }
+
+  /**
+   * Only a running quorum shows that the head is the latest block. Otherwise the peers must tell,
+   * since the other orderers can have moved, been removed, or lost the next block.
+   */
+  private boolean mayLackBlocks() {
+    return isLagging
+        || isAddedLater()
+        || (isInConfiguration() && !(status.isCurrent() && statusExchange.isQuorumRunning()));
   }
 
   private void giveUpLostBatch(boolean isBatchOverdue) {
@@ -532,13 +542,19 @@ public final class Orderer implements AutoCloseable {
     }
     fetcher.fetchIfBehind(!status.isCurrent());
     // The peers' blocks end no wait while orderers are missing, which may bring the blocks too.
-    if (epoch == null || epoch.getGuard().isVouchedByOperator() || statusExchange.canFormQuorum()) {
+    // A later configuration may not need those orderers.
+    if (epoch == null
+        || hasMissedUpdate()
+        || epoch.getGuard().isVouchedByOperator()
+        || statusExchange.canFormQuorum()) {
       peerFetcher.fetchIfStalled();
     }
   }
 
   private void pruneBlocks() {
-    store.prune(admission.getPeerProgress().getCommittedHeight(getConfiguration()));
+    long committedHeight = admission.getPeerProgress().getCommittedHeight(getConfiguration());
+    store.allowDroppingLostBlocks(Math.min(committedHeight, fetcher.findHeightPrunedByAll()));
+    store.prune(committedHeight);
   }
 
   private void publishStatusIfRecovering() {
@@ -586,9 +602,13 @@ public final class Orderer implements AutoCloseable {
     return getConfiguration().findOrderer(environment.selfId()) != null;
   }
 
+  private boolean hasMissedUpdate() {
+    return latestKnownConfiguration.getNumber() > getConfiguration().getNumber();
+  }
+
   private boolean isAddedLater() {
     return !isInConfiguration()
-        && latestKnownConfiguration.getNumber() > getConfiguration().getNumber()
+        && hasMissedUpdate()
         && latestKnownConfiguration.findOrderer(environment.selfId()) != null;
   }
 

@@ -364,6 +364,79 @@ class RecoveryTest {
   }
 
   @Test
+  void lostHeadersThatAllOrderersHavePrunedAreDroppedWithoutTheFirstHeight() throws IOException {
+    SimulatedCluster cluster = startWithSixtyBlocks();
+    pruneOrderers(cluster, List.of(1, 2, 3, 4), 41);
+    long firstHeight = getFirstHeight(cluster);
+    cluster.crash(2);
+    damageFirstHeightFile(cluster, /* isDeleted= */ true);
+    Path segment = truncateFirstHeaderSegment(cluster);
+    cluster.start(2);
+    long derivedHeight = getFirstHeight(cluster);
+    assertThat(derivedHeight).isLessThan(firstHeight);
+
+    pruneOrderers(cluster, List.of(2), derivedHeight - 1);
+    assertThat(getFirstHeight(cluster)).isEqualTo(derivedHeight);
+    pruneOrderers(cluster, List.of(2), 41);
+
+    assertThat(getFirstHeight(cluster)).isEqualTo(firstHeight);
+    assertThat(listSegments(cluster, "headers")).doesNotContain(segment);
+    assertHeaderLogIsRepaired(cluster);
+  }
+
+  @Test
+  void lostHeadersThatTheOthersHavePrunedDropNoIntactBlock() throws IOException {
+    SimulatedCluster cluster = startWithSixtyBlocks();
+    pruneOrderers(cluster, List.of(1, 3, 4), 60);
+    cluster.crash(2);
+    truncateFirstHeaderSegment(cluster);
+    cluster.disks.get(2).flipBit(listSegments(cluster, "headers").get(2), 100);
+    cluster.start(2);
+    List<Long> unreadableHeights = listUnreadableHeights(cluster);
+
+    pruneOrderers(cluster, List.of(2), unreadableHeights.getLast() + 1);
+
+    assertThat(getFirstHeight(cluster)).isGreaterThan(1);
+    assertThat(listUnreadableHeights(cluster)).isEqualTo(unreadableHeights);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unrepairableBlocksDoNotPreventALaterRepair(boolean areCopiesPruned) throws IOException {
+    SimulatedCluster cluster = startWithSmallSegments("bft", 4, 1);
+    cluster.orderBlocks(1, 150, BUNDLE_BYTES);
+    pruneOrderers(cluster, List.of(1, 3, 4), areCopiesPruned ? 110 : 0);
+    cluster.filter =
+        (_, _, message) ->
+            !message.hasBlockRequest() || message.getBlockRequest().getStartHeight() > 80;
+    List<Path> segments = listSegments(cluster, "payloads");
+    for (Path segment : segments.subList(0, segments.size() - 1)) {
+      try (var file = cluster.disks.get(2).openForWriting(segment)) {
+        file.truncate(20);
+      }
+    }
+    BlockSource source = cluster.orderers.get(2).getBlockSource();
+    for (long height = 1; height <= 80; height++) {
+      assertThat(source.readBlock(height)).isNull();
+    }
+    cluster.events.runFor(10_000);
+
+    assertThat(source.readBlock(120)).isNull();
+    cluster.events.runFor(20_000);
+
+    assertThat(source.readBlock(120)).isNotNull();
+  }
+
+  private static void pruneOrderers(
+      SimulatedCluster cluster, List<Integer> ordererIds, long committedHeight) {
+    for (int ordererId : ordererIds) {
+      List.of(1, 2, 3, 4)
+          .forEach(id -> cluster.orderers.get(ordererId).reportPeerHeight(id, committedHeight));
+    }
+    cluster.events.runFor(10_000);
+  }
+
+  @Test
   void firstHeightDoesNotApplyToBlocksThatAreFetchedAgain() throws IOException {
     SimulatedCluster cluster = startAndPruneSecondOrderer();
     cluster.crash(2);
@@ -496,8 +569,7 @@ class RecoveryTest {
   }
 
   private static void pruneSecondOrderer(SimulatedCluster cluster) {
-    List.of(1, 2, 3, 4).forEach(id -> cluster.orderers.get(2).reportPeerHeight(id, 41));
-    cluster.events.runFor(10_000);
+    pruneOrderers(cluster, List.of(2), 41);
   }
 
   private static Path truncateFirstHeaderSegment(SimulatedCluster cluster) throws IOException {

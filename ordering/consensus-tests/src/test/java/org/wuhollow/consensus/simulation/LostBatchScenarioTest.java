@@ -80,7 +80,7 @@ class LostBatchScenarioTest extends ScriptedScenario {
     continueFromPeers(selectMachines(1, 2, 3));
     events.runFor(TIMEOUT_MS);
     assertThat(machines).noneMatch(Machine::hasDiskLostMarker);
-    assertThat(machines).allMatch(LostBatchScenarioTest::isWaitingForBatch);
+    assertThat(machines).allMatch(ScriptedScenario::isWaitingForBatch);
 
     continueFromPeers(selectMachines(4));
     waitUntil(() -> machines.stream().allMatch(machine -> machine.getStatus().isReady()));
@@ -125,18 +125,6 @@ class LostBatchScenarioTest extends ScriptedScenario {
   private void loseBatch() {
     selectMachines(1, 2, 3).forEach(this::replaceDisk);
     network.clearFaults();
-    waitUntil(() -> machines.stream().allMatch(LostBatchScenarioTest::isWaitingForBatch));
-  }
-
-  private static boolean isWaitingForBatch(Machine machine) {
-    OrdererWait wait = machine.getStatus().currentWait();
-    return wait != null && wait.reason() == Reason.BATCH;
-  }
-
-  private void replaceDisk(Machine machine) {
-    stopOrderers(List.of(machine));
-    machine.eraseDisk();
-    machine.start();
-    waitUntil(() -> !machine.hasDiskLostMarker());
+    waitUntil(() -> machines.stream().allMatch(ScriptedScenario::isWaitingForBatch));
   }
 }

@@ -115,6 +115,23 @@ abstract class ScriptedScenario {
         .isTrue();
   }
 
+  static boolean isWaitingForBatch(Machine machine) {
+    OrdererWait wait = machine.getStatus().currentWait();
+    return wait != null && wait.reason() == Reason.BATCH;
+  }
+
+  void replaceDisk(Machine machine) {
+    long epoch = machine.getEpoch();
+    stopOrderers(List.of(machine));
+    machine.eraseDisk();
+    machine.start();
+    waitUntil(
+        () ->
+            machine.getEpoch() == epoch
+                && machine.getStatus().consensus() != null
+                && !machine.hasDiskLostMarker());
+  }
+
   void startOrderers(int... ordererIds) {
     selectMachines(ordererIds).forEach(Machine::start);
   }

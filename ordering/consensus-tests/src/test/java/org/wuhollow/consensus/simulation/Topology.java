@@ -64,6 +64,14 @@ record Topology(
     return topology;
   }
 
+  /** Returns seven orderers, of which one update removes the last three. */
+  static Topology createWithThreeOfSevenOrderersRemoved() {
+    Topology topology = create(new Key(7, Change.NONE));
+    Configuration.Builder next = topology.getGenesis().getMessage().toBuilder();
+    topology.addUpdate(next.removeOrderers(6).removeOrderers(5).removeOrderers(4).build());
+    return topology;
+  }
+
   /** Returns seven orderers of four members, under rules version 2. */
   static Topology createWithFourOwnersOfSevenOrderers() {
     Genesis.Builder genesis = createGenesis(7).getGenesis().toBuilder();

@@ -10,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -56,7 +55,6 @@ public final class BlockFetcher {
 
   private static final long MIN_BACKOFF_MS = 500;
   private static final long MAX_BACKOFF_MS = 8_000;
-  private static final int MAX_DAMAGED_HEIGHTS = 64;
 
   /** Requests in flight plus responses that wait for earlier blocks. */
   private static final int MAX_RANGE_COUNT = 4;
@@ -103,10 +101,9 @@ public final class BlockFetcher {
   private final Consumer<Block> onFinal;
   private final Map<Integer, Source> sources = new TreeMap<>();
   private final BlockWitnesses witnesses = new BlockWitnesses();
-  private final TreeSet<Long> damagedHeights = new TreeSet<>();
+  private final RepairQueue repairQueue = new RepairQueue();
   private final NavigableMap<Long, Answer> earlyAnswersByHeight = new TreeMap<>();
   private int rangeBlockCount = BlockServer.MAX_RESPONSE_BLOCKS / 4;
-  private int repairRequestCount;
   private long progressTimeMs;
   private long lastSeenHeight;
   private boolean isLatestConfigurationCurrent;
@@ -150,10 +147,18 @@ public final class BlockFetcher {
   }
 
   public void reportDamage(long height) {
-    if (damagedHeights.size() < MAX_DAMAGED_HEIGHTS) {
-      damagedHeights.add(height);
-    }
+    repairQueue.add(height);
     fetchIfBehind(false);
+  }
+
+  /** Returns the highest block that every other orderer has reported as pruned, or 0. */
+  public long findHeightPrunedByAll() {
+    return store.getConfigurations().getCurrent().getOrderers().stream()
+        .filter(orderer -> orderer.getId() != environment.selfId())
+        .map(orderer -> sources.get(orderer.getId()))
+        .mapToLong(source -> source == null ? 0 : Math.max(1, source.firstHeight) - 1)
+        .min()
+        .orElse(0);
   }
 
   /**
@@ -336,15 +341,10 @@ public final class BlockFetcher {
   }
 
   private void requestDamagedBlock(List<Source> available) {
-    damagedHeights.headSet(store.getFirstHeight()).clear();
+    repairQueue.removeBelow(store.getFirstHeight());
     for (Source source : available) {
-      // The heights take turns, since no orderer may have an intact copy of the lowest.
-      List<Long> heights =
-          damagedHeights.stream()
-              .filter(each -> source.firstHeight <= each && each <= source.height)
-              .toList();
-      if (!heights.isEmpty()) {
-        long height = heights.get(Math.floorMod(repairRequestCount++, heights.size()));
+      Long height = repairQueue.selectHeight(source.ordererId, source.firstHeight, source.height);
+      if (height != null) {
         sendRequest(
             source, BlockRequest.newBuilder().setStartHeight(height).setIsRepair(true).build());
         return;
@@ -515,7 +515,7 @@ public final class BlockFetcher {
       return false;
     }
     environment.metrics().countEvent("block_repaired");
-    damagedHeights.remove(header.height());
+    repairQueue.remove(header.height());
     store.addRepairedBlock(header.height(), block);
     return true;
   }

@@ -182,17 +182,25 @@ public final class StatusExchange {
    * their blocks. A minority keeps the reports, since it may be cut off.
    */
   private void discardReportsOfSilentOrderers() {
-    long minTimeMs = environment.scheduler().getMonotonicTimeMs() - SILENCE_TIMEOUT_MS;
+    if (isQuorumRunning()) {
+      remotes.values().stream()
+          .filter(this::isSilent)
+          .forEach(remote -> remote.unreachedReports.clear());
+    }
+  }
+
+  /** Returns whether, with this orderer, a quorum of the stored configuration sends statuses. */
+  public boolean isQuorumRunning() {
     long runningCount =
         listOtherIds().stream()
             .map(remotes::get)
-            .filter(remote -> remote != null && remote.statusTimeMs >= minTimeMs)
+            .filter(remote -> remote != null && !isSilent(remote))
             .count();
-    if (runningCount + 1 >= store.getConfigurations().getCurrent().getOrdererQuorum()) {
-      remotes.values().stream()
-          .filter(remote -> remote.statusTimeMs < minTimeMs)
-          .forEach(remote -> remote.unreachedReports.clear());
-    }
+    return runningCount + 1 >= store.getConfigurations().getCurrent().getOrdererQuorum();
+  }
+
+  private boolean isSilent(Remote remote) {
+    return remote.statusTimeMs < environment.scheduler().getMonotonicTimeMs() - SILENCE_TIMEOUT_MS;
   }
 
   /** Returns the orderers that have not answered, or whose height the store has not reached. */

@@ -95,7 +95,8 @@ public final class BlockStore implements BlockSource, AutoCloseable {
             headerLog,
             repairedBlocks,
             () -> firstHeight,
-            listener::onDamaged);
+            listener::onDamaged,
+            this::dropLostBlocks);
     try {
       recoverHead();
     } catch (MalformedDataException | ConfigurationException e) {
@@ -321,6 +322,24 @@ public final class BlockStore implements BlockSource, AutoCloseable {
         && firstHeight <= committedHeight) {
       // The file is damaged, or an earlier release pruned without it.
       deleteBlocksBelow(firstHeight, segments.getFirst());
+    }
+  }
+
+  /**
+   * Lets the oldest blocks count as pruned as far as their headers are lost, up to {@code
+   * maxHeight}. The peers must have committed that height, and no orderer may retain it.
+   */
+  public void allowDroppingLostBlocks(long maxHeight) {
+    scrubber.setMaxDroppedHeight(maxHeight);
+  }
+
+  private void dropLostBlocks(long retainedHeight) {
+    if (!isWritingFirstHeight && retainedHeight > firstHeight) {
+      LOG.warn(
+          "Dropping the damaged blocks {} to {}, which all other orderers have pruned",
+          firstHeight,
+          retainedHeight - 1);
+      deleteBlocksBelow(retainedHeight, payloads.getLog().getFirstIndex());
     }
   }
 

@@ -34,7 +34,10 @@ final class HeaderScrubber {
   private static final class Findings {
     boolean isDamaged;
 
-    /** The retained heights that are damaged and have no repaired copy. */
+    /** The height after the oldest retained blocks that are lost and may be dropped, or 0. */
+    long lostPrefixEndHeight;
+
+    /** The other retained heights that are damaged and have no repaired copy. */
     final List<Long> missingHeights = new ArrayList<>();
   }
 
@@ -43,26 +46,35 @@ final class HeaderScrubber {
   private final RepairedBlocks repairedBlocks;
   private final LongSupplier firstHeight;
   private final LongConsumer onDamaged;
+  private final LongConsumer onLostPrefix;
 
   /** By their first heights. */
   private final SequencedSet<Long> queuedSegments = new LinkedHashSet<>();
 
   private boolean isRunning;
+  private volatile long maxDroppedHeight;
 
   /**
    * Any thread may call {@code firstHeight}, which supplies the lowest block that is not pruned.
+   * {@code onLostPrefix} gets the height to which it should be raised.
    */
   HeaderScrubber(
       Scheduler scheduler,
       SegmentedLog log,
       RepairedBlocks repairedBlocks,
       LongSupplier firstHeight,
-      LongConsumer onDamaged) {
+      LongConsumer onDamaged,
+      LongConsumer onLostPrefix) {
     this.scheduler = scheduler;
     this.log = log;
     this.repairedBlocks = repairedBlocks;
     this.firstHeight = firstHeight;
     this.onDamaged = onDamaged;
+    this.onLostPrefix = onLostPrefix;
+  }
+
+  void setMaxDroppedHeight(long height) {
+    maxDroppedHeight = height;
   }
 
   void queueAllSegments() {
@@ -100,7 +112,7 @@ final class HeaderScrubber {
           isRunning = false;
           // The log can have been pruned or reset during the scan.
           if (findings.isDamaged && findEndHeight(segment) == endHeight) {
-            handleDamage(segment, endHeight, findings.missingHeights);
+            handleDamage(segment, endHeight, findings);
           }
           scheduleScan();
         });
@@ -122,7 +134,7 @@ final class HeaderScrubber {
         if (findRecord(log, height) == null) {
           findings.isDamaged = true;
           if (height >= firstHeight.getAsLong() && repairedBlocks.findBlock(height) == null) {
-            findings.missingHeights.add(height);
+            recordMissingBlock(height, findings);
           }
         }
       }
@@ -132,13 +144,24 @@ final class HeaderScrubber {
     }
   }
 
-  private void handleDamage(long segment, long endHeight, List<Long> missingHeights) {
-    if (missingHeights.isEmpty()) {
-      rewriteSegment(segment, endHeight);
+  private void recordMissingBlock(long height, Findings findings) {
+    if (height <= maxDroppedHeight
+        && height == Math.max(firstHeight.getAsLong(), findings.lostPrefixEndHeight)) {
+      findings.lostPrefixEndHeight = height + 1;
     } else {
-      missingHeights.forEach(onDamaged::accept);
-      scheduler.schedule(RETRY_DELAY_MS, () -> queueSegment(segment));
+      findings.missingHeights.add(height);
     }
+  }
+
+  private void handleDamage(long segment, long endHeight, Findings findings) {
+    if (findings.lostPrefixEndHeight > 0) {
+      onLostPrefix.accept(findings.lostPrefixEndHeight);
+    } else if (findings.missingHeights.isEmpty()) {
+      rewriteSegment(segment, endHeight);
+      return;
+    }
+    findings.missingHeights.forEach(onDamaged::accept);
+    scheduler.schedule(RETRY_DELAY_MS, () -> queueSegment(segment));
   }
 
   /** Omits the records of pruned blocks, which no orderer may be able to supply. */
