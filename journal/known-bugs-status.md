@@ -107,6 +107,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | Orderers: damage around the pruning point; a hung disk when idle; `raft` elections with slow disks | Fixed | [bug-damaged-header-stays](bug-damaged-header-stays.md), [bug-idle-orderer-misses-hung-disk](bug-idle-orderer-misses-hung-disk.md), [bug-idle-time-resets-slowness-backoff](bug-idle-time-resets-slowness-backoff.md) |
 | Three of four `bft` orderers wait after the upgrade from 0.2.0 | A necessary wait, reproduced by stopping the peers first. 0.2.0 then suspended its markers and voted without any, so nothing confirms the disks. A vouch ended the wait. Three runs with active markers resumed, and so did this release after the same stops. |  |
 | Orderers: a stalled catch-up ignores the peers; a slow start after a truncation | Fixed | [bug-lagging-orderer-ignores-peers](bug-lagging-orderer-ignores-peers.md), [bug-truncated-headers-delay-start](bug-truncated-headers-delay-start.md) |
+| Orderers: a missed removal or move; 64 unrepairable blocks; a vouch at an added orderer; a lost pruning point | Fixed | [bug-orderer-without-quorum-ignores-peers](bug-orderer-without-quorum-ignores-peers.md), [bug-unrepairable-blocks-prevent-repairs](bug-unrepairable-blocks-prevent-repairs.md), [bug-early-vouch-keeps-lost-batch](bug-early-vouch-keeps-lost-batch.md), [bug-lost-pruning-point-fails-audit](bug-lost-pruning-point-fails-audit.md) |
 | Peers wait for blocks that a vouch gave up | Open. The status names the remedy. | `OrdererFaultTest` (EF), [bug-peers-wait-for-given-up-blocks](bug-peers-wait-for-given-up-blocks.md) |
 | An orderer fetches the whole ledger before it prunes | Refuted by reading: it prunes every 5 s during the fetch |  |
 | Peers: two liars halt a stale peer; an update of a discarded chain; stale proposals; a clock far ahead | Fixed. Stale proposals need a documented manual step. | [bug-liars-halt-a-stale-peer](bug-liars-halt-a-stale-peer.md), [bug-recovery-learns-discarded-update](bug-recovery-learns-discarded-update.md), [bug-discarded-update-makes-proposals-stale](bug-discarded-update-makes-proposals-stale.md), [bug-clock-ahead-after-halt](bug-clock-ahead-after-halt.md) |

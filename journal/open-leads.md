@@ -10,9 +10,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bug-orderer-trusts-too-few-signers.md).
 - A peer does not compare its known head with the block that later takes that height. It notices such a fork only if a node shows the head again.
 - The scrubber rewrites a truncated segment on the event loop, with [a slow read](bug-truncated-headers-delay-start.md) for each damaged record.
-- 64 unrepairable heights fill `BlockFetcher.damagedHeights`, and later damage then waits for the next pruning.
-- A vouch at an orderer that is added later omits `LostBatchAgreement.setVouched`.
-- An orderer repairs a damaged block only from orderers. If all have pruned it, the audit fails until the orderer prunes it too.
+- An orderer repairs a damaged block only from orderers. If all have pruned it, the audit fails until the orderer prunes it too, unless the damage is in its [oldest headers](bug-lost-pruning-point-fails-audit.md).
 - The fixes against forged headers ran with lying orderers only in simulations.
 
 ## Peers and tools
