@@ -3,7 +3,9 @@ package org.wuhollow.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.audit.TestNetwork.ELEVATOR;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.grain.QueryAnswers;
@@ -22,5 +24,33 @@ class QueryAnswersTest extends AuditTestBase {
             .prepareAnswer("get_receipt", List.of("1", "2"));
 
     assertThat(answer.formatter().get().path("memo").asText()).isEqualTo("insured");
+  }
+
+  /** An escaped memo has 96 KiB, so the 22nd row exceeds 2 MiB. */
+  @Test
+  void acceptsAShortPageOnlyIfItEndsAtTheSizeLimit() {
+    for (int serial = 100; serial < 125; serial++) {
+      network.commit(
+          ELEVATOR,
+          "issue_receipt site=ames owner=seller commodity=corn grade=2 gross=9 serial=%s ticket=T%s memo=%s"
+              .formatted(serial, serial, "\u0001".repeat(16 << 10)));
+    }
+
+    assertThat(listSizeLimitedPages(100))
+        .singleElement()
+        .satisfies(
+            page -> {
+              assertThat(page.path("receipts").size()).isEqualTo(22);
+              assertThat(page.path("next_serial").asText()).isEqualTo("122");
+            });
+    assertThat(listSizeLimitedPages(103)).isEmpty();
+  }
+
+  private List<ObjectNode> listSizeLimitedPages(int fromSerial) {
+    return QueryAnswers.listSizeLimitedPages(
+        new QueryAnswers(network.state, network.genesis.getConfiguration())
+            .prepareAnswer("list_receipts", List.of("1", Integer.toString(fromSerial), "100"))
+            .formatter()
+            .get());
   }
 }

@@ -3,9 +3,13 @@ package org.wuhollow.audit.grain;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.wuhollow.audit.format.BadDataException.require;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,6 +32,9 @@ public final class QueryAnswers {
   /** A rounded conversion of the quantity, which these answers leave out. */
   public static final String DISPLAY_FIELD = "bushels";
 
+  private static final int MAX_DISPLAY_FIELD_BYTES = 40;
+  private static final int MAX_PAGE_BYTES = 2 << 20;
+  private static final JsonMapper JSON = new JsonMapper();
   private static final int WEIGHT_SCALE = 3;
   private static final List<String> UNITS = List.of("lb", "kg");
 
@@ -79,6 +86,36 @@ public final class QueryAnswers {
       };
     } catch (NumberFormatException | IndexOutOfBoundsException e) {
       throw new BadDataException("the audit has no model of the arguments " + arguments);
+    }
+  }
+
+  /**
+   * Returns what the size limit can leave of a page of receipts, which ends with the first row that
+   * exceeds it. Several rows can qualify, because the size of {@link #DISPLAY_FIELD} is unknown.
+   */
+  public static List<ObjectNode> listSizeLimitedPages(@Nullable JsonNode answer) {
+    List<JsonNode> rows = new ArrayList<>();
+    if (answer != null) {
+      answer.path("receipts").forEach(rows::add);
+    }
+    List<ObjectNode> pages = new ArrayList<>();
+    long sizeBytes = "{\"receipts\":".length();
+    for (int count = 1; count < rows.size() && sizeBytes <= MAX_PAGE_BYTES; count++) {
+      sizeBytes += 1 + computeSizeBytes(rows.get(count - 1));
+      if (sizeBytes + (long) count * MAX_DISPLAY_FIELD_BYTES > MAX_PAGE_BYTES) {
+        ObjectNode page = JsonNodeFactory.instance.objectNode();
+        page.putArray("receipts").addAll(rows.subList(0, count));
+        pages.add(page.put("next_serial", rows.get(count).path("serial").asText()));
+      }
+    }
+    return pages;
+  }
+
+  private static int computeSizeBytes(JsonNode row) {
+    try {
+      return JSON.writeValueAsBytes(row).length;
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -95,7 +95,9 @@ final class ReadChecker implements AutoCloseable {
   private void checkRead(Read read, long height, QueryAnswers.Answer answer) {
     try {
       JsonNode expected = answer.formatter().get();
-      if (AnswerDigest.digestAnswer(expected) != read.answerDigest) {
+      if (AnswerDigest.digestAnswer(expected) != read.answerDigest
+          && QueryAnswers.listSizeLimitedPages(expected).stream()
+              .noneMatch(page -> AnswerDigest.digestAnswer(page) == read.answerDigest)) {
         findings.addFailure(read.name, height, describeMismatch(read, expected));
       }
     } catch (BadDataException | IndexOutOfBoundsException e) {
