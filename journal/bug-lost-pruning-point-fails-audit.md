@@ -12,3 +12,4 @@ requires, and every other orderer reports them pruned. It stops at the first int
 **Cost.** The damage stays while an orderer has not reported since the start, and at a single orderer, which repairs no damage.
 
 **Tests.** `RecoveryTest.lostHeadersThat*`.
+On real processes, the audit failed without the fix and passed with it, in one run each.

@@ -18,3 +18,4 @@ and `restored-orderers.pml` already fetches without a quorum.
 **Cost.** Such a halt still lasts about 35 s. Each peer gets one question per 30 s of it. A peer with a discarded chain can stop an orderer that has lacked a quorum for that long.
 
 **Test.** `MissedUpdateScenarioTest`: `bft` from seven to four, with and without a restart or a stopped orderer, and an orderer that reaches no other before it knows the updates.
+On real processes, both of the tester's scenarios passed once, and so did the removal with a restart, which still halted with only the earlier fix.

@@ -12,16 +12,21 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads, copies and deletes the immutable segments of a directory. Keeps no file open and nothing
- * in memory. An offset file is only a hint, because a record's checksum covers its index.
+ * Reads, copies and deletes the immutable segments of a directory. Keeps no file open. An offset
+ * file is only a hint, because a record's checksum covers its index.
  */
 final class SealedSegments {
+  /** The last intact record that a scan of the segment at {@code firstIndex} reached. */
+  private record ScanEnd(long firstIndex, long index, long offset) {}
 
   private final FileSystem fileSystem;
   private final Path directory;
 
   /** Equals {@code directory} if the log has no archive. */
   private final Path archiveDirectory;
+
+  /** Saves one scan for each record after the damage. It is verified before each use. */
+  private @Nullable ScanEnd failedScanEnd;
 
   SealedSegments(FileSystem fileSystem, Path directory, Path archiveDirectory) {
     this.fileSystem = fileSystem;
@@ -242,8 +247,16 @@ final class SealedSegments {
 
   private synchronized byte @Nullable [] rebuildOffsetsAndRead(
       Path location, FileHandle log, long firstIndex, long index) throws IOException {
+    if (isBeyondFailedScan(log, firstIndex, index)) {
+      return null;
+    }
     RecordOffsets offsets = SegmentFormat.scanRecords(log, firstIndex);
-    if (index - firstIndex >= offsets.getCount()) {
+    int count = offsets.getCount();
+    if (index - firstIndex >= count) {
+      if (count > 0) {
+        failedScanEnd =
+            new ScanEnd(firstIndex, firstIndex + count - 1, offsets.getOffset(count - 1));
+      }
       return null;
     }
     try {
@@ -253,5 +266,20 @@ final class SealedSegments {
     }
     long offset = offsets.getOffset((int) (index - firstIndex));
     return SegmentFormat.readRecord(log, offsets.getEndOffset(), offset, index);
+  }
+
+  /** Returns whether the last failed scan ended before {@code index}, at damage that remains. */
+  private boolean isBeyondFailedScan(FileHandle log, long firstIndex, long index)
+      throws IOException {
+    ScanEnd end = failedScanEnd;
+    if (end == null || end.firstIndex() != firstIndex || index <= end.index()) {
+      return false;
+    }
+    byte[] payload = SegmentFormat.readRecord(log, log.getSize(), end.offset(), end.index());
+    if (payload == null) {
+      return false;
+    }
+    long nextOffset = end.offset() + SegmentFormat.RECORD_HEADER_BYTES + payload.length;
+    return SegmentFormat.readRecord(log, log.getSize(), nextOffset, end.index() + 1) == null;
   }
 }

@@ -29,6 +29,7 @@ public final class InMemoryFileSystem implements FileSystem {
   private long remainingOperationCount = Long.MAX_VALUE;
   private long syncCount;
   private long readOpenCount;
+  private long readCount;
 
   /** Rises at each crash, which invalidates the open handles. */
   private int generation;
@@ -99,6 +100,11 @@ public final class InMemoryFileSystem implements FileSystem {
   /** Returns the number of calls of {@link #openForReading} so far. */
   public synchronized long getReadOpenCount() {
     return readOpenCount;
+  }
+
+  /** Returns the number of successful calls of {@link FileHandle#readFully} so far. */
+  public synchronized long getReadCount() {
+    return readCount;
   }
 
   /** Returns the number of file and directory syncs so far. */
@@ -266,6 +272,7 @@ public final class InMemoryFileSystem implements FileSystem {
         if (offset + destination.remaining() > file.getSize()) {
           throw new EOFException("The file ends at offset " + file.getSize());
         }
+        readCount++;
         file.read((int) offset, destination);
       }
     }

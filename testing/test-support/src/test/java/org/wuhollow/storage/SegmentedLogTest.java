@@ -52,6 +52,32 @@ class SegmentedLogTest {
   }
 
   @Test
+  void failedReadsScanASegmentOnceAndSucceedAfterItsRepair() throws IOException {
+    SegmentedLog log = SegmentedLog.open(disk, DIRECTORY, OPTIONS.withSegmentBytes(20_000));
+    for (long index = 1; index <= 2_000; index++) {
+      log.append(createPayload(index));
+    }
+    log.sync();
+    long endIndex = log.listSegmentFirstIndexes().get(1);
+    disk.deleteIfExists(SegmentFormat.getOffsetsPath(DIRECTORY, 1));
+    try (FileHandle file = disk.openForWriting(SegmentFormat.getLogPath(DIRECTORY, 1))) {
+      byte[] content = file.readBytes(0, (int) file.getSize());
+      file.truncate(content.length / 2);
+      long readCount = disk.getReadCount();
+
+      for (long index = endIndex - 100; index < endIndex; index++) {
+        long lostIndex = index;
+        assertThatThrownBy(() -> log.read(lostIndex)).isInstanceOf(DamagedLogException.class);
+      }
+
+      assertThat(disk.getReadCount() - readCount).isLessThan(2 * endIndex);
+      file.write(0, ByteBuffer.wrap(content));
+    }
+    assertThat(log.read(endIndex - 1)).isEqualTo(createPayload(endIndex - 1));
+    assertRecords(log, 1, 2_001);
+  }
+
+  @Test
   void crashKeepsSyncedRecordsAndDropsTheRest() {
     SegmentedLog log = createLog(20);
     log.append(createPayload(21));
