@@ -2,8 +2,10 @@ package org.wuhollow.audit;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Digest;
@@ -25,6 +27,9 @@ final class ReferenceComparison implements AuditObserver {
   /** Copies of {@link #holderSums} before and after each span. */
   private final Map<Long, Map<Integer, Long>> holderSumsByHeight = new HashMap<>();
 
+  /** By organization ID, the holders outside their spans that the replay has not reached. */
+  private final Map<Integer, Set<ReferenceSpan.Holder>> unmatchedHolders = new HashMap<>();
+
   ReferenceComparison(Findings findings) {
     this.findings = findings;
   }
@@ -32,6 +37,7 @@ final class ReferenceComparison implements AuditObserver {
   /** Call this before the first block, for a span above the replay's start. */
   void addSpan(ReferenceSpan span) {
     spans.add(span);
+    getUnmatchedHolders(span.organizationId()).addAll(span.outsideHolders());
     holderSums.put(span.organizationId(), 0L);
     holderSumsByHeight.put(span.firstHeight() - 1, Map.of());
     holderSumsByHeight.put(span.lastHeight(), Map.of());
@@ -45,17 +51,19 @@ final class ReferenceComparison implements AuditObserver {
     Transaction transaction = validated.transaction();
     if (transaction != null
         && validated.verdict().isOutcome()
-        && !transaction.proposal().reference().isEmpty()) {
-      holderSums.computeIfPresent(
-          transaction.proposal().organizationId(),
-          (_, sum) ->
-              sum
-                  + ReferenceSpan.hashHolder(
-                      Digest.compute(Digest.REFERENCE_KEY, transaction.proposal().reference())
-                          .substring(0, ReferenceSpan.KEY_BYTES),
-                      validated.getPosition(),
-                      validated.verdict().flag().getNumber(),
-                      transaction.id()));
+        && !transaction.proposal().reference().isEmpty()
+        && holderSums.containsKey(transaction.proposal().organizationId())) {
+      int organizationId = transaction.proposal().organizationId();
+      long hash =
+          ReferenceSpan.hashHolder(
+              Digest.compute(Digest.REFERENCE_KEY, transaction.proposal().reference())
+                  .substring(0, ReferenceSpan.KEY_BYTES),
+              validated.getPosition(),
+              validated.verdict().flag().getNumber(),
+              transaction.id());
+      holderSums.merge(organizationId, hash, Long::sum);
+      getUnmatchedHolders(organizationId)
+          .remove(new ReferenceSpan.Holder(validated.height(), hash));
     }
   }
 
@@ -76,7 +84,22 @@ final class ReferenceComparison implements AuditObserver {
             "its reference index differs from the re-validated blocks from here to "
                 + span.lastHeight());
       }
+      span.outsideHolders().stream()
+          .filter(getUnmatchedHolders(span.organizationId())::contains)
+          .mapToLong(ReferenceSpan.Holder::height)
+          .filter(holderHeight -> holderHeight <= height)
+          .min()
+          .ifPresent(
+              holderHeight ->
+                  findings.addFailure(
+                      span.peer(),
+                      holderHeight,
+                      "its reference index differs from this re-validated block"));
     }
+  }
+
+  private Set<ReferenceSpan.Holder> getUnmatchedHolders(int organizationId) {
+    return unmatchedHolders.computeIfAbsent(organizationId, _ -> new HashSet<>());
   }
 
   private long getSum(ReferenceSpan span, long height) {

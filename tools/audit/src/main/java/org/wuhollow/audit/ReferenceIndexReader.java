@@ -18,6 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
@@ -76,6 +77,7 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
       long lastPageNumber =
           Math.ceilDiv(remainingCount, HOLDERS_PER_PAGE) + Math.ceilDiv(filterBytes, CONTENT_BYTES);
       long holderSum = 0;
+      List<ReferenceSpan.Holder> outsideHolders = new ArrayList<>();
       for (long pageNumber = 1; pageNumber <= lastPageNumber; pageNumber++) {
         ByteBuffer page = readPage(input, firstHeight, lastHeight, pageNumber);
         if (remainingCount == 0) {
@@ -84,7 +86,15 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
         for (int index = 0;
             index < HOLDERS_PER_PAGE && remainingCount > 0;
             index++, remainingCount--) {
-          holderSum += hashNextHolder(page, filter);
+          ReferenceSpan.Holder holder = readNextHolder(page, filter);
+          if (holder == null) {
+            continue;
+          }
+          if (holder.height() < firstHeight || holder.height() > lastHeight) {
+            outsideHolders.add(holder);
+          } else {
+            holderSum += holder.hash();
+          }
         }
       }
       require(filter.findsAllKeys(), "its filter or its order of keys is wrong");
@@ -93,12 +103,14 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
           organizationId,
           Math.max(firstHeight, minHeight),
           Math.min(lastHeight, maxHeight),
-          holderSum);
+          holderSum,
+          outsideHolders);
     }
   }
 
-  /** Returns 0 for a holder outside the heights. */
-  private long hashNextHolder(ByteBuffer page, ReferenceFilterCheck filter) {
+  /** Returns null for a holder outside the audited heights. */
+  private ReferenceSpan.@Nullable Holder readNextHolder(
+      ByteBuffer page, ReferenceFilterCheck filter) {
     ByteString key = ByteString.copyFrom(page, ReferenceSpan.KEY_BYTES);
     filter.addKey(key);
     long outcome = page.getLong();
@@ -107,8 +119,9 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
     long position = outcome >>> Byte.SIZE;
     long height = position / StateValue.VERSIONS_PER_BLOCK;
     return height < minHeight || height > maxHeight
-        ? 0
-        : ReferenceSpan.hashHolder(key, position, (int) (outcome & 0xff), transactionId);
+        ? null
+        : new ReferenceSpan.Holder(
+            height, ReferenceSpan.hashHolder(key, position, (int) (outcome & 0xff), transactionId));
   }
 
   private static ByteBuffer readPage(

@@ -75,6 +75,11 @@ final class TestNetwork {
     int functionId;
     long timestampMs;
     long salt;
+    String reference = "";
+
+    /** Set when the draft is committed. */
+    ByteString transactionId;
+
     List<String> arguments;
     List<SimulationResult.KeyAccess> keys;
     List<SimulationResult.Event> events;
@@ -255,6 +260,7 @@ final class TestNetwork {
     ByteString id =
         Digest.compute(
             Digest.TRANSACTION_ID, networkId, Digest.compute(Digest.NONCE, salt), proposal);
+    draft.transactionId = id;
     ByteString signature = sign(draft.clientKeyId, SignatureVerifier.TRANSACTION, id);
     ByteString result = encodeResult(draft);
     ByteString root =
@@ -285,7 +291,8 @@ final class TestNetwork {
           proposal.writeNumbers(argument == null ? 0 : argument.length() + 1);
           proposal.writeRaw(ByteString.copyFromUtf8(Objects.requireNonNullElse(argument, "")));
         });
-    proposal.writeNumbers(0, draft.timestampMs, 1000);
+    proposal.writeBytes(draft.reference.getBytes(UTF_8));
+    proposal.writeNumbers(draft.timestampMs, 1000);
     return proposal.toByteString();
   }
 

@@ -59,7 +59,11 @@ final class StateKeySource implements GapSource {
       while (hasNext() && table.getSize() < TABLE_HOLDERS) {
         try (LedgerSnapshot snapshot = ledger.acquireSnapshot()) {
           List<StateRow> rows = snapshot.scan(startKey, endKey, SCAN_ROWS);
-          rows.forEach(row -> table.addHolder(convertRow(row)));
+          // A peer that catches up has committed later blocks since lastHeight was read.
+          rows.stream()
+              .map(this::convertRow)
+              .filter(holder -> holder.getHeight() <= lastHeight)
+              .forEach(table::addHolder);
           startKey =
               rows.size() < SCAN_ROWS
                   ? endKey

@@ -22,6 +22,7 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.ReadReferencePagesRequest;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.storage.LocalFileSystem;
 
 /** The references that release 0.1.0 used stay used. */
 class Version1ReferenceTest {
@@ -59,6 +60,29 @@ class Version1ReferenceTest {
                   .getIsOtherRequest())
           .isTrue();
       assertThat(references.checkReference(createProposal("Überweisung-18", ""), 3)).isNull();
+    }
+  }
+
+  /** The peer catches up while its state is scanned. */
+  @Test
+  void runFromTheStateHasNoHolderAboveItsSpan(@TempDir Path directory) throws Exception {
+    var owner = new RunHeader.Owner(chain.getGenesis().getNetworkId(), 1);
+    try (TestLedger ledger = TestLedger.openInMemory(chain);
+        var runs = new RunDirectory(LocalFileSystem.INSTANCE, directory, owner)) {
+      for (String reference : List.of("first", "second")) {
+        assertThat(
+                ledger.commit(
+                    createTransaction(reference, "").setCheckedHeight(Proposal.UNCHECKED)))
+            .containsExactly(ValidityFlag.VALID);
+      }
+
+      assertThat(new StateKeySource(ledger.get(), 1, 1).fillGap(new HeightSpan(1, 1), runs))
+          .isTrue();
+
+      assertThat(runs.listRuns().getFirst().iterateInKeyOrder())
+          .toIterable()
+          .extracting(Holder::getHeight)
+          .containsExactly(1L);
     }
   }
 
