@@ -34,6 +34,13 @@ final class LazyIndex {
   private @Nullable Generation previous;
 
   private @Nullable CompletableFuture<Generation> build;
+
+  /** The first online block at the start of the latest build. */
+  private long buildFirstHeight;
+
+  /** Why the last build failed. It is the response during a retry with the same blocks. */
+  private @Nullable HistoryUnavailableException missingHistory;
+
   private volatile String progress = "waiting for the builder";
 
   LazyIndex(IndexEnvironment environment, IndexDefinition definition) {
@@ -49,6 +56,9 @@ final class LazyIndex {
    */
   Generation acquireGeneration(long height) {
     collectBuild();
+    if (environment.blocks().getFirstHeight() != buildFirstHeight) {
+      missingHistory = null;
+    }
     if (previous != null
         && current != null
         && height < current.getMinHeight()
@@ -62,7 +72,7 @@ final class LazyIndex {
       if (build == null) {
         startBuild(() -> catchUp(generation == null ? loadOrCreateGeneration() : generation));
       }
-      throw createNotReadyException();
+      throw missingHistory == null ? createNotReadyException() : missingHistory;
     }
     current = generation;
     if (generation.needsRescan() && build == null) {
@@ -111,6 +121,7 @@ final class LazyIndex {
   }
 
   private void startBuild(Callable<Generation> task) {
+    buildFirstHeight = environment.blocks().getFirstHeight();
     progress = "waiting for the builder";
     build =
         CompletableFuture.supplyAsync(
@@ -137,8 +148,10 @@ final class LazyIndex {
       return;
     }
     build = null;
+    missingHistory = null;
     if (finished.isCompletedExceptionally()) {
       if (finished.exceptionNow() instanceof HistoryUnavailableException e) {
+        missingHistory = e;
         throw e;
       }
       throw new IllegalStateException(

@@ -219,6 +219,22 @@ class ContractIndexesTest {
   }
 
   @Test
+  void everyCallNamesTheOfflineBlockUntilItIsOnline() throws Exception {
+    commitOnDay(0, 3);
+    firstHeight = chain.getHeight();
+
+    for (int callCount = 0; callCount < 2; callCount++) {
+      assertThatThrownBy(() -> sumDay(0)).hasMessageContaining("needs block 1");
+      assertThatThrownBy(this::sumTotals).hasMessageContaining("needs block 1");
+      assertThatThrownBy(this::sumTotals).hasMessageContaining("needs block 1");
+    }
+
+    firstHeight = 1;
+    assertThatThrownBy(this::sumTotals).isInstanceOf(IndexNotReadyException.class);
+    assertThat(sumDay(0)).isEqualTo(3);
+  }
+
+  @Test
   void totalsOfLaterDaysNeedNoOfflineBlock() throws Exception {
     assertThat(sumDay(0)).isZero();
     commitOnDay(0, 3);
