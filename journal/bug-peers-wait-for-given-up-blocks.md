@@ -7,7 +7,7 @@
 
 **Cause.** A peer is not ready below a header that is proven final (`KnownHead`), and it does not learn of a vouch.
 
-**Open.** The peer does not resume by itself, unless the new chain reaches that height. Two ways were considered, and neither was built:
+**Open.** The peer does not resume by itself, and it [halts](bug-earlier-head-is-not-compared.md) when the new chain contradicts that header. Two ways were considered, and neither was built:
 
 - Dropping a final header because a quorum of orderers shows less would answer from a restored orderer's [second chain](bug-restored-orderers-fork.md).
 - The orderers could report the vouch. But the header proves that the vouch gave up a final block, which its operator may not have known,

@@ -214,6 +214,25 @@ final class OrdererFaultTest {
   }
 
   @Test
+  void peerThatKnowsOfGivenUpBlocksHaltsAtTheirReplacement() throws Exception {
+    String peer = giveUpBlocksThatAPeerKnowsOf();
+    List<String> otherPeers =
+        cluster.getDirectory().loadGenesisConfiguration().getPeers().stream()
+            .map(NodeDefinition::getName)
+            .filter(name -> !name.equals(peer))
+            .toList();
+    cluster.getProcesses().killNodes(otherPeers);
+    startAndWaitUntilReady(otherPeers);
+
+    for (String account : List.of("first", "second")) {
+      cluster.invokeGrain("bank1", "open_account owner=bank1 account=" + account).assertSuccess();
+    }
+
+    waitForReport(
+        peer, "a halt", report -> report.details().path("halt").toString().contains("forked"));
+  }
+
+  @Test
   @ExpectedFailure("a peer that saw the header of a block that a vouch gave up needs a restart")
   void peerThatKnowsOfGivenUpBlocksResumesByItself() throws Exception {
     String peer = giveUpBlocksThatAPeerKnowsOf();

@@ -36,6 +36,8 @@ final class BlockReceiver implements LocalPeer {
   /** After this long without a block or readiness, the orderers may have changed unnoticed. */
   private static final long CONFIGURATION_LEASE_MS = 10_000;
 
+  private static final Failed HALTED = new Failed(Reason.UNAVAILABLE, "this peer is halted");
+
   private sealed interface Event {}
 
   private record Received(Block block) implements Event {}
@@ -269,7 +271,7 @@ final class BlockReceiver implements LocalPeer {
 
   private @Nullable Failed acceptBlock(Block block, long backlogBytes) throws InterruptedException {
     if (ledger.findHalt().isPresent()) {
-      return new Failed(Reason.UNAVAILABLE, "this peer is halted");
+      return HALTED;
     }
     renewConfigurationLease();
     boolean needsConfirmation = needsConfirmation(block.getSignedHeader());
@@ -296,6 +298,9 @@ final class BlockReceiver implements LocalPeer {
     }
     lastBlockTimeMs = clockMs.getAsLong();
     forkDetector.recordBlock(verified.height(), verified.blockHash());
+    if (ledger.findHalt().isPresent()) {
+      return HALTED;
+    }
     onVerified.accept(verified);
     ledger.submitBlock(verified, backlogBytes);
     return null;

@@ -57,6 +57,8 @@ public final class ForkDetector {
   private final ConcurrentNavigableMap<Long, Hash> blockHashByHeight =
       new ConcurrentSkipListMap<>();
 
+  private final PendingHeads pendingHeads = new PendingHeads();
+
   /** The index is the configuration's number. It is extended when a conflict needs it. */
   private final List<NetworkConfiguration> configurations = new ArrayList<>();
 
@@ -77,10 +79,13 @@ public final class ForkDetector {
     this.onProof = onProof;
   }
 
-  /** Heights must be consecutive. */
+  /** Compares the block with the heads that were shown before it. Heights must be consecutive. */
   void recordBlock(long height, Hash blockHash) {
     blockHashByHeight.put(height, blockHash);
     blockHashByHeight.remove(height - RETAINED_BLOCK_COUNT);
+    for (PendingHeads.Head head : pendingHeads.takeComparableHeads(height)) {
+      checkHead(head.nodeId(), head.signed());
+    }
   }
 
   @Nullable Fork findFork() {
@@ -111,6 +116,10 @@ public final class ForkDetector {
       header = BlockHeader.decode(signed.getHeader());
     } catch (MalformedDataException _) {
       return;
+    }
+    // Before the comparison, so that a block that is recorded meanwhile is not missed.
+    if (origin.nodeId() != 0 && blockHashByHeight.ceilingKey(header.height()) == null) {
+      pendingHeads.addHead(new PendingHeads.Head(origin.nodeId(), header.height(), signed));
     }
     Hash previousHash = blockHashByHeight.get(header.height() - 1);
     Hash blockHash = blockHashByHeight.get(header.height());

@@ -364,6 +364,35 @@ class SynchronizerTest {
     assertThat(synchronizer.getStatus().isKnownHeadAbsent()).isFalse();
   }
 
+  /** The parent shows block 5 of another chain, and later this chain's block 7. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockThatContradictsAnEarlierHeadHaltsThePeerOnlyIfAQuorumSignedThatHead(boolean hasQuorum)
+      throws Exception {
+    chain.appendEmptyBlocks(3);
+    startCurrentPeer();
+    Block otherBlock = createOtherChain(5).getBlock(5);
+    showHead(PARENT_ID, hasQuorum ? otherBlock : retainTwoSignatures(otherBlock));
+    advanceTime(60_000);
+    assertThat(synchronizer.getStatus().knownHeight()).isEqualTo(5);
+
+    IntStream.rangeClosed(1, 14).forEach(nodeId -> network.getNode(nodeId).maxDeliveredHeight = 3);
+    network.getNode(PARENT_ID).headFilter = UnaryOperator.identity();
+    appendBlocks(4);
+    waitUntil("the later head is known", () -> synchronizer.getStatus().knownHeight() == 7);
+    assertThat(synchronizer.getStatus().fork()).isNull();
+    IntStream.rangeClosed(1, 14)
+        .forEach(nodeId -> network.getNode(nodeId).maxDeliveredHeight = Long.MAX_VALUE);
+    network.deliverBlocks();
+    waitUntil(
+        "the peer halts or catches up",
+        () -> ledger.get().findHalt().isPresent() || ledger.get().getHeight() == 7);
+
+    assertThat(ledger.get().findHalt().isPresent()).isEqualTo(hasQuorum);
+    assertThat(ledger.get().getHeight()).isEqualTo(hasQuorum ? 3 : 7);
+    assertThat(synchronizer.getStatus().fork().height()).isEqualTo(4);
+  }
+
   /** The other chain ends below, at, just above or far above this peer's height. */
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 50})

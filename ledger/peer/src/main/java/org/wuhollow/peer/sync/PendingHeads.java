@@ -1,0 +1,56 @@
+package org.wuhollow.peer.sync;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.wuhollow.protocol.SignedHeader;
+
+/** The unverified heads that nodes have shown above this peer's last block. Thread-safe. */
+final class PendingHeads {
+  /** Per node, so that no node can evict another's heads. */
+  private static final int MAX_BYTES_PER_NODE = 256 << 10;
+
+  private static final Comparator<Head> BY_HEIGHT =
+      Comparator.comparingLong(Head::height)
+          .thenComparing(
+              head -> head.signed().getHeader(), ByteString.unsignedLexicographicalComparator());
+
+  record Head(int nodeId, long height, SignedHeader signed) {}
+
+  private final Map<Integer, NavigableSet<Head>> headsByNodeId = new HashMap<>();
+
+  /** Evicts the node's lowest heads, since a higher one of the same chain shows a fork too. */
+  synchronized void addHead(Head head) {
+    NavigableSet<Head> heads =
+        headsByNodeId.computeIfAbsent(head.nodeId(), _ -> new TreeSet<>(BY_HEIGHT));
+    // The later copy of a header can have more signatures.
+    heads.remove(head);
+    heads.add(head);
+    long sizeBytes = heads.stream().mapToLong(other -> other.signed().getSerializedSize()).sum();
+    while (sizeBytes > MAX_BYTES_PER_NODE) {
+      sizeBytes -= heads.removeFirst().signed().getSerializedSize();
+    }
+  }
+
+  /**
+   * Removes and returns the heads up to {@code height}, in ascending order. Also returns, but
+   * retains, those of the next height, which name the hash of block {@code height}.
+   */
+  synchronized List<Head> takeComparableHeads(long height) {
+    List<Head> comparableHeads = new ArrayList<>();
+    for (NavigableSet<Head> heads : headsByNodeId.values()) {
+      heads.stream().takeWhile(head -> head.height() <= height + 1).forEach(comparableHeads::add);
+      while (!heads.isEmpty() && heads.first().height() <= height) {
+        heads.removeFirst();
+      }
+    }
+    headsByNodeId.values().removeIf(NavigableSet::isEmpty);
+    comparableHeads.sort(BY_HEIGHT);
+    return comparableHeads;
+  }
+}
