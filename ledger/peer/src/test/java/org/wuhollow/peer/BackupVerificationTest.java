@@ -8,6 +8,9 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +28,8 @@ import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
 import org.wuhollow.protocol.SnapshotRange;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.storage.LogOptions;
+import org.wuhollow.storage.SegmentedLog;
 import org.wuhollow.storage.StateFileWriter;
 import org.wuhollow.storage.StateRecord;
 import org.wuhollow.transport.UpdatesFile;
@@ -77,6 +82,59 @@ class BackupVerificationTest extends PeerNetworkTestBase {
     Files.delete(listSegments(getArchiveDirectory(leaf)).getFirst());
 
     assertThatThrownBy(this::createBackup).hasMessageContainingAll("block 1 ", "offline");
+  }
+
+  /** Release 0.2.0 made such a backup while the first two segments were offline. */
+  @Test
+  void updateAddsTheFirstBlocksOnceTheyAreOnline() throws Exception {
+    createBackup();
+    List<Path> archived = listSegments(getArchiveDirectory(leaf));
+    long firstHeight = Long.parseLong(archived.get(2).getFileName().toString().replace(".log", ""));
+    try (var log =
+        SegmentedLog.open(
+            LocalFileSystem.INSTANCE,
+            backup.getDataDirectory().resolve("blocks"),
+            LogOptions.startingAt(1))) {
+      List<byte[]> payloads = LongStream.rangeClosed(firstHeight, 60).mapToObj(log::read).toList();
+      log.reset(firstHeight);
+      payloads.forEach(log::append);
+      log.sync();
+    }
+    Path offline = Files.move(archived.getFirst(), directory.resolve("offline.log"));
+    assertThatThrownBy(this::createBackup).hasMessageContainingAll("block ", "offline");
+
+    Files.move(offline, archived.getFirst());
+    createBackup();
+
+    wipePeer(leaf);
+    restoreAndStartPeer();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"updates.bin", "keys/genesis.approval"})
+  void damagedNetworkFileDoesNotReplaceThatOfTheBackup(String name) throws Exception {
+    UpdatesFile.writeUpdates(peer.path(), chain.getConfiguration());
+    createBackup();
+    byte[] content = Files.readAllBytes(backup.path().resolve(name));
+    Files.write(peer.path().resolve(name), Arrays.copyOf(content, content.length - 1));
+
+    assertThatThrownBy(this::createBackup).hasMessageContaining(name);
+
+    assertThat(backup.path().resolve(name)).hasBinaryContent(content);
+  }
+
+  /** An empty file is a well-formed history without updates. */
+  @Test
+  void backupHasTheUpdatesThatThePeersFileLacks() throws Exception {
+    var next = chain.getGenesis().getMessage().toBuilder();
+    next.getLimitsBuilder().setExpiryWindowBlocks(30);
+    chain.appendSignedUpdate(approveFirstUpdate(next));
+    commitBlocks(1);
+    Files.write(peer.path().resolve(UpdatesFile.FILE_NAME), new byte[0]);
+
+    PeerBackup.createBackup(peer, backup.path());
+
+    assertThat(UpdatesFile.readConfiguration(backup.path()).getNumber()).isEqualTo(1);
   }
 
   @Test

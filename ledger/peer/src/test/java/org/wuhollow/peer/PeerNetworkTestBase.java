@@ -30,6 +30,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
@@ -42,12 +44,15 @@ import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.snapshot.PinnedSnapshot;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.PrepareSnapshotResponse;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.RpcServer;
@@ -131,6 +136,22 @@ abstract class PeerNetworkTestBase {
     RunningPeer running = runningPeers.remove(peer);
     running.node().close();
     running.context().close();
+  }
+
+  SignedConfigurationUpdate approveFirstUpdate(Configuration.Builder next) throws Exception {
+    NetworkConfiguration genesis = chain.getGenesis();
+    var update =
+        SignedConfigurationUpdate.newBuilder()
+            .setUpdate(UpdateRules.createUpdate(genesis, next.build()).toByteString());
+    for (Organization member : genesis.getOrganizations()) {
+      update.addApprovals(
+          UpdateRules.createApproval(
+              genesis.getNetworkId(),
+              update.getUpdate(),
+              member.getId(),
+              cluster.loadOrganization(member.getName()).loadAdminKey()));
+    }
+    return update.build();
   }
 
   void commitBlocks(int count) throws InterruptedException {

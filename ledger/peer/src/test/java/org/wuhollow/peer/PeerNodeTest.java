@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.fixture.TestChain;
@@ -27,7 +26,6 @@ import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DescribeLedgerRequest;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.StoredBlock;
@@ -44,18 +42,7 @@ class PeerNodeTest extends PeerNetworkTestBase {
   private SignedConfigurationUpdate createRemovalOfLeaf() throws Exception {
     NetworkConfiguration genesis = chain.getGenesis();
     var next = genesis.getMessage().toBuilder().removePeers(genesis.getPeers().indexOf(leaf));
-    var update =
-        SignedConfigurationUpdate.newBuilder()
-            .setUpdate(UpdateRules.createUpdate(genesis, next.build()).toByteString());
-    for (Organization member : genesis.getOrganizations()) {
-      update.addApprovals(
-          UpdateRules.createApproval(
-              genesis.getNetworkId(),
-              update.getUpdate(),
-              member.getId(),
-              cluster.loadOrganization(member.getName()).loadAdminKey()));
-    }
-    return update.build();
+    return approveFirstUpdate(next);
   }
 
   @Test

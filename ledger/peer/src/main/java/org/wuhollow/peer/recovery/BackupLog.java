@@ -19,6 +19,7 @@ import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.LogOptions;
 import org.wuhollow.storage.LogReader;
+import org.wuhollow.storage.SegmentWriter;
 import org.wuhollow.storage.SegmentedLog;
 
 /** The block log of a backup or a restored peer, verified as one chain from the genesis. */
@@ -35,26 +36,39 @@ final class BackupLog implements AutoCloseable {
   private long lastHeight;
   private Hash lastHash;
 
-  private BackupLog(Path directory, Hash networkId) {
+  private BackupLog(Path directory, Hash networkId) throws IOException {
     this.directory = directory;
-    log = SegmentedLog.open(FILE_SYSTEM, directory, LogOptions.startingAt(1));
+    log = openLog(directory);
     lastHash = networkId;
   }
 
   /** Opens or creates the log, and reads all of it. It must reach {@code minHeight}. */
   static BackupLog openVerified(Path directory, Hash networkId, long minHeight) throws IOException {
-    BackupLog opened;
-    try {
-      opened = new BackupLog(directory, networkId);
-    } catch (DamagedFileException e) {
-      throw new IOException("the backup's last segment is damaged: " + e.getMessage(), e);
-    }
+    var opened = new BackupLog(directory, networkId);
     try {
       opened.verifyBlocks(minHeight);
       return opened;
     } catch (IOException | RuntimeException e) {
       opened.close();
       throw e;
+    }
+  }
+
+  /**
+   * Adds the peer's blocks below the first one in {@code directory}. Releases up to 0.2.0 omitted
+   * those that were offline. The latest segment comes first, so that an interruption leaves no gap.
+   */
+  static void prependBlocks(Path directory, Path sourceData, Throttle throttle)
+      throws IOException, InterruptedException {
+    try (SegmentedLog log = openLog(directory)) {
+      if (log.getFirstIndex() > 1 && log.getFirstIndex() == log.getNextIndex()) {
+        log.reset(1);
+      }
+      while (log.getFirstIndex() > 1) {
+        prependSegment(log, sourceData, throttle);
+      }
+    } catch (DamagedFileException e) {
+      throw new IOException("the backup's first block is damaged: " + e.getMessage(), e);
     }
   }
 
@@ -66,12 +80,7 @@ final class BackupLog implements AutoCloseable {
     for (int failureCount = 0; height <= peerHeight; ) {
       Map.Entry<Long, Path> segment = listSegments(sourceData).floorEntry(height);
       if (segment == null || failureCount == MAX_ATTEMPTS) {
-        throw new IOException(
-            String.format(
-                Locale.ROOT,
-                "block %d in %s is damaged or offline; bring it online, or back up another peer",
-                height,
-                sourceData));
+        throw describeMissingBlock(height, sourceData);
       }
       long nextHeight = appendFromSegment(segment, height, peerHeight, throttle);
       failureCount = nextHeight == height ? failureCount + 1 : 0;
@@ -91,6 +100,54 @@ final class BackupLog implements AutoCloseable {
   @Override
   public void close() {
     log.close();
+  }
+
+  private static SegmentedLog openLog(Path directory) throws IOException {
+    try {
+      return SegmentedLog.open(FILE_SYSTEM, directory, LogOptions.startingAt(1));
+    } catch (DamagedFileException e) {
+      throw new IOException("the backup's last segment is damaged: " + e.getMessage(), e);
+    }
+  }
+
+  private static IOException describeMissingBlock(long height, Path sourceData) {
+    return new IOException(
+        String.format(
+            Locale.ROOT,
+            "block %d in %s is damaged or offline; bring it online, or back up another peer",
+            height,
+            sourceData));
+  }
+
+  /** The segment appears only if its blocks link to each other and to the log's first one. */
+  private static void prependSegment(SegmentedLog log, Path sourceData, Throttle throttle)
+      throws IOException, InterruptedException {
+    long endHeight = log.getFirstIndex();
+    Map.Entry<Long, Path> segment = listSegments(sourceData).lowerEntry(endHeight);
+    if (segment == null) {
+      throw describeMissingBlock(endHeight - 1, sourceData);
+    }
+    try (var reader = new LogReader(FILE_SYSTEM, segment.getValue(), segment.getKey());
+        SegmentWriter writer = log.writeSealedSegment(segment.getKey())) {
+      StoredBlock previous = null;
+      for (long height = segment.getKey(); height <= endHeight; height++) {
+        long startNanos = System.nanoTime();
+        byte[] payload = height < endHeight ? reader.readNext() : log.read(endHeight);
+        if (payload == null) {
+          throw describeMissingBlock(height, sourceData);
+        }
+        StoredBlock block = StoredBlock.parseFrom(payload);
+        if (previous != null) {
+          BlockLinks.requireLink(height - 1, previous, block);
+        }
+        if (height < endHeight) {
+          writer.append(payload);
+        }
+        previous = block;
+        throttle.pauseAfter(startNanos, payload.length);
+      }
+      writer.finish();
+    }
   }
 
   private void verifyBlocks(long minHeight) throws IOException {

@@ -78,7 +78,7 @@ public final class PeerBackup {
     var throttle = new Throttle(1, bytesPerSecond);
     var files = new BackupFiles(throttle);
     try (var _ = DirectoryLock.acquire(backupDirectory);
-        BackupLog log = openLog(backup, peer, readCompleteHeight(backup))) {
+        BackupLog log = completeAndOpenLog(backup, peer, throttle)) {
       BackupFiles.deleteReferencesAbove(backup.getDataDirectory(), log.getLastHeight());
       NetworkConfiguration configuration =
           readConfiguration(peer, backup.path().resolve("configurations"), files);
@@ -86,11 +86,7 @@ public final class PeerBackup {
       try (var source = new BackupSource(peer, configuration, throttle)) {
         // This refuses a peer on another chain before any of its other files is copied.
         log.appendBlocks(peer.getDataDirectory(), source.readHeight(), throttle);
-        for (String name : NETWORK_FILE_NAMES) {
-          if (Files.exists(peer.path().resolve(name))) {
-            files.copyFile(peer.path().resolve(name), backupDirectory.resolve(name));
-          }
-        }
+        copyNetworkFiles(peer, backup, configuration, files);
         // Before the last blocks, so that the index never describes blocks that the backup lacks.
         files.updateReferenceIndex(peer.getDataDirectory(), backup.getDataDirectory());
         files.copyInitialState(peer, backup);
@@ -185,6 +181,29 @@ public final class PeerBackup {
       FILE_SYSTEM.syncDirectory(dataDirectory);
     }
     return marker;
+  }
+
+  private static BackupLog completeAndOpenLog(
+      NodeDirectory backup, NodeDirectory peer, Throttle throttle)
+      throws IOException, InterruptedException {
+    BackupLog.prependBlocks(
+        backup.getDataDirectory().resolve("blocks"), peer.getDataDirectory(), throttle);
+    return openLog(backup, peer, readCompleteHeight(backup));
+  }
+
+  /**
+   * Verifies the peer's files as a restore does. Its updates can lack some of {@code committed}.
+   */
+  private static void copyNetworkFiles(
+      NodeDirectory peer, NodeDirectory backup, NetworkConfiguration committed, BackupFiles files)
+      throws IOException, InterruptedException {
+    NetworkConfiguration known = peer.loadApprovedConfiguration(peer.loadGenesisConfiguration());
+    files.copyFile(peer.path().resolve(GENESIS_NAME), backup.path().resolve(GENESIS_NAME));
+    if (committed.getNumber() > 0 || Files.exists(peer.path().resolve(UpdatesFile.FILE_NAME))) {
+      UpdatesFile.writeUpdates(
+          backup.path(), known.getNumber() > committed.getNumber() ? known : committed);
+    }
+    files.copyFile(peer.getGenesisApprovalFile(), backup.getGenesisApprovalFile());
   }
 
   private static BackupLog openLog(NodeDirectory copy, NodeDirectory peer, long minHeight)
