@@ -327,6 +327,14 @@ public final class Auditor {
             command ->
                 findings.addFailure(
                     peer.name(), null, "'wuhollow " + command + "' did not finish; run it again"));
+    if (peer.hasBackupMarker() && peer.getFirstHeight() > 1) {
+      findings.addFailure(
+          peer.name(),
+          1L,
+          "the backup lacks the blocks from here to "
+              + (peer.getFirstHeight() - 1)
+              + "; run 'wuhollow backup' again");
+    }
     try {
       long requiredHeight = Math.max(peer.readRequiredHeight(), states.getHeight(peer.name()));
       if (peer.getHeight() < requiredHeight) {

@@ -83,6 +83,9 @@ final class PeerComparison {
           }
         });
     localPeers.forEach((peer, progress) -> heights.put(peer.name(), progress.equalHeight));
+    localPeers.keySet().stream()
+        .filter(peer -> !peer.hasBlockDirectory())
+        .forEach(peer -> warnOfNoBlocks(peer.name()));
     return heights;
   }
 
@@ -92,6 +95,9 @@ final class PeerComparison {
         peer.runs().stream()
             .sorted(Comparator.comparingLong(LedgerSummary.Run::firstHeight))
             .toList();
+    if (runs.isEmpty()) {
+      warnOfNoBlocks(peer.name());
+    }
     long nextHeight = runs.isEmpty() ? 0 : runs.getFirst().firstHeight();
     warnOfMissingBlocks(peer.name(), checkpointHeight + 1, nextHeight);
     for (LedgerSummary.Run run : runs) {
@@ -103,6 +109,10 @@ final class PeerComparison {
       }
       nextHeight = Math.max(nextHeight, run.computeEndHeight());
     }
+  }
+
+  private void warnOfNoBlocks(String peerName) {
+    findings.addWarning(peerName, "holds no blocks");
   }
 
   private void warnOfMissingBlocks(String peerName, long expectedHeight, long firstHeight) {

@@ -1,6 +1,7 @@
 package org.wuhollow.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -167,6 +168,60 @@ class StoredCopiesTest extends AuditTestBase {
         .setCommitHash(network.blocks.getLast().getCommitHash())
         .addStateChunkHashes(Digest.compute(Digest.STATE_CHUNK, chunk.toByteString()))
         .build();
+  }
+
+  @Test
+  void backupWithoutItsFirstBlocksFailsFromACheckpointAndInASummary() throws IOException {
+    Path backup = cluster.resolve("nodes/archiving");
+    Files.delete(backup.resolve("node.yaml"));
+    new AtomicFile(LocalFileSystem.INSTANCE, backup.resolve("backup-complete-1"))
+        .write(new byte[0]);
+    AuditOptions options =
+        AuditOptions.of(backup).withCheckpointDirectory(cluster.resolve("checkpoint"));
+    assertThat(Auditor.audit(options).failures()).isEmpty();
+
+    Files.delete(segments.getFirst());
+    Path summary = cluster.resolve("summary.json");
+    Auditor.writeSummary(backup, summary);
+    network.storePeer(otherHost, "local", 1, network.blocks);
+
+    for (AuditOptions audit :
+        List.of(options, AuditOptions.of(otherHost).withSummaryFiles(List.of(summary)))) {
+      assertThat(Auditor.audit(audit).failures())
+          .singleElement()
+          .asString()
+          .startsWith("peer backup: block 1: the backup lacks the blocks");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data", "data/blocks", "data/state"})
+  void danglingLinkIsRefused(String name) throws IOException {
+    Path link = cluster.resolve("nodes/archiving").resolve(name);
+    LocalFileSystem.INSTANCE.deleteRecursively(link);
+    Files.createSymbolicLink(link, otherHost.resolve("absent"));
+
+    assertThatThrownBy(this::runAudit).hasMessageContaining(link + " is a dangling link");
+    assertThatThrownBy(() -> Auditor.writeSummary(cluster, cluster.resolve("summary.json")))
+        .hasMessageContaining(link + " is a dangling link");
+  }
+
+  @Test
+  void danglingArchiveLinkCountsAsOffline() throws IOException {
+    Files.delete(archiveDirectory);
+    Files.createSymbolicLink(archiveDirectory, otherHost.resolve("absent"));
+
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  /** An empty mount point looks like a peer that has not started yet. */
+  @Test
+  void peerWithoutBlocksGetsAWarning() throws IOException {
+    LocalFileSystem.INSTANCE.deleteRecursively(blockDirectory);
+
+    for (AuditReport report : List.of(runAudit(), auditSummary(network.blocks.size()))) {
+      assertThat(report.warnings()).singleElement().asString().contains("holds no blocks");
+    }
   }
 
   @Test

@@ -22,6 +22,7 @@ public record PeerLedger(String name, Path directory, long syncedHeight, List<Bl
    * Finds the peers of a cluster's directory, or the one peer whose directory or backup this is.
    */
   public static List<StoredNode> findNodes(Path directory) throws IOException {
+    StoredNode.requireAttachedData(directory.resolve("data"));
     var node = new StoredNode("backup", directory);
     return node.isBackup() && Files.isDirectory(directory.resolve("data/blocks"))
         ? List.of(node)
@@ -40,6 +41,19 @@ public record PeerLedger(String name, Path directory, long syncedHeight, List<Bl
               findLogs(node.directory().resolve("data"))));
     }
     return peers;
+  }
+
+  public boolean hasBlockDirectory() {
+    return Files.isDirectory(directory.resolve("data/blocks"));
+  }
+
+  public boolean hasBackupMarker() {
+    return Files.exists(directory.resolve(BACKUP_MARKER_NAME));
+  }
+
+  /** Returns 1 if there is no block. */
+  public long getFirstHeight() {
+    return logs.isEmpty() ? 1 : logs.getFirst().getFirstHeight();
   }
 
   public long getHeight() {

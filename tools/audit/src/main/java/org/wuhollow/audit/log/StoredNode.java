@@ -24,6 +24,7 @@ public record StoredNode(String name, Path directory) {
     for (Path nodeDirectory : nodeDirectories) {
       JsonNode settings = mapper.readTree(nodeDirectory.resolve(SETTINGS_FILE).toFile());
       if (settings.path("role").asText().equalsIgnoreCase(role)) {
+        requireAttachedData(nodeDirectory.resolve("data"));
         nodes.add(new StoredNode(settings.path("name").asText(), nodeDirectory));
       }
     }
@@ -32,6 +33,21 @@ public record StoredNode(String name, Path directory) {
 
   public boolean isBackup() {
     return !Files.exists(directory.resolve(SETTINGS_FILE));
+  }
+
+  /** An absent disk would otherwise pass as an empty one. Only the archive may be offline. */
+  static void requireAttachedData(Path dataDirectory) throws IOException {
+    List<Path> paths = new ArrayList<>(List.of(dataDirectory));
+    if (Files.exists(dataDirectory)) {
+      try (Stream<Path> entries = Files.list(dataDirectory)) {
+        entries.filter(entry -> !entry.endsWith("archive")).forEach(paths::add);
+      }
+    }
+    for (Path path : paths) {
+      if (Files.isSymbolicLink(path) && !Files.exists(path)) {
+        throw new IOException(path + " is a dangling link; attach its disk");
+      }
+    }
   }
 
   private static List<Path> listDirectories(Path parent) throws IOException {
