@@ -173,9 +173,10 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
     }
   }
 
+  /** A run that was copied from another peer can end above this ledger. */
   private Optional<StoredBlock> findBlock(long height) {
     try {
-      return height < ledger.getFirstHeight()
+      return height < ledger.getFirstHeight() || height > ledger.getHeight()
           ? Optional.empty()
           : Optional.of(ledger.readBlock(height));
     } catch (DamagedLogException repairedInBackground) {

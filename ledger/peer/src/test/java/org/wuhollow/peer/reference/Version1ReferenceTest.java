@@ -118,7 +118,7 @@ class Version1ReferenceTest {
             .proposal());
   }
 
-  private static final class NoPeers implements OrganizationPeers {
+  static final class NoPeers implements OrganizationPeers {
     @Override
     public List<NodeDefinition> listPeers() {
       return List.of();
