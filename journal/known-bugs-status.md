@@ -119,5 +119,9 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | Console: a member without its role; a cleared filter | Fixed | [bug-console-member-fields](bug-console-member-fields.md) |
 | A transaction fails for 10 s after a peer's kill | One possible cause is fixed | [bug-operation-waits-for-one-witness](bug-operation-waits-for-one-witness.md) |
 | A start deletes a reference run with a damaged page | Fixed | [bug-damaged-reference-run-is-deleted](bug-damaged-reference-run-is-deleted.md) |
+| A peer commits blocks that contradict an earlier head | Fixed | [bug-earlier-head-is-not-compared](bug-earlier-head-is-not-compared.md) |
+| Reference runs: holders above the span; a repair above the ledger | Fixed | [bug-reference-run-exceeds-its-span](bug-reference-run-exceeds-its-span.md), [bug-run-repair-above-ledger-stops-peer](bug-run-repair-above-ledger-stops-peer.md) |
+| Backups: missing first blocks; damaged network files | Fixed | [bug-audit-passes-backup-without-first-blocks](bug-audit-passes-backup-without-first-blocks.md), [bug-backup-update-omits-first-blocks](bug-backup-update-omits-first-blocks.md), [bug-backup-copies-damaged-network-files](bug-backup-copies-damaged-network-files.md) |
+| The audit passes an absent disk; `daily_position` hides an offline block | Fixed | [bug-audit-passes-absent-disk](bug-audit-passes-absent-disk.md), [bug-index-retry-hides-offline-block](bug-index-retry-hides-offline-block.md) |
 | `TrustRule` counts members without peers | Needed for safety, by argument | [members-without-peers](members-without-peers.md) |
 | A ledger reopened in `HistoryRecoveryTest` | No bug: it aligns a returned archive | [bug-stop-during-reopening-is-fatal](bug-stop-during-reopening-is-fatal.md) |

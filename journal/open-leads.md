@@ -8,7 +8,6 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
   [likely cause](bug-raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
 - After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bug-orderer-trusts-too-few-signers.md).
-- A peer does not compare its known head with the block that later takes that height. It notices such a fork only if a node shows the head again.
 - The scrubber rewrites a truncated segment on the event loop, with [a slow read](bug-truncated-headers-delay-start.md) for each damaged record.
 - An orderer repairs a damaged block only from orderers. If all have pruned it, the audit fails until the orderer prunes it too, unless the damage is in its [oldest headers](bug-lost-pruning-point-fails-audit.md).
 - The fixes against forged headers ran with lying orderers only in simulations.
@@ -17,6 +16,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
 - A reference run with a damaged header [still leaves a gap](bug-damaged-reference-run-is-deleted.md), so an only peer waits for its blocks.
 - The audit does [not compare](bug-audit-trusts-index-entries.md) the block summary or the reference index's request hashes.
+- A summary of a backup does not show that its `initial-state.bin` is missing. No audit reads a backup's `updates.bin` or approval.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and an upgrade with a grain JAR, an offline archive or a full disk.
 
 ## Clients and contracts
