@@ -66,7 +66,6 @@ final class ClientOptions {
   }
 
   ClientIdentity loadIdentity(String name) throws IOException {
-    return UsageException.callWithArguments(
-        () -> new ClientIdentity(name, loadOrganization().loadIdentityKey(name)));
+    return UsageException.callWithArguments(() -> ClientIdentity.load(loadOrganization(), name));
   }
 }

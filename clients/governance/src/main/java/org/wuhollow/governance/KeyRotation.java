@@ -2,7 +2,6 @@ package org.wuhollow.governance;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +64,8 @@ public final class KeyRotation {
     try {
       return member.fetchConfiguration(0);
     } catch (IOException failure) {
-      for (Path file : listWaitingFiles(OrganizationDirectory.AUTHORITY_FILE)) {
+      for (Path file :
+          member.organization().listWaitingFiles(OrganizationDirectory.AUTHORITY_FILE)) {
         try {
           return fetchUnderRoot(new CertificateAuthority(TlsCredential.read(file)));
         } catch (IOException e) {
@@ -130,23 +130,10 @@ public final class KeyRotation {
   private List<Path> findWaitingFiles(
       String name, List<ByteString> listedKeys, PublicKeyReader reader) throws IOException {
     Map<ByteString, Path> filesByKey = new HashMap<>();
-    for (Path file : listWaitingFiles(name)) {
+    for (Path file : member.organization().listWaitingFiles(name)) {
       filesByKey.put(reader.readPublicKey(file), file);
     }
     return listedKeys.stream().flatMap(key -> Stream.ofNullable(filesByKey.get(key))).toList();
-  }
-
-  private List<Path> listWaitingFiles(String name) throws IOException {
-    Path unprefixedFile = getNextFile(name);
-    Path directory = unprefixedFile.resolveSibling("");
-    List<Path> waitingFiles = new ArrayList<>();
-    if (!Files.notExists(directory)) {
-      try (DirectoryStream<Path> files =
-          Files.newDirectoryStream(directory, "*" + unprefixedFile.getFileName())) {
-        files.forEach(waitingFiles::add);
-      }
-    }
-    return waitingFiles;
   }
 
   private String activateFile(Path waitingFile, String name, long configurationNumber)
@@ -183,11 +170,7 @@ public final class KeyRotation {
   }
 
   private Path generateWaitingPath(String name) {
-    Path file = getNextFile(name);
+    Path file = member.organization().getNextFile(name);
     return file.resolveSibling(UUID.randomUUID() + "-" + file.getFileName());
-  }
-
-  private Path getNextFile(String name) {
-    return member.getPath().resolve("next").resolve(name);
   }
 }

@@ -1,10 +1,12 @@
 package org.wuhollow.transport;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -130,6 +132,25 @@ public final class OrganizationDirectory {
           .sorted()
           .toList();
     }
+  }
+
+  /** Returns the path in {@code next/} of the key file {@code fileName}, without a prefix. */
+  public Path getNextFile(String fileName) {
+    return path.resolve("next").resolve(fileName);
+  }
+
+  /** Returns the proposed replacements of the key file {@code fileName}. */
+  public List<Path> listWaitingFiles(String fileName) throws IOException {
+    Path unprefixedFile = getNextFile(fileName);
+    Path directory = unprefixedFile.resolveSibling("");
+    List<Path> waitingFiles = new ArrayList<>();
+    if (!Files.notExists(directory)) {
+      try (DirectoryStream<Path> files =
+          Files.newDirectoryStream(directory, "*" + unprefixedFile.getFileName())) {
+        files.forEach(waitingFiles::add);
+      }
+    }
+    return waitingFiles;
   }
 
   /** Opens a transport that authenticates as a client of this organization. */

@@ -5,49 +5,66 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.LedgerClient;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.transport.ReaderCredential;
 
 /** The credential of a reader's identity. Thread-safe. */
 final class CredentialSource {
-  private final Hash networkId;
-  private final String identityName;
-  private final @Nullable Path organizationDirectory;
-  private volatile ReaderCredential credential;
+  private record SignedCredential(SigningKey key, ReaderCredential credential) {}
 
-  /** {@code organizationDirectory} is null unless the identity's key came from it. */
-  CredentialSource(Hash networkId, ClientIdentity identity, @Nullable Path organizationDirectory) {
-    this.networkId = networkId;
-    this.identityName = identity.name();
+  private final LedgerClient client;
+  private final @Nullable Path organizationDirectory;
+  private volatile ClientIdentity identity;
+  private volatile @Nullable SignedCredential lastCredential;
+
+  /** {@code organizationDirectory} is null unless {@code identity} is its admin. */
+  CredentialSource(
+      LedgerClient client, ClientIdentity identity, @Nullable Path organizationDirectory) {
+    this.client = client;
+    this.identity = identity;
     this.organizationDirectory = organizationDirectory;
-    this.credential = signCredential(identity);
   }
 
   ReaderCredential getCredential() {
-    return credential;
+    SigningKey key = selectKey(identity);
+    SignedCredential signed = lastCredential;
+    if (signed == null || !signed.key().equals(key)) {
+      Hash networkId = client.getConfiguration().getNetworkId();
+      signed = new SignedCredential(key, ReaderCredential.sign(networkId, identity.name(), key));
+      lastCredential = signed;
+    }
+    return signed.credential();
   }
 
-  boolean isSignedBy(ClientIdentity identity) {
-    return identityName.equals(identity.name()) && credential.equals(signCredential(identity));
+  boolean isSignedBy(ClientIdentity other) {
+    return identity.name().equals(other.name())
+        && selectKey(identity).getVerifyingKey().equals(selectKey(other).getVerifyingKey());
   }
 
   boolean canReloadKey() {
-    return organizationDirectory != null;
+    return organizationDirectory != null || hasOtherKey();
+  }
+
+  /** Returns whether a later configuration can change the credential. */
+  boolean hasOtherKey() {
+    return identity.hasOtherKey(selectKey(identity));
   }
 
   /** Follows a rotation of the key in the organization's directory. */
   void reloadKey() {
     if (organizationDirectory != null) {
       try {
-        credential = signCredential(ClientIdentity.load(organizationDirectory, identityName));
+        identity = ClientIdentity.load(organizationDirectory, ClientIdentity.ADMIN_NAME);
       } catch (IOException e) {
         LoggerFactory.getLogger(CredentialSource.class)
-            .warn("Cannot read the key of {} again: {}", identityName, e.toString());
+            .warn("Cannot read the key of {} again: {}", identity, e.toString());
       }
     }
   }
 
-  private ReaderCredential signCredential(ClientIdentity identity) {
-    return ReaderCredential.sign(networkId, identityName, identity.signingKey());
+  private SigningKey selectKey(ClientIdentity signer) {
+    return signer.selectSigningKey(client.getConfiguration(), client.getOrganizationId());
   }
 }

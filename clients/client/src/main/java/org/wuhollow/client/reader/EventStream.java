@@ -30,7 +30,7 @@ public final class EventStream implements AutoCloseable {
   /** Lets the nodes reach a cursor that came from a faster one, which has since failed. */
   private static final long CURSOR_CHECK_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A command activates a rotated key only after the peers have begun to refuse the old one. */
+  /** The update or the file of a rotated key can arrive after the peers' first refusal. */
   private static final long KEY_ROTATION_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final PeerCaller caller;
@@ -188,9 +188,8 @@ public final class EventStream implements AutoCloseable {
     int peerCount = caller.listPeers(caller.getOrganizationId()).size();
     if (status.getCode() == Status.Code.PERMISSION_DENIED) {
       caller.reloadCredential();
-    } else {
-      caller.refreshInBackground();
     }
+    caller.refreshInBackground();
     if (status.getCode() == Status.Code.PERMISSION_DENIED && recordDenial(peerCount)) {
       throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
     }

@@ -111,10 +111,7 @@ public final class LedgerReader implements AutoCloseable {
         client,
         admin == null
             ? caller
-            : new PeerCaller(
-                caller,
-                new CredentialSource(
-                    client.getConfiguration().getNetworkId(), admin, organizationDirectory)),
+            : new PeerCaller(caller, new CredentialSource(client, admin, organizationDirectory)),
         genesis,
         caller::close);
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +77,7 @@ final class PeerCaller {
         parent,
         parent.credential != null && parent.credential.isSignedBy(identity)
             ? parent.credential
-            : new CredentialSource(
-                parent.client.getConfiguration().getNetworkId(), identity, null));
+            : new CredentialSource(parent.client, identity, null));
   }
 
   PeerCaller(PeerCaller parent, CredentialSource credential) {
@@ -236,6 +236,8 @@ final class PeerCaller {
             highestIndex = findHighestPeer(peers, Math.min(remainingMs / 2, HEAD_TIMEOUT_MS));
             if (highestIndex.isEmpty()) {
               peerIndexesByOrganization.put(organizationId, peerIndex + 1);
+            } else if (!tryUpdateCredential(remainingMs / 2)) {
+              highestIndex = OptionalInt.empty();
             }
           }
           case ABORTED -> progressConsumer.accept(failure);
@@ -256,6 +258,17 @@ final class PeerCaller {
             : String.join("; ", failuresByPeer.values());
     throw new LedgerException(
         ErrorCode.UNAVAILABLE, "timed out after " + timeout.toMillis() + " ms: " + causes);
+  }
+
+  /** Returns false if an update that the client could not fetch may have rotated the key. */
+  private boolean tryUpdateCredential(long timeoutMs) {
+    return credential == null
+        || !credential.hasOtherKey()
+        || awaitResult(
+            client
+                .refreshConfiguration()
+                .handle((result, error) -> error == null)
+                .completeOnTimeout(false, timeoutMs, TimeUnit.MILLISECONDS));
   }
 
   /** A relayed call's status does not say which peer failed, so this probes the own one. */

@@ -76,7 +76,7 @@ public final class Authenticator {
 
   /**
    * Returns {@code caller} with the key that replaces its admin key, or empty if none appears in
-   * time. A command activates that key only after the peers have begun to refuse the old one.
+   * time. A copy of the member's directory gets that key only after the peers refuse the old one.
    */
   public Optional<Caller> awaitRotatedKey(Caller caller) {
     long deadlineNanos = System.nanoTime() + ROTATION_TIMEOUT.toNanos();

@@ -59,7 +59,7 @@ public final class ApiRoutes {
     authenticator =
         new Authenticator(
             new TokenStore(organization.getPath(), clock),
-            name -> new ClientIdentity(name, organization.loadIdentityKey(name)),
+            name -> ClientIdentity.load(organization, name),
             clock);
     tokenRouter = new TokenRouter(router, authenticator);
     enrollments = new EnrollmentChecker(client);

@@ -11,6 +11,7 @@ import org.wuhollow.client.LedgerClient;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.PolicyText;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
 import org.wuhollow.gateway.http.Json;
@@ -91,9 +92,13 @@ final class GovernanceRoutes {
     }
     return runStep(
         caller,
-        () ->
-            describeProposal(
-                parseProposal(body).approve(member.getName(), caller.identity().signingKey())));
+        () -> {
+          UpdateProposal proposal = parseProposal(body);
+          NetworkConfiguration current = client.refreshConfiguration().join();
+          SigningKey key = caller.identity().selectSigningKey(current, client.getOrganizationId());
+          return ProposalDocuments.describeProposal(
+              proposal.approve(member.getName(), key), current);
+        });
   }
 
   ObjectNode submitProposal(byte[] body, Caller caller) {

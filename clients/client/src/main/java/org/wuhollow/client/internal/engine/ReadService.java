@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.Simulation;
@@ -21,8 +22,10 @@ import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.submission.ContractCall;
 import org.wuhollow.client.internal.submission.Outcomes;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.EndorseRequest;
@@ -49,7 +52,7 @@ final class ReadService {
   private record OpenQuery(
       ContractCall contractCall, OpenCall<?> call, ObjLongConsumer<QueryOutcome> handler) {}
 
-  private record Item(OpenQuery query, ByteString signature) {}
+  private record Item(OpenQuery query, ByteString signature, long configurationNumber) {}
 
   private final EventLoop loop;
   private final Topology topology;
@@ -132,16 +135,31 @@ final class ReadService {
   }
 
   private void signQueries(List<OpenQuery> queries) {
+    NetworkConfiguration configuration = topology.getConfiguration();
     readerSignatures.loadSignatures(
-        queries.stream().map(query -> query.contractCall().identity()).toList(),
-        signatures -> sendQueries(queries, signatures));
+        queries.stream().map(query -> selectSigner(query.contractCall(), configuration)).toList(),
+        signatures -> sendQueries(queries, signatures, configuration.getNumber()));
   }
 
-  private void sendQueries(List<OpenQuery> queries, List<ByteString> signatures) {
+  /** Returns an identity whose {@code signingKey} signs under {@code configuration}. */
+  private ClientIdentity selectSigner(ContractCall call, NetworkConfiguration configuration) {
+    ClientIdentity identity = call.identity();
+    SigningKey key = identity.selectSigningKey(configuration, topology.getOrganizationId());
+    return key.equals(identity.signingKey()) ? identity : new ClientIdentity(identity.name(), key);
+  }
 
+  /** An update after the signature's configuration can have replaced the admin key. */
+  private static boolean needsNewSignature(
+      Failure failure, SessionResponse response, long configurationNumber) {
+    return failure.getCode() == Failure.Code.UNAUTHORIZED
+        && response.getConfigurationNumber() > configurationNumber;
+  }
+
+  private void sendQueries(
+      List<OpenQuery> queries, List<ByteString> signatures, long configurationNumber) {
     List<Item> items = new ArrayList<>(queries.size());
     for (int index = 0; index < queries.size(); index++) {
-      items.add(new Item(queries.get(index), signatures.get(index)));
+      items.add(new Item(queries.get(index), signatures.get(index), configurationNumber));
     }
     new QueryCall(items, nextPeerIndex++, 0).start();
   }
@@ -192,12 +210,18 @@ final class ReadService {
       boolean needsRetry = false;
       boolean needsSurvey = false;
       List<Item> forwardedItems = new ArrayList<>();
+      List<OpenQuery> staleQueries = new ArrayList<>();
       for (int index = 0; index < items.size(); index++) {
         QueryOutcome outcome = response.getQuery().getOutcomes(index);
         OpenQuery query = items.get(index).query();
         if (Failures.lacksHolderResult(outcome.getFailure())
             && missingHolderBlockCount + 1 < topology.getQueryGroup().getPeerCount()) {
           forwardedItems.add(items.get(index));
+          continue;
+        }
+        if (needsNewSignature(
+            outcome.getFailure(), response, items.get(index).configurationNumber())) {
+          staleQueries.add(query);
           continue;
         }
         query.handler().accept(outcome, response.getHeight());
@@ -210,6 +234,12 @@ final class ReadService {
                   interpretFailure(peer, outcome.getFailure(), response), response.getHeight());
           needsRetry |= query.call().isOpen();
         }
+      }
+      if (!staleQueries.isEmpty()) {
+        items = items.stream().filter(item -> !staleQueries.contains(item.query())).toList();
+        follower.refresh(
+            () -> staleQueries.stream().anyMatch(query -> query.call().isOpen()),
+            () -> signQueries(staleQueries));
       }
       if (!forwardedItems.isEmpty()) {
         items = items.stream().filter(item -> !forwardedItems.contains(item)).toList();
@@ -238,6 +268,7 @@ final class ReadService {
     private final ContractCall contractCall;
     private final OpenCall<Simulation> call;
     private @Nullable Proposal proposal;
+    private long configurationNumber;
     private long surveyTimeMs;
 
     SimulationCall(ContractCall contractCall, OpenCall<Simulation> call) {
@@ -252,6 +283,7 @@ final class ReadService {
         return null;
       }
       surveyTimeMs = topology.getHeightSurvey().getCompletedStartTimeMs();
+      configurationNumber = topology.getConfiguration().getNumber();
       proposal =
           contractCall.createProposal(
               topology.getOrganizationId(),
@@ -267,8 +299,7 @@ final class ReadService {
               .setNonce(nonce.toByteString())
               .setProposal(bytes)
               .setSignature(
-                  contractCall
-                      .identity()
+                  selectSigner(contractCall, topology.getConfiguration())
                       .signingKey()
                       .sign(SignatureDomain.PROPOSAL, networkId, id))
               .setIsSimulation(true);
@@ -299,6 +330,8 @@ final class ReadService {
       } else if (executed.expiryHeight() <= response.getHeight()) {
         // A new client has only now learned the height.
         start();
+      } else if (needsNewSignature(outcome.getFailure(), response, configurationNumber)) {
+        follower.refresh(call::isOpen, this::start);
       } else if (needsHeightSurvey(outcome.getFailure(), call, surveyTimeMs)) {
         topology.getHeightSurvey().surveyPeers(this::start);
       } else {

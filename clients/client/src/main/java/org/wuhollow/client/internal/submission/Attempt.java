@@ -58,8 +58,13 @@ final class Attempt {
    * Returns the entry with the same ID and empty result bytes. The identity signs it directly,
    * since one bundle cancels the transactions of several sessions.
    */
-  Attempt createCancellation(Hash networkId) {
-    SigningKey identityKey = operation.getCall().identity().signingKey();
+  Attempt createCancellation(NetworkConfiguration configuration) {
+    Hash networkId = configuration.getNetworkId();
+    SigningKey identityKey =
+        operation
+            .getCall()
+            .identity()
+            .selectSigningKey(configuration, proposal.content().organizationId());
     SaltedProposal signed =
         SaltedProposal.create(proposal.content(), proposal.salt(), networkId, identityKey, null);
     return new Attempt(operation, signed, ByteString.EMPTY, result);

@@ -14,7 +14,6 @@ import org.wuhollow.client.internal.routing.PeerCall;
 import org.wuhollow.client.internal.routing.PeerGroup;
 import org.wuhollow.client.internal.routing.RetryingCall;
 import org.wuhollow.client.internal.routing.Topology;
-import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.EndorseResponse;
 import org.wuhollow.protocol.SessionRequest;
@@ -39,13 +38,17 @@ final class CancellationCall extends RetryingCall {
     super(submitter.topology.getLoop());
     this.submitter = submitter;
     this.topology = submitter.topology;
-    Hash networkId = topology.getConfiguration().getNetworkId();
+    configurationNumber = topology.getConfiguration().getNumber();
     for (Attempt attempt : attempts) {
       if (!attempt.isAwaitingCancellationEndorsement) {
         attempt.isAwaitingCancellationEndorsement = true;
-        attemptsByCancellation.put(attempt.createCancellation(networkId), attempt);
+        signCancellation(attempt);
       }
     }
+  }
+
+  private void signCancellation(Attempt attempt) {
+    attemptsByCancellation.put(attempt.createCancellation(topology.getConfiguration()), attempt);
   }
 
   @Override
@@ -54,7 +57,13 @@ final class CancellationCall extends RetryingCall {
     if (attemptsByCancellation.isEmpty()) {
       return null;
     }
-    configurationNumber = topology.getConfiguration().getNumber();
+    if (configurationNumber != topology.getConfiguration().getNumber()) {
+      configurationNumber = topology.getConfiguration().getNumber();
+      // The update can have replaced the admin key.
+      List<Attempt> attempts = List.copyOf(attemptsByCancellation.values());
+      attemptsByCancellation.clear();
+      attempts.forEach(this::signCancellation);
+    }
     splitAtBundleLimits();
     EndorseRequest.Builder request = EndorseRequest.newBuilder();
     for (Attempt cancellation : attemptsByCancellation.keySet()) {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.ParallelMapper;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Proposal;
@@ -41,7 +42,8 @@ final class RoundSigner {
       long checkedHeight,
       long expiryHeight,
       Consumer<SignedRound> consumer) {
-    Hash networkId = topology.getConfiguration().getNetworkId();
+    NetworkConfiguration configuration = topology.getConfiguration();
+    Hash networkId = configuration.getNetworkId();
     int organizationId = topology.getOrganizationId();
     long timestampMs = topology.getLoop().getWallClockMs();
     @Nullable Authorization[] authorizations = new Authorization[operations.size()];
@@ -58,7 +60,7 @@ final class RoundSigner {
               call.createProposal(organizationId, timestampMs, expiryHeight, checkedHeight),
               ByteString.copyFrom(salts, Proposal.SALT_BYTES * index, Proposal.SALT_BYTES),
               networkId,
-              call.identity().signingKey(),
+              call.identity().selectSigningKey(configuration, organizationId),
               authorizations[index]);
         },
         proposals ->
