@@ -16,5 +16,5 @@ suffices if another member submits, and SDK programs would still fail.
 
 **Cost.** `ClientIdentity` is no longer a record. A process that cannot read `next/keys/` is refused until it gets the new key.
 
-**Tests.** `AdminKeyRotationTest`, whose four tests failed before. No test covers the new signature of a timed-out
-transaction's cancellation.
+**Tests.** `AdminKeyRotationTest`, whose four tests failed before. `CallCompletionTest.signsACancellationAgainAfterAnAdminKeyRotation`
+fails if a pending cancellation keeps its signature.

@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 import static org.wuhollow.client.FakeNetwork.createQuery;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.client.internal.engine.DefaultLedgerClient;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.SigningKeyFiles;
 
 /** Calls end correctly whatever other calls, the executor or the configuration do meanwhile. */
 class CallCompletionTest extends SimulatedClientTest {
@@ -81,6 +89,39 @@ class CallCompletionTest extends SimulatedClientTest {
     loop.advanceTime(10_000);
 
     assertThat(ledger.verdicts).hasSize(100);
+  }
+
+  @Test
+  void signsACancellationAgainAfterAnAdminKeyRotation(@TempDir Path path) throws IOException {
+    var directory = OrganizationDirectory.create(path, "member1", Instant.now());
+    ClientIdentity admin = ClientIdentity.load(directory, ClientIdentity.ADMIN_NAME);
+    SigningKey newKey = TestConfigurations.createKey(2_001);
+    SigningKeyFiles.writeKey(
+        directory.getNextFile("keys/1-admin.key"), TestConfigurations.createKey(1_001));
+    SigningKeyFiles.writeKey(directory.getNextFile("keys/2-admin.key"), newKey);
+    network.getPeers(1).forEach(peer -> peer.checksAdminSignatures = true);
+    ledger.setStalled(true);
+    var _ =
+        client.submit(
+            Operation.of(admin, "counter", "increment", Map.of("key", "a"))
+                .withTimeout(Duration.ofSeconds(1)));
+    loop.advanceTime(900);
+    // Invalid endorsements keep the cancellation, with the old key's signature, pending.
+    network.getPeers(1).forEach(peer -> peer.signsWrongly = true);
+    loop.advanceTime(1_000);
+
+    network.changeConfiguration(
+        next ->
+            next.getOrganizationsBuilder(0).setAdminKeys(0, newKey.getVerifyingKey().getBytes()));
+    network.getPeers(1).forEach(peer -> peer.signsWrongly = false);
+    loop.advanceTime(60_000);
+    int proposalCount = network.getPeers(1).stream().mapToInt(peer -> peer.proposalCount).sum();
+    loop.advanceTime(60_000);
+
+    // A refused cancellation is sent again every 2 s.
+    assertThat(network.getPeers(1).stream().mapToInt(peer -> peer.proposalCount).sum())
+        .isGreaterThan(2)
+        .isEqualTo(proposalCount);
   }
 
   @Test

@@ -63,6 +63,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   long queryTransferTimeMs;
   boolean closesSessionOnQuery;
   boolean signsWrongly;
+  boolean checksAdminSignatures;
   boolean alwaysMismatches;
   boolean hasWrongClock;
   boolean lacksOldBlocks;
@@ -266,6 +267,9 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
           outcome.setFailure(createFailure(Failure.Code.UNAUTHORIZED));
         }
       }
+      if (checksAdminSignatures && !isSignedByAdmin(signed, id)) {
+        outcome.setFailure(createFailure(Failure.Code.UNAUTHORIZED));
+      }
       if (outcome.getFailure().getCode() == Failure.Code.KEY_BUSY) {
         announceTurn(id, session);
       }
@@ -298,6 +302,17 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
           .setSignature(key.sign(SignatureDomain.ENDORSEMENT_ROOT, networkId, root));
     }
     return response.build();
+  }
+
+  private boolean isSignedByAdmin(SignedProposal signed, Hash id) {
+    int organizationId = Proposal.decode(signed.getProposal()).organizationId();
+    return VerifyingKey.fromBytes(
+            ledger.configuration.findOrganization(organizationId).getAdminKeys(0))
+        .verify(
+            SignatureDomain.PROPOSAL,
+            ledger.configuration.getNetworkId(),
+            id,
+            signed.getSignature());
   }
 
   private void announceTurn(Hash id, Session session) {
