@@ -2,6 +2,7 @@ package org.wuhollow.cli.command;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.wuhollow.governance.NetworkInstaller;
 import org.wuhollow.governance.ProposalFile;
 import org.wuhollow.governance.UpdateProposal;
 import org.wuhollow.governance.UpdateSubmitter;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.transport.SigningKeyFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -82,7 +84,14 @@ final class ConfigCommand {
     Member member = clientOptions.loadMember();
     UpdateSubmitter.Result result = new UpdateSubmitter(member).submitProposal(proposal);
     List<String> effects =
-        new NetworkInstaller(member).installConfiguration(result.configuration());
+        new ArrayList<>(new NetworkInstaller(member).installConfiguration(result.configuration()));
+    for (NodeDefinition node : proposal.base().listAllNodes()) {
+      String owner = proposal.base().getOrganizationName(node.getOrganizationId());
+      if (!owner.equals(member.getName())
+          && result.configuration().findNode(node.getName()) == null) {
+        effects.add(node.getName() + " is not in the configuration; " + owner + " can stop it");
+      }
+    }
     long number = proposal.getNext().getNumber();
     output.printResult(
         Map.of("configuration", number, "height", result.height(), "effects", effects),

@@ -217,7 +217,10 @@ class GovernanceTest {
 
   private static void removeOrdererAndOrganization(Consortium consortium, DepositLoad load)
       throws Exception {
-    consortium.applyChange("remove-node cedar-orderer2", "alder", "birch");
+    String removal = consortium.proposeChange("alder", "remove-node cedar-orderer2");
+    consortium.collectSignatures("alder", removal, "alder", "birch");
+    assertThat(consortium.submitProposal("alder", removal).assertSuccess().output())
+        .contains("cedar-orderer2 is not in the configuration; cedar can stop it");
     load.assertProgress("removal of an orderer");
     String change = consortium.proposeChange("alder", "remove-organization cedar");
     consortium.collectSignatures("alder", change, "alder", "cedar");
