@@ -316,6 +316,30 @@ test("expired offers and credits and overdue loans are not shown as open", async
   await page.close();
 });
 
+test("a presented credit past its expiry is shown as expired", async () => {
+  const page = await signIn("trader1");
+  await page.route("**/reports/credits*", async (route) => {
+    const json: { rows: object[] } = await (await route.fetch()).json();
+    const rows = json.rows.map((row) => ({ ...row, status: "presented" }));
+    await route.fulfill({ json: { ...json, rows } });
+  });
+  await page.clock.setSystemTime("2099-06-02T00:00Z");
+  await openPage(page, "Letters of credit");
+  await waitForText(page, "Reclaim", "C1");
+  assert.match(await findRow(page, "C1").innerText(), /expired/i);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.close();
+});
+
+test("payments between banks follow the party filter", async () => {
+  const page = await signIn("bank1");
+  await openPage(page, "Accounts");
+  await waitForText(page, "Limit per payment");
+  await applyFilters(page, { party: "shipper1" });
+  await waitForText(page, "The party has no correspondent bank.");
+  await page.close();
+});
+
 test("a receipt and a deposit are corrected with their owner's approval", async () => {
   await searchFor(clerk, "warehouse1/6");
   await clickButton(clerk, "Correct");

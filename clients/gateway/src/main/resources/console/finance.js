@@ -51,7 +51,7 @@ export async function renderAccounts(context) {
     ],
   ];
   const loadCorrespondents = createLoader(
-    { path: "reports/correspondents", filters: getFilters(context, {}) },
+    { path: "reports/correspondents", filters: getFilters(context, { party: filters.party }) },
     context.signal,
   );
   return [
@@ -74,7 +74,7 @@ export async function renderAccounts(context) {
             await createPagedTable(
               CORRESPONDENT_COLUMNS,
               loadCorrespondents,
-              "There is no correspondent bank.",
+              "The party has no correspondent bank.",
             ),
           ),
         ]
@@ -197,7 +197,8 @@ export async function renderCredits(context) {
       "Status",
       (credit) =>
         createBadge(
-          ["requested", "open"].includes(credit.status) && hasPassed(credit.expires, context.timeMs)
+          ["requested", "open", "presented"].includes(credit.status) &&
+            hasPassed(credit.expires, context.timeMs)
             ? "expired"
             : credit.status,
         ),
