@@ -37,6 +37,7 @@ public final class NetworkConfiguration {
       SignedConfigurationUpdate update,
       long membersVersion,
       int earlierMaxTransactionBytes,
+      int highestMaxTransactionBytes,
       @Nullable UpdateLink previous) {}
 
   private final Genesis genesis;
@@ -140,6 +141,7 @@ public final class NetworkConfiguration {
             getRulesVersion() < 3
                 ? 0
                 : Math.max(getEarlierMaxTransactionBytes(), getLimits().getMaxTransactionBytes()),
+            getHighestMaxTransactionBytes(),
             lastUpdate));
   }
 
@@ -320,6 +322,23 @@ public final class NetworkConfiguration {
   /** Returns the size limit of a batch or block, which any one bundle and its framing satisfy. */
   public int getMaxBlockBytes(long transactionCount) {
     return Math.max(getLimits().getMaxBlockBytes(), 2 * getMaxBundleBytes(transactionCount));
+  }
+
+  /**
+   * Returns the size limit of a proposal for the look-up of its reference, whose holder can have
+   * committed under a higher limit. A request is bounded like a bundle.
+   */
+  public int getMaxRepeatBytes() {
+    return Math.max(
+        getLimits().getMaxTransactionBytes(),
+        Math.min(getHighestMaxTransactionBytes(), getMaxBundleBytes(1) / 2));
+  }
+
+  /** Returns the highest limit of this or an earlier configuration, of any rules version. */
+  private int getHighestMaxTransactionBytes() {
+    return Math.max(
+        getLimits().getMaxTransactionBytes(),
+        lastUpdate == null ? 0 : lastUpdate.highestMaxTransactionBytes());
   }
 
   /** Returns the highest limit of an earlier configuration of rules version 3 or later, or 0. */

@@ -104,11 +104,20 @@ final class CallBatch {
 
   private Call decodeCall(int index) {
     ByteString bytes = proposals.get(index).getProposal();
+    NetworkConfiguration configuration = snapshot.getConfiguration();
+    boolean isCancellation = proposals.get(index).getIsCancellation();
+    boolean fitsEarlierLimit =
+        isCancellation
+            ? bytes.size() < configuration.getMaxBundleBytes(1)
+            : bytes.size() <= configuration.getMaxRepeatBytes();
     Proposal proposal =
-        proposals.get(index).getIsCancellation()
-                && bytes.size() < snapshot.getConfiguration().getMaxBundleBytes(1)
+        fitsEarlierLimit
             ? FunctionRunner.decodeProposal(bytes)
-            : FunctionRunner.decodeProposal(bytes, snapshot.getConfiguration());
+            : FunctionRunner.decodeProposal(bytes, configuration);
+    // Endorser checks a proposal with a reference after the look-up of its holder.
+    if (!isCancellation && proposal.reference().isEmpty()) {
+      FunctionRunner.checkProposalSize(bytes, configuration);
+    }
     return new Call(proposal, snapshot);
   }
 }

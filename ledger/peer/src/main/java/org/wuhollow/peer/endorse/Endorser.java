@@ -166,6 +166,7 @@ public final class Endorser {
                   id.toByteString(),
                   signed.getSignature());
       checkReference(proposal);
+      FunctionRunner.checkProposalSize(signed.getProposal(), configuration);
       EncodedResult encoded;
       try {
         encoded = computeResult(signed, call, id, creator);

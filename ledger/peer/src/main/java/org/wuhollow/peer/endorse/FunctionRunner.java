@@ -45,13 +45,17 @@ public final class FunctionRunner {
   }
 
   static Proposal decodeProposal(ByteString bytes, NetworkConfiguration configuration) {
+    checkProposalSize(bytes, configuration);
+    return decodeProposal(bytes);
+  }
+
+  static void checkProposalSize(ByteString bytes, NetworkConfiguration configuration) {
     int maxBytes = configuration.getLimits().getMaxTransactionBytes();
     if (bytes.size() > maxBytes) {
       throw new RequestFailure(
           Failure.Code.INVALID_REQUEST,
           "the request has " + bytes.size() + " bytes; max_transaction_bytes is " + maxBytes);
     }
-    return decodeProposal(bytes);
   }
 
   static Proposal decodeProposal(ByteString bytes) {

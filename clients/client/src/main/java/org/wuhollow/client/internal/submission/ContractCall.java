@@ -111,7 +111,7 @@ public record ContractCall(
         encodeArguments(contract.getFunctions(functionId), names.arguments());
     ContractCall call =
         new ContractCall(identity, contract.getId(), functionId, arguments, reference);
-    call.checkLimits(configuration.getLimits());
+    call.checkLimits(configuration);
     return call;
   }
 
@@ -158,8 +158,11 @@ public record ContractCall(
     return reference;
   }
 
-  private void checkLimits(Limits limits) {
-    if (countValueBytes() > limits.getMaxTransactionBytes()) {
+  private void checkLimits(NetworkConfiguration configuration) {
+    Limits limits = configuration.getLimits();
+    int maxBytes =
+        reference.isEmpty() ? limits.getMaxTransactionBytes() : configuration.getMaxRepeatBytes();
+    if (countValueBytes() > maxBytes) {
       throw createError(
           "the arguments have %d bytes; max_transaction_bytes is %d",
           countValueBytes(), limits.getMaxTransactionBytes());
