@@ -511,7 +511,8 @@ class SessionServiceTest {
     }
     // Like the SDK, the client repeats the queries that the peer has deferred.
     for (int count = 0; count < requestCount && answerCount < requestCount * queryCount; count++) {
-      call.write(requestFactory.apply(queryCount));
+      int deferredCount = requestCount * queryCount - answerCount;
+      call.write(requestFactory.apply(Math.min(queryCount, deferredCount)));
       answerCount += countAnswers(call.read());
     }
     assertThat(answerCount).isEqualTo(requestCount * queryCount);
