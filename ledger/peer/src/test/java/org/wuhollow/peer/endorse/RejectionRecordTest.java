@@ -35,6 +35,7 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * The endorser's record of a rejection, as the peer's and the audit's validators judge it later.
@@ -130,6 +131,18 @@ class RejectionRecordTest {
             REJECTED,
             REJECTED,
             REJECTED);
+  }
+
+  @Test
+  @ExpectedFailure("a contended rejection records no condition on a key's presence")
+  void contendedRejectionDependsOnThePresenceThatALookupFound() throws Exception {
+    assertThat(
+            ledger.commit(
+                createTransaction().addDelete("open/balance"),
+                endorseLookup(keys -> keys.containsKey("open/balance")),
+                endorseLookup(keys -> keys.findFirstKey("open/b", ""))))
+        .startsWith(VALID)
+        .doesNotContain(REJECTED);
   }
 
   @Test
