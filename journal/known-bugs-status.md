@@ -117,6 +117,11 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | Commands: `member renew` without the signing key; a truncated `node.log` | Fixed | [bug-renewal-without-signing-key](bug-renewal-without-signing-key.md), [bug-truncated-node-log](bug-truncated-node-log.md) |
 | A contended rejection that branches on a failed delta's value is false | Fixed | [bug-rejection-branches-on-delta-value](bug-rejection-branches-on-delta-value.md) |
 | Console: a member without its role; a cleared filter | Fixed | [bug-console-member-fields](bug-console-member-fields.md) |
+| Console: the Party filter of correspondents; an expired presentation | Fixed | [bug-console-correspondents-and-expired-credit](bug-console-correspondents-and-expired-credit.md) |
+| H16: admin tokens get 403 after a rotation | Fixed | [bug-rotation-refuses-admin-tokens](bug-rotation-refuses-admin-tokens.md) |
+| A repeat is refused after a lowered limit | Fixed | [bug-repeat-exceeds-lowered-limit](bug-repeat-exceeds-lowered-limit.md) |
+| `config submit` omits removed nodes | Fixed | [bug-submit-omits-removed-nodes](bug-submit-omits-removed-nodes.md) |
+| A contended rejection outlives a deleted key | Open | [bug-rejection-outlives-deleted-key](bug-rejection-outlives-deleted-key.md) |
 | A transaction fails for 10 s after a peer's kill | One possible cause is fixed | [bug-operation-waits-for-one-witness](bug-operation-waits-for-one-witness.md) |
 | A start deletes a reference run with a damaged page | Fixed | [bug-damaged-reference-run-is-deleted](bug-damaged-reference-run-is-deleted.md) |
 | A peer commits blocks that contradict an earlier head | Fixed | [bug-earlier-head-is-not-compared](bug-earlier-head-is-not-compared.md) |

@@ -20,5 +20,6 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and an upgrade with a grain JAR, an offline archive or a full disk.
 
 ## Clients and contracts
-- In the console, "Payments between banks" ignores the Party filter, and a presented credit past its expiry has no `expired` badge.
+- Seen: 13 rejections that scan a hot key ended as not settled. The endorser claims turns for a record's keys, but not for its ranges.
+- `RejectionRecords.createRecord` truncates a message without a marker near the size limit, which could cut a quoted amount.
 - Seen: a rival's flood of rejected calls cut a holder's rate on one receipt from 28 to 6 a second.
