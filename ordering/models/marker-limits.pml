@@ -8,8 +8,7 @@
  *
  * Of the OTHERS, which are members with all their nodes, VOTE_MEMBERS run during the vote and
  * START_MEMBERS at the start, and LIARS deny the vote. Its own peers show the vote, except with
- * OWN_PEERS_MISS_VOTE: they were down, or were restored with it, or are empty. Or they ran
- * throughout and were cut off from it, which they cannot tell from its crash.
+ * OWN_PEERS_MISS_VOTE: they were down, or were restored with it, or are empty.
  */
 #include "common.pml"
 

@@ -13,9 +13,7 @@
  * which are orderers. In each of the last two groups, LIARS further holders acknowledge every marker
  * and then deny it. With RESTORED_PEERS, its own peers return to any earlier marker. With
  * REQUIRE_FOREIGN, as under raft, their markers alone release no vote. With ENTRY_STATE, its own
- * peers were replaced when that state began. With COMPLETE_MARKERS, an own peer notes in memory that
- * its marker came from an orderer that had caught up. A start with such answers needs only
- * FOREIGN_WRITES foreign peers, and a vote that bypasses the own peers needs FOREIGN_READS.
+ * peers were replaced when that state began.
  *
  * Two reductions omit no behavior. Each request is sent to all holders as soon as it may be, since
  * it need never arrive. And the holders of a group are interchangeable, so they are kept sorted.
@@ -23,7 +21,7 @@
  * Parameters: PEERS, OTHERS, LIARS, RECORDERS, READERS, MAX_STATE (at most 3); optionally
  * FOREIGN_PEERS, FOREIGN_WRITES and FOREIGN_READS; and ENTRY_STATE, ENTRY_WRITES and ENTRY_READS.
  * Mutations: NO_GATE, EMPTY_PEER_ANSWERS, EARLY_WRITE, NO_INITIAL_MARKER, MARK_LEARNED_STATE,
- * NO_TOKEN, NO_ENTRY_WAIT, SMALL_BYPASS, DURABLE_COMPLETENESS, COMPLETE_DURING_CATCH_UP.
+ * NO_TOKEN, NO_ENTRY_WAIT.
  */
 #include "common.pml"
 #define WRITE_QUORUM ((PEERS + 1) / 2)
@@ -38,13 +36,8 @@
 #define PEER_COUNT(set) SIZE((set) & (BIT(PEERS) - 1))
 #define FOREIGN_COUNT(set) (SIZE(((set) & (BIT(ALL_PEERS) - 1)) >> PEERS) + LIARS)
 #define ORDERER_COUNT(set) (SIZE((set) >> ALL_PEERS) + LIARS)
-#if defined(COMPLETE_MARKERS) && !defined(SMALL_BYPASS)
-#define BYPASS_WRITES FOREIGN_READS
-#else
-#define BYPASS_WRITES FOREIGN_WRITES
-#endif
 #define HAS_FALLBACK_MARKERS \
-    (FOREIGN_COUNT(markedAt) >= BYPASS_WRITES || ORDERER_COUNT(markedAt) >= RECORDERS)
+    (FOREIGN_COUNT(markedAt) >= FOREIGN_WRITES || ORDERER_COUNT(markedAt) >= RECORDERS)
 #if defined(ENTRY_STATE) && !defined(NO_ENTRY_WAIT)
 #define IS_ENTRY_RECORDED (disk < ENTRY_STATE || \
     FOREIGN_COUNT(enteredAt) >= ENTRY_WRITES || ORDERER_COUNT(enteredAt) >= RECORDERS)
@@ -52,8 +45,7 @@
 #define IS_ENTRY_RECORDED true
 #endif
 #ifdef REQUIRE_FOREIGN
-#define IS_MARKED (HAS_FALLBACK_MARKERS || \
-    (PEER_COUNT(markedAt) >= WRITE_QUORUM && FOREIGN_COUNT(markedAt) >= FOREIGN_WRITES))
+#define IS_MARKED HAS_FALLBACK_MARKERS
 #else
 #define IS_MARKED \
     ((PEER_COUNT(markedAt) >= WRITE_QUORUM && IS_ENTRY_RECORDED) || HAS_FALLBACK_MARKERS)
@@ -80,21 +72,7 @@
 #else
 #define IS_ENDED_BY_LOSS(i) true
 #endif
-#ifdef COMPLETE_MARKERS
-#define NOTES_COMPLETENESS(i) (i < PEERS)
-#else
-#define NOTES_COMPLETENESS(i) false
-#endif
-#ifdef COMPLETE_DURING_CATCH_UP
-#define IS_COMPLETE(request) true
-#else
-#define IS_COMPLETE(request) (INITIAL_OF(request) == STATE_OF(request))
-#endif
-/* Requests up to this state can change nothing at the holder any more. */
-#define OBSOLETE_STATE(i) (NOTES_COMPLETENESS(i) && marker[i] > 0 && !HAS(completeAt, i) -> \
-    marker[i] - 1 : marker[i])
-#define SORT_KEY(i) (written[i] * 256 + HAS(completeAt, i) * 128 + HAS(completeHolders, i) * 64 + \
-    marker[i] * 16 + HAS(markedAt, i) * 8 + \
+#define SORT_KEY(i) (written[i] * 64 + marker[i] * 16 + HAS(markedAt, i) * 8 + \
     HAS(coveringHolders, i) * 4 + HAS(enteredAt, i) * 2 + HAS(earlierHolders, i))
 #define SWAP_BITS(set) set = set ^ (HAS(set, i) == HAS(set, i - 1) -> 0 : 3 << (i - 1))
 #define SWAP_ELEMENTS(array) swapped = array[i]; array[i] = array[i - 1]; array[i - 1] = swapped
@@ -109,16 +87,15 @@ byte markedAt;             /* holders that acknowledged the current state to thi
 byte enteredAt;            /* those that acknowledged any state from ENTRY_STATE on */
 byte coveringHolders;      /* the answers since the start */
 byte earlierHolders;       /* those of them with a marker below ENTRY_STATE */
-byte completeHolders;      /* those of them with a complete marker */
-byte completeAt;           /* own peers whose running process received their marker as complete */
 
 inline start_voting() {
-  isVoting = true; coveringHolders = 0; earlierHolders = 0; completeHolders = 0
+  isVoting = true; coveringHolders = 0; earlierHolders = 0
 }
 
 inline send_requests() {
   for (i : 0 .. HOLDERS - 1) {
-    written[i] = written[i] & ~(IS_ENDED_BY_LOSS(i) -> BIT(OBSOLETE_STATE(i) * MAX_STATE) - 1 : 0);
+    /* A request that can change nothing any more is dropped. */
+    written[i] = written[i] & ~(IS_ENDED_BY_LOSS(i) -> BIT(marker[i] * MAX_STATE) - 1 : 0);
     written[i] = written[i] | (MAY_WRITE -> BIT(CURRENT_REQUEST) : 0);
     assert(!isIntact || marker[i] <= disk)
   }
@@ -132,7 +109,6 @@ inline sort_holders() {
      SWAP_ELEMENTS(marker); SWAP_ELEMENTS(written);
      SWAP_BITS(markedAt); SWAP_BITS(enteredAt);
      SWAP_BITS(coveringHolders); SWAP_BITS(earlierHolders);
-     SWAP_BITS(completeAt); SWAP_BITS(completeHolders);
      i--
   :: else -> i++
   od
@@ -155,16 +131,14 @@ end:
        :: select(choice : 1 .. disk); /* Restart. */
           isIntact = isIntact && choice == disk;
           disk = choice; isVoting = false; learned = 0;
-          markedAt = 0; enteredAt = 0; coveringHolders = 0; earlierHolders = 0; completeHolders = 0
+          markedAt = 0; enteredAt = 0; coveringHolders = 0; earlierHolders = 0
        :: /* The rejoin rule teaches all that matters. */
           !isVoting -> learned = (sent > disk -> sent : 0); start_voting()
        :: /* It can also teach what was decided without this orderer. */
           !isVoting && disk < MAX_STATE -> learned = MAX_STATE; start_voting()
        :: /* Vouch. */
           !isVoting && PEER_COUNT(coveringHolders) >= READ_QUORUM &&
-          (FOREIGN_COUNT(coveringHolders) >= FOREIGN_READS ||
-           (completeHolders != 0 && PEER_COUNT(completeHolders) >= READ_QUORUM &&
-            FOREIGN_COUNT(coveringHolders) >= FOREIGN_WRITES)) &&
+          FOREIGN_COUNT(coveringHolders) >= FOREIGN_READS &&
           ORDERER_COUNT(coveringHolders) >= READERS ->
           assert(disk >= sent); start_voting()
 #ifdef ENTRY_STATE
@@ -179,10 +153,7 @@ end:
              if
              :: HAS(written[i], choice) -> /* A request arrives. */
                 isIntact = isIntact && (marker[i] != 0 || INITIAL_OF(choice) == STATE_OF(choice));
-                completeAt = completeAt & ~(STATE_OF(choice) > marker[i] -> BIT(i) : 0);
                 marker[i] = (marker[i] == 0 -> INITIAL_OF(choice) : MAX(marker[i], STATE_OF(choice)));
-                completeAt = completeAt | (NOTES_COMPLETENESS(i) && IS_COMPLETE(choice) &&
-                    STATE_OF(choice) == marker[i] -> BIT(i) : 0);
                 markedAt = markedAt | (isVoting && STATE_OF(choice) == disk -> BIT(i) : 0);
 #ifdef ENTRY_STATE
                 enteredAt = enteredAt | (disk >= ENTRY_STATE -> markedAt : 0)
@@ -190,15 +161,11 @@ end:
              :: else
              fi
           :: /* The holder loses its disk. A peer's connections, and an orderer's token, end with it. */
-             marker[i] = 0; completeAt = completeAt & ~BIT(i);
+             marker[i] = 0;
              written[i] = (IS_ENDED_BY_LOSS(i) -> 0 : written[i])
 #ifdef RESTORED_PEERS
-          :: i < PEERS && marker[i] > 1 -> marker[i]--; written[i] = 0;
-#ifndef DURABLE_COMPLETENESS
-             completeAt = completeAt & ~BIT(i)
+          :: i < PEERS && marker[i] > 1 -> marker[i]--; written[i] = 0
 #endif
-#endif
-          :: HAS(completeAt, i) -> completeAt = completeAt & ~BIT(i); written[i] = 0 /* It restarts. */
 #ifdef EMPTY_PEER_ANSWERS
           :: !isVoting && marker[i] <= disk ->
 #else
@@ -207,7 +174,6 @@ end:
 #ifdef ENTRY_STATE
              earlierHolders = earlierHolders | (marker[i] < ENTRY_STATE -> BIT(i) : 0);
 #endif
-             completeHolders = completeHolders | (completeAt & BIT(i));
              coveringHolders = coveringHolders | BIT(i)
           fi
        fi;

@@ -82,7 +82,7 @@ class ProvisionalMarkerTest {
   /** The vote has its foreign markers at one peer that then stops, and one that loses its disk. */
   private void forgetVoteAndResumeInEndedEpoch() {
     InMemoryFileSystem ordererImage = cluster.disks.get(1).copy();
-    OptionalMarker peerImage = markersByPeer.get(OWN_PEER_ID).toBuilder().clearIsComplete().build();
+    OptionalMarker peerImage = markersByPeer.get(OWN_PEER_ID);
     addPeer();
     stoppedPeerIds = Set.of(103, 104);
     cluster.filter = (_, _, message) -> !message.hasSuspensionRequest();

@@ -346,51 +346,6 @@ final class OrdererFaultTest {
     cluster.invokeGrain("bank1", "open_account owner=trader1 account=test").assertSuccess();
   }
 
-  @Test
-  void ownPeersConfirmARestartWithoutOneOfThreeRaftMembersUnlessTheyRestartedToo()
-      throws Exception {
-    cluster = new TestCluster(directory.resolve("cluster"));
-    cluster
-        .startCluster(
-            "--ordering", "raft", "--orgs", "3", "--orderers", "3", "--peers-per-org", "2")
-        .assertSuccess();
-    List<String> present = List.of("orderer1", "orderer2");
-    waitUntilMarkersAreActive(present);
-    cluster.getProcesses().killNodes(List.of("orderer3", "bank1-peer1", "bank1-peer2"));
-    cluster.getProcesses().killNodes(List.of("orderer1"));
-
-    startAndWaitUntilReady(present);
-
-    String file = directory.resolve("update").toString();
-    cluster
-        .runCommand("config propose limits --as trader1 block_timeout_ms=31 --out", file)
-        .assertSuccess();
-    for (String name : List.of("trader1", "warehouse1", "bank1")) {
-      cluster.runCommand("config sign --as " + name, file).assertSuccess();
-    }
-    cluster.runCommand("config submit --as trader1", file).assertSuccess();
-    waitForReport(
-        "orderer1",
-        "the update",
-        report ->
-            report.details().path("configuration_number").asInt() == 1
-                && report.state() == NodeReport.State.READY);
-
-    List<String> memberNodes = List.of("orderer1", "trader1-peer1", "trader1-peer2");
-    cluster.getProcesses().killNodes(memberNodes);
-    cluster.getProcesses().startNodes(memberNodes);
-    waitForReport(
-        "orderer1",
-        "a wait for the markers of bank1",
-        report ->
-            report.details().path("wait_reason").asText().equals("marker_peers")
-                && report
-                    .details()
-                    .path("waiting_for_peers")
-                    .valueStream()
-                    .allMatch(name -> name.asText().startsWith("bank1-")));
-  }
-
   private void waitUntilMarkersAreActive(List<String> names) throws Exception {
     for (String name : names) {
       waitForReport(

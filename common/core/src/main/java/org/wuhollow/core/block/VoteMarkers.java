@@ -47,12 +47,7 @@ public final class VoteMarkers {
             marker.toBuilder()
                 .setIsProvisional(isProvisional)
                 .setUnknownFields(UnknownFieldSet.getDefaultInstance()))
-        .setIsComplete(isComplete(request, marker) || isComplete(stored, marker))
         .build();
-  }
-
-  private static boolean isComplete(OptionalMarker source, VoteMarker marker) {
-    return source.getIsComplete() && covers(source.getMarker(), marker);
   }
 
   /** Returns whether {@code stored} covers all that its holder acknowledged up to {@code epoch}. */

@@ -12,8 +12,7 @@ import org.wuhollow.storage.FileSystem;
 
 /**
  * One orderer's marker: five 64-bit numbers and a CRC-32C, overwritten with one fsync. Damage
- * leaves no marker. That is safe, whereas falling back to the previous one would not be. Whether
- * the marker is complete stays in memory, so that no copy of the file can claim it.
+ * leaves no marker. That is safe, whereas falling back to the previous one would not be.
  */
 final class MarkerFile implements AutoCloseable {
   private static final int FILE_BYTES = 5 * Long.BYTES + Integer.BYTES;

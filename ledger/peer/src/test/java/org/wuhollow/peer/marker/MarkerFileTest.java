@@ -56,21 +56,6 @@ class MarkerFileTest {
   }
 
   @Test
-  void markerIsCompleteOnlyInTheProcessThatReceivedItAsComplete() throws IOException {
-    OptionalMarker complete = createMarker(0, 3, 3, 7).toBuilder().setIsComplete(true).build();
-    exchangeAndCrash(complete);
-
-    try (var file = new MarkerFile(disk, DIRECTORY, 1)) {
-      assertThat(file.exchangeMarker(NONE)).isEqualTo(createMarker(0, 3, 3, 7));
-      assertThat(file.exchangeMarker(complete)).isEqualTo(complete);
-      assertThat(file.exchangeMarker(createMarker(0, 3, 3, 6))).isEqualTo(complete);
-      assertThat(file.exchangeMarker(NONE)).isEqualTo(complete);
-      assertThat(file.exchangeMarker(createMarker(0, 4, 3, 7)).getIsComplete()).isFalse();
-      assertThat(file.exchangeMarker(complete).getIsComplete()).isFalse();
-    }
-  }
-
-  @Test
   void firstMarkerStaysProvisionalUntilItsOrdererHasCaughtUp() throws IOException {
     OptionalMarker.Builder provisional = createMarker(2, 3, 3, 7).toBuilder();
     provisional.getMarkerBuilder().setIsProvisional(true);

@@ -14,7 +14,7 @@ import org.wuhollow.protocol.replication.VoteMarker;
 record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalMarker> answers) {
   /** Returns whether the state covers every vote that this orderer has sent. */
   boolean isDiskCurrent() {
-    return coversPeerMarkers() && selectReadQuorums().hasReadQuorum(this::coversMarker);
+    return coversPeerMarkers() && quorums.hasReadQuorum(this::coversMarker);
   }
 
   /** Returns whether this orderer has sent no vote since {@code change}, and so forgot none. */
@@ -25,7 +25,7 @@ record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalM
   boolean coversPeerMarkers() {
     return quorums.hasHolders()
         && !isRefutedByOwnPeer()
-        && selectReadQuorums().hasPeerReadQuorum(this::coversMarker);
+        && quorums.hasPeerReadQuorum(this::coversMarker);
   }
 
   /**
@@ -34,7 +34,7 @@ record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalM
    */
   boolean isUnrefuted(boolean isNewNetwork) {
     return (isNewNetwork ? !isRefutedByOwnPeer() : coversPeerMarkers())
-        && selectReadQuorums().hasReadQuorum(id -> answers.containsKey(id) && !hasLaterMarker(id));
+        && quorums.hasReadQuorum(id -> answers.containsKey(id) && !hasLaterMarker(id));
   }
 
   List<Integer> listRefutingHolderIds() {
@@ -43,17 +43,6 @@ record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalM
 
   List<Integer> listSilentPeerIds() {
     return quorums.listPeerIds().stream().filter(id -> !answers.containsKey(id)).toList();
-  }
-
-  private MarkerQuorums selectReadQuorums() {
-    return quorums.ownPeers().hasReadQuorum(this::hasCompleteMarker)
-        ? quorums.trustOwnPeers()
-        : quorums;
-  }
-
-  private boolean hasCompleteMarker(int peerId) {
-    OptionalMarker answer = getAnswer(peerId);
-    return answer.getIsComplete() && answer.getMarker().getEpoch() == state.getEpoch();
   }
 
   /** One peer of another organization must not be able to prevent a restart. */

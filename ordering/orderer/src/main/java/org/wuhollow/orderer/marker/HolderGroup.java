@@ -22,13 +22,11 @@ record HolderGroup(List<Integer> peerIds, int writeCount, int readCount) {
         : new HolderGroup(peerIds, writeCount, peerIds.size() - absentCount);
   }
 
+  /** Exchanges the counts if a write then needs fewer peers. The quorums intersect as before. */
   HolderGroup minimizeWriteCount() {
-    return peerIds.isEmpty() || writeCount <= readCount ? this : swapCounts();
-  }
-
-  /** The quorums of the result intersect as before. */
-  HolderGroup swapCounts() {
-    return new HolderGroup(peerIds, /* writeCount= */ readCount, /* readCount= */ writeCount);
+    return peerIds.isEmpty() || writeCount <= readCount
+        ? this
+        : new HolderGroup(peerIds, /* writeCount= */ readCount, /* readCount= */ writeCount);
   }
 
   boolean hasWriteQuorum(Predicate<Integer> containsPeerId) {

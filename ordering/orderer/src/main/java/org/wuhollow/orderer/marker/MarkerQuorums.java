@@ -16,8 +16,6 @@ import org.wuhollow.protocol.NodeDefinition;
  *
  * @param ownPeers peers of the orderer's organization; for a single orderer, of any organization
  * @param foreignPeers peers of other organizations, which are not restored together with it
- * @param bypassPeers the same peers, with the counts for a vote that bypasses {@code ownPeers}, and
- *     for a start at which {@code ownPeers} show all other votes
  * @param requiresForeignMarkers whether a vote waits for {@code foreignPeers} while {@code
  *     ownPeers} answer
  * @param recorderCount other orderers whose markers release a vote during a suspension
@@ -26,14 +24,12 @@ import org.wuhollow.protocol.NodeDefinition;
 record MarkerQuorums(
     HolderGroup ownPeers,
     HolderGroup foreignPeers,
-    HolderGroup bypassPeers,
     boolean requiresForeignMarkers,
     List<Integer> otherOrdererIds,
     int recorderCount,
     int readerCount) {
   static final MarkerQuorums NONE =
-      new MarkerQuorums(
-          HolderGroup.EMPTY, HolderGroup.EMPTY, HolderGroup.EMPTY, false, List.of(), 0, 0);
+      new MarkerQuorums(HolderGroup.EMPTY, HolderGroup.EMPTY, false, List.of(), 0, 0);
 
   private static final int MAX_PEERS_PER_ORGANIZATION = 4;
   private static final int MAX_SINGLE_ORDERER_HOLDERS = 8;
@@ -53,13 +49,7 @@ record MarkerQuorums(
             .toList();
     if (otherIds.isEmpty()) {
       return new MarkerQuorums(
-          selectSingleOrdererHolders(configuration),
-          HolderGroup.EMPTY,
-          HolderGroup.EMPTY,
-          false,
-          otherIds,
-          0,
-          0);
+          selectSingleOrdererHolders(configuration), HolderGroup.EMPTY, false, otherIds, 0, 0);
     }
     if (self == null || configuration.getPeers().isEmpty()) {
       return NONE;
@@ -75,40 +65,24 @@ record MarkerQuorums(
     int intersectingCount =
         otherIds.size() - restOfQuorum + configuration.getHeaderSignatureThreshold();
     if (ownPeerIds.isEmpty()) {
-      HolderGroup holders =
+      return new MarkerQuorums(
+          HolderGroup.UNUSED,
           hasForeignPeers
               ? foreignPeers.minimizeWriteCount()
-              : selectSingleOrdererHolders(configuration);
-      return new MarkerQuorums(
-          HolderGroup.UNUSED, holders, holders, true, otherIds, intersectingCount, restOfQuorum);
+              : selectSingleOrdererHolders(configuration),
+          true,
+          otherIds,
+          intersectingCount,
+          restOfQuorum);
     }
     return new MarkerQuorums(
         HolderGroup.create(ownPeerIds, (ownPeerIds.size() - 1) / 2, 0),
         foreignPeers,
-        // With a single own peer, its outage would stop a bare quorum.
-        ownPeerIds.size() > 1 && needsAbsentMemberAtStart(configuration, foreignPeers)
-            ? foreignPeers.swapCounts()
-            : foreignPeers,
         // Under bft, an orderer that is restored together with its peers is one of the f liars.
         !configuration.isByzantine() && hasForeignPeers,
         otherIds,
         intersectingCount,
         restOfQuorum);
-  }
-
-  /**
-   * Returns whether {@code foreignPeers} has one peer of each other member, and a raft orderer can
-   * vote but not start without half of them.
-   */
-  private static boolean needsAbsentMemberAtStart(
-      NetworkConfiguration configuration, HolderGroup foreignPeers) {
-    long memberCount =
-        configuration.getPeers().stream().map(NodeDefinition::getOrganizationId).distinct().count();
-    int peerCount = foreignPeers.peerIds().size();
-    return !configuration.isByzantine()
-        && peerCount == memberCount - 1
-        && peerCount == 2 * foreignPeers.writeCount()
-        && foreignPeers.writeCount() <= configuration.getMaxFaultyOrderers();
   }
 
   /** Takes up to two peers of each organization, so that no member's outage stops the orderer. */
@@ -244,18 +218,6 @@ record MarkerQuorums(
         .toList();
   }
 
-  /** Returns the quorums for a start at which {@code ownPeers} cannot have been restored. */
-  MarkerQuorums trustOwnPeers() {
-    return new MarkerQuorums(
-        ownPeers,
-        bypassPeers,
-        bypassPeers,
-        requiresForeignMarkers,
-        otherOrdererIds,
-        recorderCount,
-        readerCount);
-  }
-
   boolean hasHolders() {
     return !ownPeers.peerIds().isEmpty() || !foreignPeers.peerIds().isEmpty();
   }
@@ -286,7 +248,7 @@ record MarkerQuorums(
 
   /** Returns whether the given holders release a vote during a suspension. */
   boolean hasFallbackWriteQuorum(Predicate<Integer> containsHolderId) {
-    return bypassPeers.hasWriteQuorum(containsHolderId)
+    return foreignPeers.hasWriteQuorum(containsHolderId)
         || getOtherOrderers().hasWriteQuorum(containsHolderId);
   }
 

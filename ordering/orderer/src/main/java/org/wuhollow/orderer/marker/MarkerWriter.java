@@ -145,10 +145,7 @@ final class MarkerWriter {
           || !quorums.otherOrdererIds().contains(peerId)
           || !hasConfirmedMarker(peerId)) {
         peer.sent = written;
-        request
-            .setMarker(written)
-            .setInitialMarker(learnedState)
-            .setIsComplete(VoteMarkers.covers(written, learnedState));
+        request.setMarker(written).setInitialMarker(learnedState);
       }
       client.exchangeMarker(
           peerId,
