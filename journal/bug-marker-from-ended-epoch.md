@@ -26,7 +26,8 @@ X can also rejoin the ended epoch through the other orderers. Withholding on eve
 | Old disks at two orderers | violated | holds, also with a fourth orderer that lies |
 
 The model found nothing in the continuation, the query after a vouch, or an operator's vouch that outlasts an update. A run with old disks at
-all three orderers did not finish in 700 s, nor one with three holders in 500 s. The set of orderers is constant in it.
+all three orderers did not finish in 700 s, nor one with three holders in 500 s. The set of orderers is constant in it. A tester (a model) noted that the run with a liar has the same
+2,734,381 states as the one without, so it adds no evidence. The model also omits `hasMissedChange` and restored holders, and it resets `isCurrent` in each epoch, whereas the code never resets `isProvisional`.
 
 **Cost.** If an orderer stops between such a write and its catch-up, and then misses an update, that holder abstains at its next start. A waiting orderer repeats
 provisional writes every 100 ms, without fsyncs. The flag is a new field, and the first bit of a peer's marker file. Earlier files read as before.
