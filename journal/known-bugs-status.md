@@ -8,7 +8,7 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 |---|---|---|---|
 | 1 | Old orderer disks fork | Fixed while a peer with the blocks or the markers is reachable. Impossible to fix if the markers' holders are restored too, or after a false vouch. | [bug-restored-orderers-fork](bug-restored-orderers-fork.md), [bug-orderers-without-peers-fork](bug-orderers-without-peers-fork.md), [bug-lying-marker-holders](bug-lying-marker-holders.md) |
 | 2 | Decisions vanish with all their holders | Impossible to fix if no copy survives; fixed if a peer has the block. A lost batch is never confirmed, and a vouch gives it up. | [bug-restored-orderers-fork](bug-restored-orderers-fork.md), [bug-lost-batch](bug-lost-batch.md) |
-| 3 | Unmodeled protocols | A rejoin across an epoch change is modeled, which found one defect. Test gaps: no model of a changing set of orderers, no `raft` in the simulator. | [bug-marker-from-ended-epoch](bug-marker-from-ended-epoch.md), `rejoin-epochs.pml`, `restored-orderers.pml`, `vote-nonce.pml`, `epoch-change.pml` |
+| 3 | Unmodeled protocols | A rejoin across an epoch change is modeled, which found one defect. Test gaps: no model of a changing set of orderers or of a restored orderer's copies of markers, no `raft` in the simulator. | [bug-marker-from-ended-epoch](bug-marker-from-ended-epoch.md), `rejoin-epochs.pml`, `restored-orderers.pml`, `vote-nonce.pml`, `epoch-change.pml` |
 | 4 | Raft's syncs are untested | One defect fixed; a system-call trace showed no other. Test gap: a chaos power loss is only a kill to Ratis. | [bug-raft-acknowledges-before-fsync](bug-raft-acknowledges-before-fsync.md), [raft-durability](raft-durability.md) |
 | 5 | Damage passes as a torn tail | Fixed | [bug-damaged-payload-log](bug-damaged-payload-log.md), [bug-damage-passes-as-torn-tail](bug-damage-passes-as-torn-tail.md) |
 | 6 | Contracts have no sandbox | Fixed | [bug-contract-reads-keys](bug-contract-reads-keys.md) |
@@ -18,7 +18,7 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 | 10 | Revocation and succession | Tokens and certificates are fixed. Impossible to fix, by argument: a successor with a majority can seize a healthy member. | [bug-revoked-access-returns](bug-revoked-access-returns.md), [bug-leaked-tls-keys](bug-leaked-tls-keys.md), [bug-governance-limits](bug-governance-limits.md) |
 | 11 | A missed epoch needs a vouch | Fixed, except for an orderer that the update added or that has no foreign marker peers | [bug-missed-update-and-lost-disk](bug-missed-update-and-lost-disk.md), [bug-missed-peer-replacement](bug-missed-peer-replacement.md) |
 | 12 | A live quorum stalls without marker peers | Narrowed. A fix of the rest allows a fork or another halt, by `marker-limits.pml`. | [bug-marker-peers-down](bug-marker-peers-down.md) |
-| 13 | No unattended restart | Fixed if peers fail first, and without one of three members if several own peers keep running. Impossible to fix if they restarted too. With a single own peer, a fix would cause another halt. | [bug-stale-suspension-records](bug-stale-suspension-records.md), [bug-three-member-restart](bug-three-member-restart.md) |
+| 13 | No unattended restart | Fixed if peers fail first. Without a read quorum of peers: impossible to fix after a power loss, and open if the own peers ran throughout. A fix of that case caused a fork and was undone. | [bug-stale-suspension-records](bug-stale-suspension-records.md), [bug-three-member-restart](bug-three-member-restart.md), `ThreeMemberRestartTest` (EF) |
 | 14 | Direct memory is exhausted | Fixed | [bug-direct-memory-hang](bug-direct-memory-hang.md), [bug-large-responses](bug-large-responses.md), [bug-direct-memory-in-a-small-heap](bug-direct-memory-in-a-small-heap.md) |
 | 15 | `raft` elections have no backoff | Fixed. CPU starvation was not run again. | [bug-slow-fsync-prevents-elections](bug-slow-fsync-prevents-elections.md), [bug-raft-backoff-resets-too-early](bug-raft-backoff-resets-too-early.md) |
 | 16 | A failed truncation is ignored | Fixed | [bug-raft-failed-truncation](bug-raft-failed-truncation.md) |

@@ -11,6 +11,9 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - The scrubber rewrites a truncated segment on the event loop, with [a slow read](bug-truncated-headers-delay-start.md) for each damaged record.
 - An orderer repairs a damaged block only from orderers. If all have pruned it, the audit fails until the orderer prunes it too, unless the damage is in its [oldest headers](bug-lost-pruning-point-fails-audit.md).
 - The fixes against forged headers ran with lying orderers only in simulations.
+- `VoteMarkers.applyRequest`: a provisional request of epoch e confirms a restored orderer's unconfirmed marker of epoch e + 1, which then counts in e + 1. Any request did so before markers were provisional.
+- `confirmStoredMarkers` accepts peers' markers of an ended epoch, which say nothing about the disk's later epochs.
+- `rejoin-epochs.pml` omits the case in which all orderers but not all peers answer, and [more](bug-marker-from-ended-epoch.md).
 
 ## Peers and tools
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
