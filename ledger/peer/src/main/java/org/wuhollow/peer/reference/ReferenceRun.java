@@ -98,7 +98,7 @@ final class ReferenceRun implements Closeable {
   void loadFilter() {
     var loaded = new ReferenceFilter(header.filterCapacity());
     try {
-      PageCursor pages = new PageCursor(header.getFirstFilterPage());
+      PageCursor pages = new PageCursor(header.getFirstFilterPage(), countPages());
       for (MemorySegment rest = loaded.getBytes(); rest.byteSize() > 0; ) {
         long length = Math.min(rest.byteSize(), PageFile.CONTENT_BYTES);
         rest =
@@ -157,7 +157,7 @@ final class ReferenceRun implements Closeable {
   }
 
   Iterator<Holder> iterateInKeyOrder() {
-    PageCursor pages = new PageCursor(1);
+    PageCursor pages = new PageCursor(1, header.getFirstFilterPage());
     return new Iterator<>() {
       private ByteBuffer page = ByteBuffer.allocate(0);
       private long nextIndex;
@@ -242,19 +242,21 @@ final class ReferenceRun implements Closeable {
 
   private record IntactPage(long number, ByteBuffer records) {}
 
-  /** Reads pages in order, a batch at a time. */
+  /** Reads pages in order, a batch at a time. Damage from {@code endPage} on fails no read. */
   private final class PageCursor {
+    private final long endPage;
     private long nextPage;
     private ByteBuffer batch = ByteBuffer.allocate(0);
     private int indexInBatch;
 
-    PageCursor(long firstPage) {
+    PageCursor(long firstPage, long endPage) {
+      this.endPage = endPage;
       nextPage = firstPage;
     }
 
     ByteBuffer readNextPage() {
       if (indexInBatch * PageFile.PAGE_BYTES == batch.limit()) {
-        batch = readPages(nextPage, PageFile.BATCH_PAGES);
+        batch = readPages(nextPage, Math.clamp(endPage - nextPage, 0, PageFile.BATCH_PAGES));
         indexInBatch = 0;
       }
       nextPage++;

@@ -30,10 +30,10 @@ final class RunRepair implements Closeable {
     Optional<HeightSpan> gap =
         RunDirectory.findGap(
             stagedRuns.listRuns(), new HeightSpan(Math.max(1, span.first()), span.last()));
-    if (gap.isEmpty()) {
-      runs.addMergedRun(span, stagedRuns.listRuns(), pacer);
-    } else if (verifyHolderPages()) {
+    if (verifyHolderPages()) {
       runs.addMergedRun(span, List.of(damagedRun), pacer);
+    } else if (gap.isEmpty()) {
+      runs.addMergedRun(span, stagedRuns.listRuns(), pacer);
     } else if (!stagedRuns.mergeIfDue(stagedRuns.listRuns(), pacer)) {
       return source.fillGap(gap.get(), stagedRuns);
     }

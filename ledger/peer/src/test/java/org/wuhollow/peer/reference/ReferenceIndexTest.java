@@ -153,6 +153,25 @@ class ReferenceIndexTest {
     }
   }
 
+  @Test
+  void repairOfAFilterKeepsPreloadedHolders() throws Exception {
+    var runs = new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE);
+    areBlocksOnline.set(true);
+    assertThat(fillGap(new HeightSpan(0, 0), runs)).isTrue();
+    runs.close();
+    areBlocksOnline.set(false);
+    Path path = DIRECTORY.resolve(listRunNames().getFirst());
+    byte[] expected = readFile(path);
+    flipBit(path, expected.length / PageFile.PAGE_BYTES - 1);
+    byte[] damagedContent = readFile(path);
+
+    try (ReferenceIndex index = openIndex(0)) {
+      waitUntil(() -> !Arrays.equals(readFile(path), damagedContent));
+      assertThat(readFile(path)).hasSameSizeAs(expected).isEqualTo(expected);
+      assertHolder(index, 0, 0);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 200})
   void runIsUsedAgainOnceItsPageIsReadable(int page) throws Exception {
