@@ -121,7 +121,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | H16: admin tokens get 403 after a rotation | Fixed | [bug-rotation-refuses-admin-tokens](bug-rotation-refuses-admin-tokens.md) |
 | A repeat is refused after a lowered limit | Fixed | [bug-repeat-exceeds-lowered-limit](bug-repeat-exceeds-lowered-limit.md) |
 | `config submit` omits removed nodes | Fixed | [bug-submit-omits-removed-nodes](bug-submit-omits-removed-nodes.md) |
-| A contended rejection outlives a deleted key | Open | [bug-rejection-outlives-deleted-key](bug-rejection-outlives-deleted-key.md) |
+| A contended rejection outlives a deleted key | Fixed | [bug-rejection-outlives-deleted-key](bug-rejection-outlives-deleted-key.md) |
 | A transaction fails for 10 s after a peer's kill | One possible cause is fixed | [bug-operation-waits-for-one-witness](bug-operation-waits-for-one-witness.md) |
 | A start deletes a reference run with a damaged page | Fixed | [bug-damaged-reference-run-is-deleted](bug-damaged-reference-run-is-deleted.md) |
 | A peer commits blocks that contradict an earlier head | Fixed | [bug-earlier-head-is-not-compared](bug-earlier-head-is-not-compared.md) |

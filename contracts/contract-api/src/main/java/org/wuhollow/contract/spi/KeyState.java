@@ -130,21 +130,26 @@ final class KeyState {
     return readBounds;
   }
 
-  private static boolean isInteger(byte[] bytes) {
+  static boolean isInteger(byte[] bytes) {
     return bytes.length == Long.BYTES;
   }
 
   /** Returns what a rejection needs of this key: its version, bounds on its value, or nothing. */
-  SimulationResult.KeyAccess toCondition(byte[] encodedKey) {
+  Optional<SimulationResult.KeyAccess> toCondition(byte[] encodedKey) {
     if (isReadExactly) {
-      return new SimulationResult.KeyAccess(encodedKey, toAccess(encodedKey).readVersion(), null);
+      return Optional.of(
+          new SimulationResult.KeyAccess(encodedKey, toAccess(encodedKey).readVersion(), null));
     }
     List<Change.Delta> deltas = deltaConditions != null ? deltaConditions : copyDeltas();
-    return new SimulationResult.KeyAccess(
-        encodedKey,
-        SimulationResult.NOT_READ,
-        deltas.isEmpty() ? null : new Change.Add(deltas),
-        readBounds);
+    if (deltas.isEmpty() && readBounds == null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new SimulationResult.KeyAccess(
+            encodedKey,
+            SimulationResult.NOT_READ,
+            deltas.isEmpty() ? null : new Change.Add(deltas),
+            readBounds));
   }
 
   private List<Change.Delta> copyDeltas() {

@@ -28,6 +28,8 @@ import org.wuhollow.contract.StateEntry;
 public final class Simulation implements ContractContext {
   private static final int MAX_KEY_BYTES = 512;
   private static final int MAX_CACHED_QUERY_KEYS = 64;
+  private static final SimulationResult.ReadBounds WIDEST_READ_BOUNDS =
+      new SimulationResult.ReadBounds(Long.MIN_VALUE, Long.MAX_VALUE);
 
   /**
    * Validators keep block time within six minutes of the timestamp, so a bound that is this far
@@ -43,9 +45,9 @@ public final class Simulation implements ContractContext {
   private final List<SimulationResult.RangeRead> ranges = new ArrayList<>();
   private final List<SimulationResult.Event> events = new ArrayList<>();
   private final Set<Integer> requiredOrganizations = new TreeSet<>();
-  // The absences and entries that look-ups found. A rejection depends on them, unlike a
-  // transaction.
+  // What look-ups found. A rejection depends on that, unlike a transaction.
   private final List<SimulationResult.KeyAccess> lookupReads = new ArrayList<>();
+  private final List<SimulationResult.KeyAccess> presenceConditions = new ArrayList<>();
   private final List<SimulationResult.RangeRead> emptyRanges = new ArrayList<>();
   private @Nullable KeyState lastKeyState;
   private long rangeRowCount;
@@ -199,8 +201,9 @@ public final class Simulation implements ContractContext {
       public Optional<String> findFirstKey(String startKey, String endKey) {
         byte[] start = encodeKey(startKey, 0);
         byte[] end = encodeKey(endKey, 0);
-        Optional<byte[]> firstKey =
-            state.scan(start, end, 1).stream().findFirst().map(StateReader.Row::key);
+        Optional<StateReader.Row> firstRow = state.scan(start, end, 1).stream().findFirst();
+        firstRow.ifPresent(Simulation.this::recordPresence);
+        Optional<byte[]> firstKey = firstRow.map(StateReader.Row::key);
         byte[] emptyEnd = firstKey.orElse(end);
         if (emptyEnd.length == 0 || Arrays.compareUnsigned(start, emptyEnd) < 0) {
           emptyRanges.add(new SimulationResult.RangeRead(start, emptyEnd, 1, List.of()));
@@ -224,8 +227,22 @@ public final class Simulation implements ContractContext {
     StateReader.Row row = state.get(encodedKey);
     if (row == null) {
       lookupReads.add(new SimulationResult.KeyAccess(encodedKey, 0, null));
+    } else {
+      recordPresence(row);
     }
     return row;
+  }
+
+  /**
+   * The widest read bounds require an integer's presence, and conflict with no delta. For any other
+   * value, only its version implies its presence.
+   */
+  private void recordPresence(StateReader.Row row) {
+    presenceConditions.add(
+        KeyState.isInteger(row.value())
+            ? new SimulationResult.KeyAccess(
+                row.key(), SimulationResult.NOT_READ, null, WIDEST_READ_BOUNDS)
+            : new SimulationResult.KeyAccess(row.key(), row.version(), null));
   }
 
   @Override
@@ -299,7 +316,11 @@ public final class Simulation implements ContractContext {
 
   private SimulationResult buildConditions() {
     SortedMap<byte[], SimulationResult.KeyAccess> keys = new TreeMap<>(Arrays::compareUnsigned);
-    keyStates.forEach((key, keyState) -> keys.put(key, keyState.toCondition(key)));
+    // Of a key's conditions, each later one implies the earlier ones.
+    presenceConditions.forEach(condition -> keys.put(condition.key(), condition));
+    keyStates.forEach(
+        (key, keyState) ->
+            keyState.toCondition(key).ifPresent(condition -> keys.put(key, condition)));
     lookupReads.forEach(read -> keys.put(read.key(), read));
     return new SimulationResult(
         List.copyOf(keys.values()),

@@ -35,7 +35,6 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * The endorser's record of a rejection, as the peer's and the audit's validators judge it later.
@@ -134,7 +133,6 @@ class RejectionRecordTest {
   }
 
   @Test
-  @ExpectedFailure("a contended rejection records no condition on a key's presence")
   void contendedRejectionDependsOnThePresenceThatALookupFound() throws Exception {
     assertThat(
             ledger.commit(
@@ -143,6 +141,47 @@ class RejectionRecordTest {
                 endorseLookup(keys -> keys.findFirstKey("open/b", ""))))
         .startsWith(VALID)
         .doesNotContain(REJECTED);
+  }
+
+  @Test
+  void contendedRejectionDependsOnThePresenceOfANonIntegerKey() throws Exception {
+    var write = new Change.Write(ByteString.copyFromUtf8("locked"), null);
+    commitValid(createTransaction().addChange("open/lock", write));
+    Consumer<SnapshotKeys> keyLookup = keys -> keys.containsKey("open/lock");
+    Consumer<SnapshotKeys> rangeLookup = keys -> keys.findFirstKey("open/l", "");
+
+    assertThat(ledger.commit(endorseLookup(keyLookup), endorseLookup(rangeLookup)))
+        .containsExactly(REJECTED, REJECTED);
+    assertThat(
+            ledger.commit(
+                endorseLookup(keyLookup),
+                endorseLookup(rangeLookup),
+                createTransaction().addDelete("open/lock")))
+        .containsExactly(READ_CONFLICT, READ_CONFLICT, VALID);
+  }
+
+  @Test
+  void contendedRejectionDependsOnThePresenceOfAKeyThatItDeletes() throws Exception {
+    assertThat(
+            ledger.commit(
+                createTransaction().addDelete("open/balance"),
+                endorseWithBalanceLookup(context -> context.delete("open/balance"))))
+        .containsExactly(VALID, READ_CONFLICT);
+  }
+
+  @Test
+  void presenceDoesNotReplaceAStricterCondition() throws Exception {
+    assertThat(
+            ledger.commit(
+                createDelta(5),
+                endorseWithBalanceLookup(context -> context.get("open/balance")),
+                endorseWithBalanceLookup(
+                    context -> context.getSnapshotKeys().findEntry("open/balance")),
+                endorseWithBalanceLookup(context -> context.isAtLeast("open/balance", 10)),
+                endorseWithBalanceLookup(context -> context.add("open/balance", -10, 0, 100)),
+                endorseWithBalanceLookup(context -> context.add("open/balance", -11, 0, 100))))
+        .containsExactly(
+            VALID, READ_CONFLICT, READ_CONFLICT, READ_CONFLICT, READ_CONFLICT, REJECTED);
   }
 
   @Test
@@ -371,6 +410,11 @@ class RejectionRecordTest {
 
   private TestTransaction endorseLookup(Consumer<SnapshotKeys> lookup) {
     return endorseRejection(true, context -> lookup.accept(context.getSnapshotKeys()));
+  }
+
+  private TestTransaction endorseWithBalanceLookup(Consumer<ContractContext> accesses) {
+    return endorseRejection(
+        true, accesses.andThen(context -> context.getSnapshotKeys().containsKey("open/balance")));
   }
 
   private TestTransaction endorseTimedRejection(
