@@ -8,7 +8,9 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
   [likely cause](bug-raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
 - After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bug-orderer-trusts-too-few-signers.md).
-- The scrubber rewrites a truncated segment on the event loop, with [a slow read](bug-truncated-headers-delay-start.md) for each damaged record.
+- A read error in an old header segment may stop an orderer instead of starting a repair.
+- `requestAcrossGap` may keep choosing a source whose first block is damaged, so that only the peers end the stall.
+- After a slow decision, the grace period of `raft`, up to 128 s, survives any idle time.
 - An orderer repairs a damaged block only from orderers. If all have pruned it, the audit fails until the orderer prunes it too, unless the damage is in its [oldest headers](bug-lost-pruning-point-fails-audit.md).
 - The fixes against forged headers ran with lying orderers only in simulations.
 - `VoteMarkers.applyRequest`: a provisional request of epoch e confirms a restored orderer's unconfirmed marker of epoch e + 1, which then counts in e + 1. Any request did so before markers were provisional.
@@ -20,7 +22,11 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - A reference run with a damaged header [still leaves a gap](bug-damaged-reference-run-is-deleted.md), so an only peer waits for its blocks.
 - The audit does [not compare](bug-audit-trusts-index-entries.md) the block summary or the reference index's request hashes.
 - A summary of a backup does not show that its `initial-state.bin` is missing. No audit reads a backup's `updates.bin` or approval.
-- Not tried: systemd, XFS, lying snapshot sources as real processes, and an upgrade with a grain JAR, an offline archive or a full disk.
+- Seen once: after an upgrade from 0.2.0 with 38,000 adjustments of 60,000 opening balances, the first `daily_position` had read 225 of 3,163 blocks
+  in 2 minutes. `InitialValues.readRecord` decodes a whole chunk for each balance.
+- Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
+- `absent_blocks` may show falsely during a snapshot or replay of over 20 s.
+- Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
 - Seen: 13 rejections that scan a hot key ended as not settled. The endorser claims turns for a record's keys, but not for its ranges.
