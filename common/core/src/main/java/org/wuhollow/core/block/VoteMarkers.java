@@ -53,7 +53,7 @@ public final class VoteMarkers {
   /** Returns whether {@code stored} covers all that its holder acknowledged up to {@code epoch}. */
   public static boolean isConfirmed(OptionalMarker stored, long epoch) {
     return stored.hasMarker()
-        && !stored.getIsUnconfirmed()
+        && (!stored.getIsUnconfirmed() || epoch < stored.getConfirmedEpochCount())
         && (!stored.getMarker().getIsProvisional() || stored.getMarker().getEpoch() >= epoch);
   }
 

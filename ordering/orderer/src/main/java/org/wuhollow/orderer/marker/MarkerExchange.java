@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.ConfigurationChain;
@@ -14,6 +15,8 @@ import org.wuhollow.protocol.replication.VoteMarker;
 
 /** The part of the marker protocol that outlives an epoch. */
 public final class MarkerExchange {
+  private static final long UNKNOWN_EPOCH = Long.MAX_VALUE;
+
   private final int selfId;
   private final ConfigurationChain configurations;
   private final OrdererMarkerClient ordererClient;
@@ -24,8 +27,8 @@ public final class MarkerExchange {
   /** The state of the first plugin of this process. */
   private @Nullable VoteMarker startState;
 
-  /** Whether an earlier process may have voted in a later epoch than the current one. */
-  private boolean isProvisional = true;
+  /** The epoch of the first catch-up. No earlier process has run in a later one. */
+  private long catchUpEpoch = UNKNOWN_EPOCH;
 
   public MarkerExchange(
       OrdererEnvironment environment, ConfigurationChain configurations, MarkerClient peerClient) {
@@ -46,14 +49,14 @@ public final class MarkerExchange {
   private OptionalMarker prepareRequest(OptionalMarker request) {
     OptionalMarker.Builder prepared = authenticator.addTags(request).toBuilder();
     if (request.hasMarker()) {
-      prepared.getMarkerBuilder().setIsProvisional(isProvisional);
+      prepared.getMarkerBuilder().setIsProvisional(catchUpEpoch == UNKNOWN_EPOCH);
     }
     return prepared.build();
   }
 
   /** Records that the orderer holds the blocks of all decisions from before this process. */
   public void recordCatchUp() {
-    isProvisional = false;
+    catchUpEpoch = Math.min(catchUpEpoch, configurations.getCurrent().getNumber());
   }
 
   public void acceptRequest(int senderId, SuspensionRequest request) {
@@ -73,8 +76,27 @@ public final class MarkerExchange {
   public void confirmStoredMarkers() {
     VoteMarker state = startState;
     if (state != null) {
-      registry.confirmMarkers(earlier -> coversPeerMarkers(earlier) && coversPeerMarkers(state));
+      registry.confirmMarkers(
+          earlier ->
+              earlier.getEpoch() > state.getEpoch()
+                  ? countConfirmedEpochs(state)
+                  : Math.min(countConfirmedEpochs(earlier), countConfirmedEpochs(state)));
     }
+  }
+
+  /**
+   * Returns the first epoch for which the peers do not confirm a disk in {@code state}, or 0. Each
+   * epoch has its own holders, and the disk has no state of the later epochs.
+   */
+  private long countConfirmedEpochs(VoteMarker state) {
+    if (!coversPeerMarkers(state)) {
+      return 0;
+    }
+    long epoch = state.getEpoch() + 1;
+    while (epoch <= catchUpEpoch && coversPeerMarkers(VoteMarkers.create(epoch, 0, 0, 0))) {
+      epoch++;
+    }
+    return epoch > catchUpEpoch ? MarkerRegistry.ALL_EPOCHS : epoch;
   }
 
   /**

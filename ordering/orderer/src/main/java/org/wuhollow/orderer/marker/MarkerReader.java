@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VoteMarker;
 
@@ -32,9 +33,37 @@ final class MarkerReader implements MarkerClient {
           answer == null || (answer.getIsUnconfirmed() && !writtenIds.contains(holderId));
       if (mayChange && askedIds.add(holderId)) {
         readMarker(holderId, () -> askedIds.remove(holderId));
+      } else if (answer != null
+          && isConfirmedOnlyBefore(answer, state.getEpoch())
+          && askedIds.add(holderId)) {
+        renewAnswer(holderId, state.getEpoch());
       }
     }
     return new DiskCheck(quorums, state, answers);
+  }
+
+  private static boolean isConfirmedOnlyBefore(OptionalMarker answer, long epoch) {
+    return answer.getConfirmedEpochCount() > 0 && answer.getConfirmedEpochCount() <= epoch;
+  }
+
+  /** The holder can extend its confirmation, and writes of earlier epochs refute no later state. */
+  private void renewAnswer(int holderId, long epoch) {
+    callHolder(
+        holderId,
+        OptionalMarker.getDefaultInstance(),
+        response -> {
+          askedIds.remove(holderId);
+          if (response != null
+              && VoteMarkers.isConfirmed(response, epoch)
+              && response.getMarker().getEpoch() < epoch) {
+            answers.computeIfPresent(
+                holderId,
+                (_, previous) ->
+                    VoteMarkers.covers(response.getMarker(), previous.getMarker())
+                        ? response
+                        : previous);
+          }
+        });
   }
 
   /** Reads every holder again, so that the markers of this process count as earlier ones. */

@@ -6,8 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.orderer.marker.MarkerRegistryFile.Entry;
@@ -22,9 +21,11 @@ import org.wuhollow.protocol.replication.VoteMarker;
 /**
  * Holds the markers of the other orderers. A marker only rises, so none can become stale. One from
  * the disk is unconfirmed until this orderer's own markers show that the disk is no old copy, or
- * until its owner writes it again.
+ * until its owner writes it again. Before a catch-up, either confirms it only up to some epoch.
  */
 final class MarkerRegistry {
+  static final long ALL_EPOCHS = Long.MAX_VALUE;
+
   /** Bounds the fsyncs that a faulty orderer can cause. */
   private static final long WRITE_INTERVAL_MS = 10;
 
@@ -36,7 +37,10 @@ final class MarkerRegistry {
   private final MarkerRegistryFile file;
   private final CoalescingTimer writeTimer;
   private final Map<Integer, Entry> entries = new TreeMap<>();
-  private final Set<Integer> unconfirmedIds = new TreeSet<>();
+
+  /** Has a key for each orderer whose marker is not confirmed for all epochs. */
+  private final Map<Integer, Long> confirmedEpochCounts = new HashMap<>();
+
   private final Map<Integer, VoteMarker> durableMarkers = new HashMap<>();
   private final Set<WaitingRequest> waitingRequests = new LinkedHashSet<>();
 
@@ -54,7 +58,7 @@ final class MarkerRegistry {
     token = environment.random().nextLong() | 1;
     nextWriteTimeMs = environment.scheduler().getMonotonicTimeMs();
     file.readEntries().forEach(entry -> entries.put(entry.ordererId(), entry));
-    unconfirmedIds.addAll(entries.keySet());
+    entries.keySet().forEach(id -> confirmedEpochCounts.put(id, 0L));
     // An earlier process may have stopped before its last write was durable.
     file.writeEntries(List.copyOf(entries.values()));
   }
@@ -68,12 +72,20 @@ final class MarkerRegistry {
     }
   }
 
-  /** Confirms each marker whose start state {@code wasDiskCurrent} accepts. */
-  void confirmMarkers(Predicate<VoteMarker> wasDiskCurrent) {
+  /** Confirms each marker for the epochs that {@code countEpochs} yields for its start state. */
+  void confirmMarkers(ToLongFunction<VoteMarker> countEpochs) {
     for (Entry entry : listUnconfirmedEntries()) {
       VoteMarker startState = entry.startState();
-      if (startState != null && wasDiskCurrent.test(startState)) {
+      if (startState == null) {
+        continue;
+      }
+      long epochCount = countEpochs.applyAsLong(startState);
+      confirmedEpochCounts.merge(entry.ordererId(), epochCount, Math::max);
+      if (epochCount == ALL_EPOCHS) {
         confirmMarker(entry.ordererId(), entry.marker());
+      } else if (epochCount > startState.getEpoch()) {
+        putEntry(
+            new Entry(entry.ordererId(), entry.marker(), VoteMarkers.create(epochCount, 0, 0, 0)));
       }
     }
   }
@@ -90,18 +102,32 @@ final class MarkerRegistry {
       sendResponse(senderId, message.getNonce(), null);
     } else if (waitingRequests.stream().filter(each -> each.ordererId() == senderId).count()
         < MAX_WAITING_REQUESTS_PER_ORDERER) {
-      VoteMarker marker = VoteMarkers.applyRequest(getMarker(senderId), request).getMarker();
-      if (!marker.equals(durableMarkers.get(senderId))) {
-        confirmMarker(senderId, marker);
-      }
+      applyRequest(senderId, request);
       waitingRequests.add(new WaitingRequest(senderId, message.getNonce(), request.getMarker()));
       answerDurableRequests();
     }
   }
 
+  private void applyRequest(int ordererId, OptionalMarker request) {
+    OptionalMarker stored = getMarker(ordererId);
+    VoteMarker marker = VoteMarkers.applyRequest(stored, request).getMarker();
+    Entry entry = entries.get(ordererId);
+    if (entry != null && stored.getIsUnconfirmed() && request.getMarker().getIsProvisional()) {
+      // The request says nothing about later epochs, and the stored marker can be of one.
+      confirmedEpochCounts.merge(ordererId, request.getMarker().getEpoch() + 1, Math::max);
+      VoteMarker raised =
+          marker.toBuilder().setIsProvisional(entry.marker().getIsProvisional()).build();
+      if (!raised.equals(durableMarkers.get(ordererId))) {
+        putEntry(new Entry(ordererId, raised, entry.startState()));
+      }
+    } else if (stored.getIsUnconfirmed() || !marker.equals(durableMarkers.get(ordererId))) {
+      confirmMarker(ordererId, marker);
+    }
+  }
+
   private List<Entry> listUnconfirmedEntries() {
     return entries.values().stream()
-        .filter(entry -> unconfirmedIds.contains(entry.ordererId()))
+        .filter(entry -> confirmedEpochCounts.containsKey(entry.ordererId()))
         .toList();
   }
 
@@ -111,12 +137,13 @@ final class MarkerRegistry {
         ? OptionalMarker.getDefaultInstance()
         : OptionalMarker.newBuilder()
             .setMarker(entry.marker())
-            .setIsUnconfirmed(unconfirmedIds.contains(ordererId))
+            .setIsUnconfirmed(confirmedEpochCounts.containsKey(ordererId))
+            .setConfirmedEpochCount(confirmedEpochCounts.getOrDefault(ordererId, 0L))
             .build();
   }
 
   private void confirmMarker(int ordererId, VoteMarker marker) {
-    unconfirmedIds.remove(ordererId);
+    confirmedEpochCounts.remove(ordererId);
     putEntry(new Entry(ordererId, marker, null));
   }
 
@@ -137,17 +164,15 @@ final class MarkerRegistry {
       isWriting = true;
       nextWriteTimeMs = environment.scheduler().getMonotonicTimeMs() + WRITE_INTERVAL_MS;
       List<Entry> written = List.copyOf(entries.values());
-      List<Entry> confirmed =
-          written.stream().filter(entry -> !unconfirmedIds.contains(entry.ordererId())).toList();
       environment
           .scheduler()
-          .executeBlocking(() -> file.writeEntries(written), () -> finishWrite(confirmed));
+          .executeBlocking(() -> file.writeEntries(written), () -> finishWrite(written));
     }
   }
 
-  private void finishWrite(List<Entry> confirmed) {
+  private void finishWrite(List<Entry> written) {
     isWriting = false;
-    confirmed.forEach(entry -> durableMarkers.put(entry.ordererId(), entry.marker()));
+    written.forEach(entry -> durableMarkers.put(entry.ordererId(), entry.marker()));
     answerDurableRequests();
     scheduleWrite();
   }

@@ -24,7 +24,8 @@ final class MarkerRegistryFile {
    * One other orderer's marker.
    *
    * @param startState this orderer's state at an earlier start, since which {@code marker} awaits
-   *     its confirmation; null if it was confirmed
+   *     its confirmation, or the empty state of the first unconfirmed epoch; null if it was
+   *     confirmed
    */
   record Entry(int ordererId, VoteMarker marker, @Nullable VoteMarker startState) {}
 
