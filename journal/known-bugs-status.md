@@ -130,3 +130,4 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | The audit passes an absent disk; `daily_position` hides an offline block | Fixed | [bug-audit-passes-absent-disk](bug-audit-passes-absent-disk.md), [bug-index-retry-hides-offline-block](bug-index-retry-hides-offline-block.md) |
 | `TrustRule` counts members without peers | Needed for safety, by argument | [members-without-peers](members-without-peers.md) |
 | A ledger reopened in `HistoryRecoveryTest` | No bug: it aligns a returned archive | [bug-stop-during-reopening-is-fatal](bug-stop-during-reopening-is-fatal.md) |
+| Two orderers restored across an update: one confirms the other's old disk | Fixed; shown only in simulated time | [bug-provisional-request-confirms-later-epoch](bug-provisional-request-confirms-later-epoch.md), [bug-ended-epoch-confirms-stored-markers](bug-ended-epoch-confirms-stored-markers.md) |

@@ -13,8 +13,9 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - After a slow decision, the grace period of `raft`, up to 128 s, survives any idle time.
 - An orderer repairs a damaged block only from orderers. If all have pruned it, the audit fails until the orderer prunes it too, unless the damage is in its [oldest headers](bug-lost-pruning-point-fails-audit.md).
 - The fixes against forged headers ran with lying orderers only in simulations.
-- `VoteMarkers.applyRequest`: a provisional request of epoch e confirms a restored orderer's unconfirmed marker of epoch e + 1, which then counts in e + 1. Any request did so before markers were provisional.
-- `confirmStoredMarkers` accepts peers' markers of an ended epoch, which say nothing about the disk's later epochs.
+- Seen once under `bft`, not repeated: an orderer with a longer retention than the others lost header segments twice, kept `first_height` at a repaired block, and failed the audit. Probably `HeaderScrubber.recordMissingBlock` drops no run that starts with a repaired copy.
+- By reading: a removed orderer that missed its removal requests blocks from the peers at every tick; an unrepairable height backs off the sources of ordinary catch-up too, by up to 8 s.
+- By reading: under `bft`, if only one running orderer has the block that moved it, the others never survey the peers (`mayLackBlocks`).
 - `rejoin-epochs.pml` omits the case in which all orderers but not all peers answer, and [more](bug-marker-from-ended-epoch.md).
 
 ## Peers and tools
