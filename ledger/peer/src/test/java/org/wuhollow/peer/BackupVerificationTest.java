@@ -123,6 +123,20 @@ class BackupVerificationTest extends PeerNetworkTestBase {
     assertThat(backup.path().resolve(name)).hasBinaryContent(content);
   }
 
+  @Test
+  void failedRestoreLeavesNoDamagedUpdatesFile() throws Exception {
+    createBackup();
+    Path damagedFile = Files.write(backup.path().resolve(UpdatesFile.FILE_NAME), new byte[] {9, 1});
+    wipePeer(leaf);
+    Files.deleteIfExists(peer.path().resolve(UpdatesFile.FILE_NAME));
+
+    assertThatThrownBy(() -> PeerBackup.restoreBackup(backup.path(), peer))
+        .hasMessageContainingAll(backup.path().toString(), UpdatesFile.FILE_NAME);
+
+    Files.delete(damagedFile);
+    restoreAndStartPeer();
+  }
+
   /** An empty file is a well-formed history without updates. */
   @Test
   void backupHasTheUpdatesThatThePeersFileLacks() throws Exception {

@@ -22,6 +22,7 @@ import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Which blocks the audit expects in a peer's directories, in a backup and in a summary. */
 class StoredCopiesTest extends AuditTestBase {
@@ -192,6 +193,19 @@ class StoredCopiesTest extends AuditTestBase {
           .asString()
           .startsWith("peer backup: block 1: the backup lacks the blocks");
     }
+  }
+
+  @Test
+  @ExpectedFailure("the audit does not read a backup's updates.bin and backup-organization")
+  void backupWithDamagedNetworkFilesFails() throws IOException {
+    Path backup = cluster.resolve("nodes/archiving");
+    Files.delete(backup.resolve("node.yaml"));
+    new AtomicFile(LocalFileSystem.INSTANCE, backup.resolve("backup-complete-1"))
+        .write(new byte[0]);
+    Files.write(backup.resolve("updates.bin"), new byte[] {9, 1});
+    Files.write(backup.resolve("backup-organization"), new byte[] {9, 1});
+
+    assertThat(Auditor.audit(AuditOptions.of(backup)).failures()).isNotEmpty();
   }
 
   @ParameterizedTest

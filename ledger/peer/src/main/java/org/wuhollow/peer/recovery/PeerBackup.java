@@ -129,14 +129,7 @@ public final class PeerBackup {
         throw new IOException(backup.getDataDirectory() + " holds no blocks; attach its disk");
       }
       Path restoreMarker = startRestore(peer.getDataDirectory());
-      for (String name : NETWORK_FILE_NAMES) {
-        if (Files.exists(backup.path().resolve(name))
-            && !Files.exists(peer.path().resolve(name))
-            && (isOwnBackup || !name.equals(ApprovalFiles.OWN_GENESIS_APPROVAL))) {
-          files.copyFile(backup.path().resolve(name), peer.path().resolve(name));
-        }
-      }
-      var _ = peer.loadApprovedConfiguration(peer.loadGenesisConfiguration());
+      restoreNetworkFiles(backup, peer, isOwnBackup, files);
       files.copyInitialState(backup, peer);
       for (String name : FILE_SYSTEM.listNames(backup.getDataDirectory())) {
         if (!Set.of(NEW_SNAPSHOT_NAME, PREVIOUS_SNAPSHOT_NAME).contains(name)
@@ -150,6 +143,35 @@ public final class PeerBackup {
         requireIntactSnapshot(Recovery.getStagingDirectory(peer.getDataDirectory()), log);
       }
       new AtomicFile(FILE_SYSTEM, restoreMarker).delete();
+    }
+  }
+
+  /** Copies the files that the peer lacks, and removes the copies if the result is not valid. */
+  private static void restoreNetworkFiles(
+      NodeDirectory backup, NodeDirectory peer, boolean isOwnBackup, BackupFiles files)
+      throws IOException, InterruptedException {
+    List<String> names =
+        NETWORK_FILE_NAMES.stream()
+            .filter(name -> Files.exists(backup.path().resolve(name)))
+            .filter(name -> !Files.exists(peer.path().resolve(name)))
+            .filter(name -> isOwnBackup || !name.equals(ApprovalFiles.OWN_GENESIS_APPROVAL))
+            .toList();
+    for (String name : names) {
+      files.copyFile(backup.path().resolve(name), peer.path().resolve(name));
+    }
+    try {
+      var _ = peer.loadApprovedConfiguration(peer.loadGenesisConfiguration());
+    } catch (IOException | RuntimeException e) {
+      if (names.isEmpty()) {
+        throw e;
+      }
+      for (String name : names) {
+        new AtomicFile(FILE_SYSTEM, peer.path().resolve(name)).delete();
+      }
+      throw new IOException(
+          "the peer cannot use %s of the backup %s, so the copies were removed: %s"
+              .formatted(String.join(", ", names), backup.path(), e.getMessage()),
+          e);
     }
   }
 
