@@ -13,9 +13,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
 
@@ -77,14 +79,18 @@ public final class Authenticator {
   /**
    * Returns {@code caller} with the key that replaces its admin key, or empty if none appears in
    * time. A copy of the member's directory gets that key only after the peers refuse the old one.
+   * {@code keySelector} returns the key with which an identity signs in the current configuration.
    */
-  public Optional<Caller> awaitRotatedKey(Caller caller) {
+  public Optional<Caller> awaitRotatedKey(
+      Caller caller, Function<ClientIdentity, SigningKey> keySelector) {
     long deadlineNanos = System.nanoTime() + ROTATION_TIMEOUT.toNanos();
     while (caller.identity().name().equals(ClientIdentity.ADMIN_NAME)
         && System.nanoTime() - deadlineNanos < 0) {
-      Caller current = reloadAdminKey(caller);
-      if (!current.equals(caller)) {
-        return Optional.of(current);
+      SigningKey key = keySelector.apply(loadAdmin());
+      if (!key.getVerifyingKey().equals(caller.identity().signingKey().getVerifyingKey())) {
+        // A new identity has no cached refusal, and a refusal of the same key is then final.
+        return Optional.of(
+            replaceIdentity(caller, new ClientIdentity(ClientIdentity.ADMIN_NAME, key)));
       }
       LockSupport.parkNanos(ROTATION_POLL_INTERVAL.toNanos());
     }
@@ -125,12 +131,20 @@ public final class Authenticator {
 
   /** Only the admin's key can change without a revocation, so only its tokens follow the file. */
   private Caller reloadAdminKey(Caller caller) {
+    ClientIdentity admin = loadAdmin();
+    return TokenStore.formatPublicKey(admin).equals(TokenStore.formatPublicKey(caller.identity()))
+        ? caller
+        : replaceIdentity(caller, admin);
+  }
+
+  private static Caller replaceIdentity(Caller caller, ClientIdentity identity) {
+    return new Caller(
+        caller.tokenId(), caller.expiry(), caller.isReadOnly(), caller.mayApprove(), identity);
+  }
+
+  private ClientIdentity loadAdmin() {
     try {
-      ClientIdentity admin = identityLoader.loadIdentity(ClientIdentity.ADMIN_NAME);
-      return TokenStore.formatPublicKey(admin).equals(TokenStore.formatPublicKey(caller.identity()))
-          ? caller
-          : new Caller(
-              caller.tokenId(), caller.expiry(), caller.isReadOnly(), caller.mayApprove(), admin);
+      return identityLoader.loadIdentity(ClientIdentity.ADMIN_NAME);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -87,7 +87,13 @@ public final class ApiRoutes {
     addBlockingRead("/v1/session", network::getSession);
     addBlockingRead("/v1/network", network::getNetwork);
     addBlockingRead("/v1/metrics", network::getMetrics);
-    EventRoute events = new EventRoute(reader, authenticator, this::checkAccess);
+    EventRoute events =
+        new EventRoute(
+            reader,
+            authenticator,
+            this::checkAccess,
+            identity ->
+                identity.selectSigningKey(client.getConfiguration(), client.getOrganizationId()));
     tokenRouter.addRoute(
         "GET",
         "/v1/events",

@@ -8,12 +8,15 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
@@ -37,14 +40,20 @@ final class EventRoute {
   private final Authenticator authenticator;
   private final TransactionDocuments documents;
   private final Consumer<Caller> accessChecker;
+  private final Function<ClientIdentity, SigningKey> keySelector;
   private final ConcurrencyLimit streamLimit =
       new ConcurrencyLimit("event streams", 64, Duration.ZERO);
 
-  EventRoute(LedgerReader reader, Authenticator authenticator, Consumer<Caller> accessChecker) {
+  EventRoute(
+      LedgerReader reader,
+      Authenticator authenticator,
+      Consumer<Caller> accessChecker,
+      Function<ClientIdentity, SigningKey> keySelector) {
     this.authenticator = authenticator;
     this.reader = reader;
     this.documents = TransactionDocuments.createDecoding(reader::getConfiguration);
     this.accessChecker = accessChecker;
+    this.keySelector = keySelector;
   }
 
   void streamEvents(Request request, Caller caller, Responder responder) {
@@ -91,7 +100,7 @@ final class EventRoute {
       stream.close();
       Optional<Caller> rotated =
           problem.getCode() == ProblemCode.FORBIDDEN
-              ? authenticator.awaitRotatedKey(caller)
+              ? authenticator.awaitRotatedKey(caller, keySelector)
               : Optional.empty();
       if (rotated.isEmpty()) {
         writeMessage(responder, "problem", cursor, problem.toJson());

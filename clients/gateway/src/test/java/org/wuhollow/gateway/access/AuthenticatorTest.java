@@ -127,6 +127,18 @@ class AuthenticatorTest {
     assertThat(authenticator.authenticateToken(text).identity().signingKey()).isSameAs(key);
   }
 
+  @Test
+  void refusedAdminResumesWithASelectedKeyThatIsNotActive() throws IOException {
+    String text =
+        store.createToken(new ClientIdentity("admin", key), false, Duration.ofDays(1)).text();
+    SigningKey waitingKey = SigningKey.generate();
+
+    assertThat(
+            authenticator.awaitRotatedKey(authenticator.authenticateToken(text), _ -> waitingKey))
+        .map(caller -> caller.identity().signingKey())
+        .containsSame(waitingKey);
+  }
+
   private Path getTokenFile() {
     return directory.resolve("tokens").resolve(token.stored().id() + ".json");
   }
