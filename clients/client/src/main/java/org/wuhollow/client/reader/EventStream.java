@@ -190,7 +190,9 @@ public final class EventStream implements AutoCloseable {
       caller.reloadCredential();
     }
     caller.refreshInBackground();
-    if (status.getCode() == Status.Code.PERMISSION_DENIED && recordDenial(peerCount)) {
+    if (status.getCode() == Status.Code.PERMISSION_DENIED
+        && !caller.lacksClientConfiguration(peer)
+        && recordDenial(peerCount)) {
       throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
     }
 

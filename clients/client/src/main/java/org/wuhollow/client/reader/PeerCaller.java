@@ -296,14 +296,37 @@ final class PeerCaller {
     return findHeads(nodes, HEAD_TIMEOUT_MS);
   }
 
-  /** Returns the index of the highest of {@code peers}, if that has reached the client's height. */
+  /** Returns whether the head of {@code peer} shows that it lacks the client's configuration. */
+  boolean lacksClientConfiguration(NodeDefinition peer) {
+    return findHead(peer, HEAD_TIMEOUT_MS)
+        .filter(head -> !hasClientConfiguration(head))
+        .isPresent();
+  }
+
+  private boolean hasClientConfiguration(HeadResponse head) {
+    long number = 0;
+    if (head.hasHead()) {
+      BlockHeader header = BlockHeader.decode(head.getHead().getHeader());
+      number =
+          header.configurationNumber() + (header.kind() == BlockHeader.Kind.CONFIGURATION ? 1 : 0);
+    }
+    return number >= client.getConfiguration().getNumber();
+  }
+
+  /**
+   * Returns the index of the highest of {@code peers}, if that has the client's height and
+   * configuration.
+   */
   private OptionalInt findHighestPeer(List<NodeDefinition> peers, long timeoutMs) {
     long minHeight = client.getHeight();
     List<Long> heights =
         findHeads(peers, timeoutMs).stream()
             .map(
                 head ->
-                    head.filter(HeadResponse::getIsCurrent).map(PeerCaller::getHeight).orElse(-1L))
+                    head.filter(HeadResponse::getIsCurrent)
+                        .filter(this::hasClientConfiguration)
+                        .map(PeerCaller::getHeight)
+                        .orElse(-1L))
             .toList();
     long maxHeight = Collections.max(heights);
     return maxHeight < minHeight ? OptionalInt.empty() : OptionalInt.of(heights.indexOf(maxHeight));

@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +30,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.Query;
+import org.wuhollow.client.reader.EventCursor;
+import org.wuhollow.client.reader.EventFilter;
+import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.governance.ProposalFile;
 import org.wuhollow.system.TestCluster;
 
 /** Admin tokens and loaded admins follow a rotation of the admin key. */
@@ -138,6 +146,49 @@ class AdminKeyRotationTest {
     }
   }
 
+  @Test
+  void refusalByAPeerWithoutTheClientsConfigurationIsNotFinal() throws Exception {
+    String file = approveRotation();
+    try (LedgerClient client = LedgerClient.open(bankDirectory)) {
+      NetworkConfiguration rotated =
+          client
+              .refreshConfiguration()
+              .join()
+              .applyUpdate(new ProposalFile(Path.of(file)).readProposal().toSignedUpdate());
+      var admin =
+          new ClientIdentity(
+              "admin",
+              ClientIdentity.load(bankDirectory, "admin")
+                  .selectSigningKey(rotated, client.getOrganizationId()));
+      try (LedgerReader reader =
+              LedgerReader.open(bankDirectory, overrideConfiguration(client, rotated));
+          EventStream events =
+              reader.withIdentity(admin).openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
+        assertAll(
+            () -> assertThat(events.pollEvent(Duration.ofSeconds(15))).isEmpty(),
+            () ->
+                assertThatThrownBy(() -> reader.findBlock(1))
+                    .isInstanceOfSatisfying(
+                        LedgerException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE)));
+      }
+    } finally {
+      submitUpdate("bank1", file);
+    }
+  }
+
+  private static LedgerClient overrideConfiguration(
+      LedgerClient client, NetworkConfiguration configuration) {
+    return (LedgerClient)
+        Proxy.newProxyInstance(
+            LedgerClient.class.getClassLoader(),
+            new Class<?>[] {LedgerClient.class},
+            (_, method, arguments) ->
+                method.getName().equals("getConfiguration")
+                    ? configuration
+                    : method.invoke(client, arguments));
+  }
+
   private static void assertAccepted(
       LedgerClient client, LedgerReader reader, ClientIdentity admin) {
     client.evaluate(createQuery(admin)).join();
@@ -222,11 +273,20 @@ class AdminKeyRotationTest {
 
   /** Returns the update's height. Only bank1's own submission activates the key. */
   private long rotateKey(String submitter) throws IOException {
+    return submitUpdate(submitter, approveRotation());
+  }
+
+  /** Returns the proposal's file. */
+  private String approveRotation() throws IOException {
     String file = directory.resolve(generateName()).toString();
     cluster.runCommand("config propose rotate-keys --admin --as bank1 --out", file).assertSuccess();
     for (String name : List.of("shipper1", "bank1", "trader1")) {
       cluster.runCommand("config sign --as " + name, file).assertSuccess();
     }
+    return file;
+  }
+
+  private long submitUpdate(String submitter, String file) throws IOException {
     long height =
         cluster
             .runCommand("config submit --json --as " + submitter, file)
