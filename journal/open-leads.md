@@ -26,6 +26,10 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen once: after an upgrade from 0.2.0 with 38,000 adjustments of 60,000 opening balances, the first `daily_position` had read 225 of 3,163 blocks
   in 2 minutes. `InitialValues.readRecord` decodes a whole chunk for each balance.
 - Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
+- Seen twice, without a control: a halted peer installs a snapshot that it had requested, since `Recovery` checks for a halt only before staging.
+  If that snapshot ends before the replay reaches a contradicted head, the peer probably forgets `PendingHeads` and becomes ready on the second chain.
+- `PendingHeads` can evict the first chain's heads for the second's. A head of a later configuration does not raise `known_height`.
+- The audit omits a `nodes/NAME` that is a dangling link.
 - `absent_blocks` may show falsely during a snapshot or replay of over 20 s.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
