@@ -176,6 +176,26 @@ class StateStoreTest {
   }
 
   @Test
+  void damageThatNoCallReadsFailsALaterCommit() throws IOException {
+    StateStoreFactory factory = createFilledStore();
+    Path table = directory.resolve("1.values");
+    byte[] content = Files.readAllBytes(table);
+    content[content.length - 1] ^= 1;
+    Files.write(table, content);
+
+    try (StateStore store = factory.open().orElseThrow()) {
+      assertThatThrownBy(
+              () -> {
+                for (int attempt = 0; attempt < 6_000; attempt++) {
+                  model.applyBlock(store, 0);
+                  Thread.sleep(10);
+                }
+              })
+          .isInstanceOf(StateDamagedException.class);
+    }
+  }
+
+  @Test
   void flippedBitInTableIsReportedOrHarmless() throws IOException {
     int detectedCount = 0;
     StateStoreFactory factory = createFilledStore();

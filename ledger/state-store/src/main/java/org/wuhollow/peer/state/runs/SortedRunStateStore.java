@@ -19,6 +19,7 @@ final class SortedRunStateStore implements StateStore {
   private final RunCatalog catalog;
   private final VersionCacheManager cacheManager;
   private final BackgroundWriter backgroundWriter;
+  private final TableVerifier verifier;
   private final int memTableBytes;
   private final long[] hashes = new long[BatchLookup.MAX_KEYS];
 
@@ -39,6 +40,7 @@ final class SortedRunStateStore implements StateStore {
     height = getHeight(savepoint);
     cacheManager = new VersionCacheManager(catalog);
     backgroundWriter = new BackgroundWriter(catalog, cacheManager);
+    verifier = new TableVerifier(catalog.acquireRuns());
   }
 
   @Override
@@ -49,6 +51,7 @@ final class SortedRunStateStore implements StateStore {
   @Override
   public void apply(ChangeBatch changes, byte[] newSavepoint) {
     backgroundWriter.throwIfFailed();
+    verifier.throwIfFailed();
     int maxBytes = MemTable.getMaxBytes(changes);
     if (!memTable.hasCapacity(maxBytes, changes.size())) {
       startFlush();
@@ -107,7 +110,8 @@ final class SortedRunStateStore implements StateStore {
   public void close() {
     try (catalog;
         cacheManager;
-        backgroundWriter) {
+        backgroundWriter;
+        verifier) {
       startFlush();
     }
     backgroundWriter.throwIfFailed();
