@@ -57,8 +57,17 @@ public final class StateFileReader implements AutoCloseable {
   /** Returns the input of {@link StateChunk#decodeRecords} and {@link StateChunk#computeHash}. */
   public ByteString readChunk(int chunkIndex) {
     ChunkExtent extent = extents.get(chunkIndex);
+    return readBytes(extent.offset(), extent.length());
+  }
+
+  /** Like {@link #readChunk}, but returns only the records of the chunk's {@code page}. */
+  public ByteString readPage(int chunkIndex, StatePage page) {
+    return readBytes(extents.get(chunkIndex).offset() + page.offset(), page.length());
+  }
+
+  private ByteString readBytes(long offset, int length) {
     try {
-      return UnsafeByteOperations.unsafeWrap(handle.readBytes(extent.offset(), extent.length()));
+      return UnsafeByteOperations.unsafeWrap(handle.readBytes(offset, length));
     } catch (IOException e) {
       throw describeFailure(file, e);
     }

@@ -1,15 +1,21 @@
 package org.wuhollow.peer.report;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.index.HistoryUnavailableException;
 import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.storage.AtomicFile;
@@ -17,6 +23,7 @@ import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.StateChunk;
 import org.wuhollow.storage.StateFileIndex;
 import org.wuhollow.storage.StateFileReader;
+import org.wuhollow.storage.StatePage;
 import org.wuhollow.storage.StateRecord;
 
 /**
@@ -24,6 +31,16 @@ import org.wuhollow.storage.StateRecord;
  * only if its stored index is missing. Thread-safe.
  */
 final class InitialValues implements AutoCloseable {
+  private static final long MAX_PAGE_INDEX_BYTES = 8 << 20;
+  private static final int PAGE_OVERHEAD_BYTES = 160;
+
+  /** The totals index looks up every adjusted balance, which is too slow with a chunk for each. */
+  private final Cache<Integer, NavigableMap<ByteString, StatePage>> pagesByChunkIndex =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_PAGE_INDEX_BYTES)
+          .weigher((Integer _, NavigableMap<ByteString, StatePage> pages) -> estimateBytes(pages))
+          .build();
 
   private final Path file;
   private final AtomicFile indexFile;
@@ -62,17 +79,41 @@ final class InitialValues implements AutoCloseable {
   StateRecord readRecord(ByteString stateKey) {
     Directory loaded = acquireDirectory();
     int chunkIndex = loaded.index().findChunkIndex(stateKey);
-    ByteString chunk = loaded.reader().readChunk(chunkIndex);
-    if (!StateChunk.computeHash(chunk).equals(loaded.index().getChunkHashes().get(chunkIndex))) {
-      throw new HistoryUnavailableException("chunk " + chunkIndex + " of " + file + " is damaged");
-    }
-    return StateChunk.decodeRecords(chunk).stream()
+    return Optional.ofNullable(loadPages(loaded, chunkIndex).floorEntry(stateKey)).stream()
+        .flatMap(page -> readRecords(loaded, chunkIndex, page.getValue()).stream())
         .filter(record -> record.key().equals(stateKey))
         .findFirst()
         .orElseThrow(
             () ->
                 new HistoryUnavailableException(
                     file + " lacks a key that a transaction read from it"));
+  }
+
+  private NavigableMap<ByteString, StatePage> loadPages(Directory loaded, int chunkIndex) {
+    NavigableMap<ByteString, StatePage> pages = pagesByChunkIndex.getIfPresent(chunkIndex);
+    if (pages == null) {
+      ByteString chunk = loaded.reader().readChunk(chunkIndex);
+      verifyHash(chunk, loaded.index().getChunkHashes().get(chunkIndex), chunkIndex);
+      pages = StatePage.splitChunk(chunk);
+      pagesByChunkIndex.put(chunkIndex, pages);
+    }
+    return pages;
+  }
+
+  private List<StateRecord> readRecords(Directory loaded, int chunkIndex, StatePage page) {
+    ByteString bytes = loaded.reader().readPage(chunkIndex, page);
+    verifyHash(bytes, page.hash(), chunkIndex);
+    return StateChunk.decodeRecords(bytes);
+  }
+
+  private void verifyHash(ByteString bytes, Hash expected, int chunkIndex) {
+    if (!StateChunk.computeHash(bytes).equals(expected)) {
+      throw new HistoryUnavailableException("chunk " + chunkIndex + " of " + file + " is damaged");
+    }
+  }
+
+  private static int estimateBytes(NavigableMap<ByteString, StatePage> pages) {
+    return pages.keySet().stream().mapToInt(key -> PAGE_OVERHEAD_BYTES + key.size()).sum();
   }
 
   /** Call this after the builder has ended. */

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.core.config.OrganizationSet;
@@ -39,14 +40,13 @@ class InitialValuesTest {
     }
   }
 
+  private InitialValues openValues(ByteString hash) {
+    return new InitialValues(
+        directory.resolve("state"), directory.resolve("index"), hash, Runnable::run, () -> false);
+  }
+
   private StateRecord readAfterRestart(ByteString hash, int number) {
-    try (var values =
-        new InitialValues(
-            directory.resolve("state"),
-            directory.resolve("index"),
-            hash,
-            Runnable::run,
-            () -> false)) {
+    try (InitialValues values = openValues(hash)) {
       return values.readRecord(createRecord(number, "").key());
     }
   }
@@ -65,6 +65,33 @@ class InitialValuesTest {
 
     assertThat(readAfterRestart(hash, FIRST_KEY)).isEqualTo(createRecord(FIRST_KEY, "a"));
     assertThatThrownBy(() -> readAfterRestart(hash, LAST_KEY)).hasMessageContaining("is damaged");
+  }
+
+  @Test
+  void laterLookupInAChunkReadsAndVerifiesOnlyItsPage() throws IOException {
+    try (InitialValues values = openValues(writeState("a"))) {
+      ByteString lastKey = createRecord(LAST_KEY, "").key();
+      values.readRecord(lastKey);
+      corruptFileEnd("state");
+
+      StateRecord expected = createRecord(LAST_KEY - 100, "a");
+      assertThat(values.readRecord(expected.key())).isEqualTo(expected);
+      assertThatThrownBy(() -> values.readRecord(lastKey)).hasMessageContaining("is damaged");
+    }
+  }
+
+  @Test
+  void findsEveryStoredKeyAndNoOther() throws IOException {
+    try (InitialValues values = openValues(writeState("a"))) {
+      for (int number = LAST_KEY; number >= FIRST_KEY; number--) {
+        StateRecord expected = createRecord(number, "a");
+        assertThat(values.readRecord(expected.key())).isEqualTo(expected);
+      }
+      for (String key : List.of("a", "k20000", "z")) {
+        assertThatThrownBy(() -> values.readRecord(ByteString.copyFromUtf8(key)))
+            .hasMessageContaining("lacks a key");
+      }
+    }
   }
 
   @Test
