@@ -18,6 +18,7 @@ import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.spi.ConditionalRejection;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.RejectionMessages;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
 
@@ -122,6 +123,6 @@ public final class ContractHost {
   }
 
   private void sendMessage(MessageKind kind, String text) throws IOException {
-    writer.sendText(kind, text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)));
+    writer.sendText(kind, RejectionMessages.truncateMessage(text, MAX_MESSAGE_LENGTH));
   }
 }

@@ -2,15 +2,21 @@ package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.wuhollow.contract.spi.BlockTimeBounds;
 import org.wuhollow.contract.spi.ConditionalRejection;
+import org.wuhollow.contract.spi.RejectionMessages;
 import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.Limits;
@@ -22,6 +28,9 @@ import org.wuhollow.protocol.SignedProposal;
  */
 final class RejectionRecords {
   private static final int MAX_MESSAGE_LENGTH = 1_024;
+
+  /** A record needs the turns of all its keys at once, and delays their changes meanwhile. */
+  private static final int MAX_CLAIMED_ROW_COUNT = 16;
 
   private RejectionRecords() {}
 
@@ -39,7 +48,7 @@ final class RejectionRecords {
     // A char takes up to three bytes, which leaves a quarter for the other fields.
     int maxLength = Math.min(MAX_MESSAGE_LENGTH, maxResultBytes / 4);
     String fullMessage = rejection.getFailure().getMessage();
-    String message = fullMessage.substring(0, Math.min(fullMessage.length(), maxLength));
+    String message = RejectionMessages.truncateMessage(fullMessage, maxLength);
     SimulationResult conditions = selectConditions(rejection, reads, signed);
     List<KeyEntry> keys = ResultConverter.convertKeys(conditions, proposal.contractId());
     if (keys.stream()
@@ -51,17 +60,19 @@ final class RejectionRecords {
         keys.stream().anyMatch(key -> key.change() != null)
             ? " (amounts as of height " + call.snapshot().getHeight() + ")"
             : "";
-    var result =
-        new TransactionResult(
-            Math.toIntExact(configuration.getNumber()),
-            identityVersion,
-            OrganizationSet.of(proposal.organizationId()),
-            keys,
-            ResultConverter.convertRanges(conditions, proposal.contractId()),
-            List.of(),
-            ByteString.copyFromUtf8(message + suffix),
-            ResultKind.REJECTION,
-            ResultConverter.convertTimeBounds(conditions));
+    Function<List<KeyEntry>, TransactionResult> factory =
+        entries ->
+            new TransactionResult(
+                Math.toIntExact(configuration.getNumber()),
+                identityVersion,
+                OrganizationSet.of(proposal.organizationId()),
+                entries,
+                ResultConverter.convertRanges(conditions, proposal.contractId()),
+                List.of(),
+                ByteString.copyFromUtf8(message + suffix),
+                ResultKind.REJECTION,
+                ResultConverter.convertTimeBounds(conditions));
+    TransactionResult result = factory.apply(keys);
     if (!reads.isComplete()
         || result.sumRowLimits() > limits.getMaxRangeRows()
         || result.encode().size() > maxResultBytes) {
@@ -72,7 +83,32 @@ final class RejectionRecords {
               + " is not recorded: "
               + message);
     }
-    return result;
+    if (!signed.getIsRejectionContended()) {
+      return result;
+    }
+    TransactionResult extended =
+        factory.apply(addScannedRows(keys, conditions.ranges(), proposal.contractId()));
+    return extended.encode().size() <= maxResultBytes ? extended : result;
+  }
+
+  /**
+   * Returns {@code keys} with a read of each row of {@code ranges}, since only keys get turns. This
+   * adds no condition: a range's digest covers the versions of its rows.
+   */
+  private static List<KeyEntry> addScannedRows(
+      List<KeyEntry> keys, List<SimulationResult.RangeRead> ranges, int contractId) {
+    List<StateReader.Row> rows = ranges.stream().flatMap(range -> range.rows().stream()).toList();
+    if (rows.isEmpty() || rows.size() > MAX_CLAIMED_ROW_COUNT) {
+      return keys;
+    }
+    Map<ByteString, KeyEntry> entries =
+        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    keys.forEach(key -> entries.put(key.stateKey(), key));
+    for (StateReader.Row row : rows) {
+      ByteString stateKey = StateKeys.create(contractId, ByteString.copyFrom(row.key()));
+      entries.put(stateKey, new KeyEntry(stateKey, row.version(), null));
+    }
+    return List.copyOf(entries.values());
   }
 
   private static SimulationResult selectConditions(

@@ -25,6 +25,7 @@ class ContractProcessTest {
   private static final int REJECT_FUNCTION_ID = 0;
   private static final int SCAN_FUNCTION_ID = 1;
   private static final int LONG_KEY_FUNCTION_ID = 2;
+  private static final int LONG_MESSAGE_FUNCTION_ID = 3;
   private static final byte GET_MESSAGE_KIND = 3;
 
   public static final class ScanningContract implements Contract {
@@ -42,7 +43,12 @@ class ContractProcessTest {
                     throw new ContractRejection("rejected by the contract");
                   }),
               ContractFunction.ofQuery("scan_rows", context -> context.scan("row/1", "row/2", 1)),
-              ContractFunction.ofQuery("read_long_key", _ -> requestLongKey())));
+              ContractFunction.ofQuery("read_long_key", _ -> requestLongKey()),
+              ContractFunction.ofQuery(
+                  "reject_at_length",
+                  _ -> {
+                    throw new ContractRejection("125,000.50 ".repeat(200));
+                  })));
     }
 
     /** Bypasses the context, which checks the key's length. */
@@ -85,6 +91,22 @@ class ContractProcessTest {
           .isInstanceOf(ContractRejection.class)
           .hasMessage("rejected by the peer");
       assertThat(process.isUsable()).isFalse();
+    }
+  }
+
+  @Test
+  void truncatedMessageHasAMarkerAndNoPartOfANumber(@TempDir Path directory) throws IOException {
+    try (var process =
+        new ContractProcess(ContractJars.writeJar(directory, ScanningContract.class))) {
+      process.awaitDescriptor();
+
+      assertThatThrownBy(
+              () ->
+                  process.runFunction(
+                      LONG_MESSAGE_FUNCTION_ID,
+                      ContractJars.createInvocation(),
+                      new RejectingStateReader()))
+          .hasMessage("125,000.50 ".repeat(181) + "...");
     }
   }
 

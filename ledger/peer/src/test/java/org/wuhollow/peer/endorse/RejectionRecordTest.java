@@ -26,6 +26,7 @@ import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.endorse.TestEndorser.OwnRequester;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
@@ -54,7 +55,10 @@ class RejectionRecordTest {
                 TestChain.CONTRACT_ID,
                 TestChain.createContract().toBuilder()
                     .setVersion(2)
-                    .addFunctions(FunctionDefinition.newBuilder().setName("run"))));
+                    .addFunctions(
+                        FunctionDefinition.newBuilder()
+                            .setName("run")
+                            .addAllParameterNames(List.of("first", "second")))));
     ledger = TestLedger.openInMemory(chain);
     commitValid(createTransaction().addWrite("open/balance", 5));
   }
@@ -375,6 +379,99 @@ class RejectionRecordTest {
     assertThat(outcome.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY);
   }
 
+  @Test
+  void arbiterQueuesARejectionBehindTheDeltaOfAScannedRow() throws Exception {
+    commitValid(createTransaction().setRequired(1, 2).addWrite("owned/2/stock", 0));
+    Consumer<ContractContext> scan = context -> context.scan("owned/2/", "owned/3", 5);
+    ProposalOutcome ownOutcome = executeRejection(createTransaction(), true, scan);
+    endorserId = 2;
+    claims = createClaims(2);
+    var deposit = new Proposal(2, "admin", 1, 0, List.of(), ByteString.EMPTY, 0, 1);
+    ByteString stateKey = TestTransaction.createKey("owned/2/stock");
+    claims.claimKeys(
+        new KeyClaims.Attempt(new Hash(1, 2, 3, 4), deposit, 1, new OwnRequester(), 0),
+        List.of(
+            new KeyEntry(
+                stateKey, KeyEntry.NOT_READ, new Change.Add(List.of(new Delta(1, 0, 100))))),
+        chain.getConfiguration().getGuardRules(TestChain.CONTRACT_ID));
+
+    assertThat(executeRejection(createTransaction(), true, scan).getFailure().getCode())
+        .isEqualTo(Failure.Code.KEY_BUSY);
+    // The SDK selects the arbiters by the record's reads.
+    assertThat(TransactionResult.decode(deposit, ownOutcome.getResult()).keys())
+        .filteredOn(KeyEntry::isRead)
+        .extracting(KeyEntry::stateKey)
+        .containsExactly(stateKey);
+  }
+
+  @Test
+  void contendedRejectionWithScannedRowsHoldsUntilOneChanges() throws Exception {
+    commitValid(createTransaction().addWrite("open/account", 0).addWrite("open/stock", 0));
+    Consumer<ContractContext> accesses =
+        context -> {
+          context.get("open/absent");
+          context.get("open/stock");
+          context.scan("open/", "", 5);
+          context.scan("open/b", "", 1);
+          context.add("open/balance", 1, 0, 100);
+        };
+
+    assertThat(ledger.commit(endorseRejection(true, accesses))).containsExactly(REJECTED);
+    assertThat(ledger.commit(createDelta(1), endorseRejection(true, accesses)))
+        .containsExactly(VALID, READ_CONFLICT);
+  }
+
+  @Test
+  void contendedRejectionOmitsScannedRowsThatExceedTheSizeLimit() throws Exception {
+    TestTransaction insertion = createTransaction();
+    for (int index = 0; index < 8; index++) {
+      insertion.addWrite("open/x" + index + "k".repeat(100), 0);
+    }
+    commitValid(insertion);
+    TestTransaction large = createLargeTransaction(400);
+    ProposalOutcome outcome =
+        executeRejection(large, true, context -> context.scan("open/x", "", 8));
+
+    assertThat(outcome.getFailure().getMessage()).isEmpty();
+    assertThat(ledger.commit(large.setResult(outcome.getResult()))).containsExactly(REJECTED);
+  }
+
+  @Test
+  void truncatedMessageHasAMarkerAndNoPartOfANumber() {
+    String prefix = "x".repeat(1_013) + " ";
+    assertThat(recordMessage(createTransaction(), prefix + "125,000.50"))
+        .isEqualTo(prefix + "125,000.50");
+    assertThat(recordMessage(createTransaction(), prefix + "1,125,000.50"))
+        .isEqualTo(prefix + "...");
+    assertThat(recordMessage(createTransaction(), "\uD83C\uDF3D".repeat(600)))
+        .isEqualTo("\uD83C\uDF3D".repeat(510) + "...");
+    for (int freeBytes = 200; freeBytes < 300; freeBytes += 4) {
+      assertThat(recordMessage(createLargeTransaction(freeBytes), "125,000.50 ".repeat(50)))
+          .matches("(125,000\\.50 )+\\.\\.\\.");
+    }
+  }
+
+  private String recordMessage(TestTransaction transaction, String message) {
+    ProposalOutcome outcome =
+        executeRejection(
+            transaction,
+            false,
+            _ -> {
+              throw new ContractRejection(message);
+            });
+    assertThat(outcome.getFailure().getMessage()).isEmpty();
+    var proposal =
+        Proposal.decode(transaction.toEntry(chain.getGenesis().getNetworkId()).proposal());
+    return TransactionResult.decode(proposal, outcome.getResult()).returnValue().toStringUtf8();
+  }
+
+  /** Its argument is {@code freeBytes} shorter than {@code max_transaction_bytes}. */
+  private TestTransaction createLargeTransaction(int freeBytes) {
+    int maxBytes = chain.getConfiguration().getLimits().getMaxTransactionBytes();
+    return createTransaction()
+        .setArgument(ByteString.copyFromUtf8("a".repeat(maxBytes - freeBytes)));
+  }
+
   private TestTransaction createTransaction() {
     return new TestTransaction(transactionCount++, chain.getHeight() + 10).setContractVersion(2);
   }
@@ -434,7 +531,9 @@ class RejectionRecordTest {
             context -> {
               accesses.accept(context);
               throw new ContractRejection("rejected");
-            });
+            },
+            "first",
+            "second");
     var signed = TestEndorser.signProposal(chain, transaction).setIsRejectionContended(isContended);
     return new TestEndorser(endorserId, ledger, claims)
         .executeProposals(

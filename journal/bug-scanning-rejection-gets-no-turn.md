@@ -1,0 +1,24 @@
+# A rejection that scanned a hot key was hardly ever settled
+
+**Found by** a tester (a model), with an installed contract: 13 such calls ended as "not settled after N attempts". No transaction of `grain` calls `scan`.
+
+**Cause.** The SDK selects arbiters, and those give turns, only by a record's key table. A scanned row was only in a range's digest.
+
+**Fix.** A contended record also lists its scanned rows as reads. That adds no condition, and changes neither the validation nor the protocol.
+
+**Rerun** on real processes for 40 s, once each, on a busy host: 24 callers added to one key, and three were rejected without a pause.
+
+| Rejection | Settled | Not settled | Committed deltas |
+|---|---|---|---|
+| `scan`, before | 4 | 48 | 12,827 |
+| `scan`, after | 376 | 0 | 3,256 |
+| `findEntry`, before (control) | 616 | 0 | 5,729 |
+
+Every settled reason held at its height, and the audits passed.
+
+**Cost.** These rejections now delay the key's deltas, as those with a direct read do: about nine deltas for each rejection in both runs.
+
+**Remains.** There is no turn for more than 16 rows, for rows that do not fit in the transaction, or against insertions. Such a call can still
+end as `Refused` with `CONFLICT`, which is true, and is also the outcome of an accepted transaction that scans a hot range.
+
+**Tests.** `RejectionRecordTest.arbiterQueuesARejectionBehindTheDeltaOfAScannedRow`, which failed before, and the two tests that follow it.
