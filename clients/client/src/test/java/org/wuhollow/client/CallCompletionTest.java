@@ -16,6 +16,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.internal.engine.DefaultLedgerClient;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.transport.OrganizationDirectory;
@@ -91,14 +93,19 @@ class CallCompletionTest extends SimulatedClientTest {
     assertThat(ledger.verdicts).hasSize(100);
   }
 
-  @Test
-  void signsACancellationAgainAfterAnAdminKeyRotation(@TempDir Path path) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void signsACancellationAgainAfterAnAdminKeyRotation(boolean isKeyLate, @TempDir Path path)
+      throws IOException, InterruptedException {
     var directory = OrganizationDirectory.create(path, "member1", Instant.now());
     ClientIdentity admin = ClientIdentity.load(directory, ClientIdentity.ADMIN_NAME);
     SigningKey newKey = TestConfigurations.createKey(2_001);
     SigningKeyFiles.writeKey(
         directory.getNextFile("keys/1-admin.key"), TestConfigurations.createKey(1_001));
-    SigningKeyFiles.writeKey(directory.getNextFile("keys/2-admin.key"), newKey);
+    Path newKeyFile = directory.getNextFile("keys/2-admin.key");
+    if (!isKeyLate) {
+      SigningKeyFiles.writeKey(newKeyFile, newKey);
+    }
     network.getPeers(1).forEach(peer -> peer.checksAdminSignatures = true);
     ledger.setStalled(true);
     var _ =
@@ -115,6 +122,12 @@ class CallCompletionTest extends SimulatedClientTest {
             next.getOrganizationsBuilder(0).setAdminKeys(0, newKey.getVerifyingKey().getBytes()));
     network.getPeers(1).forEach(peer -> peer.signsWrongly = false);
     loop.advanceTime(60_000);
+    if (isKeyLate) {
+      SigningKeyFiles.writeKey(newKeyFile, newKey);
+      // AdminKeyFiles caches a miss for 10 ms of real time.
+      Thread.sleep(20);
+      loop.advanceTime(10_000);
+    }
     int proposalCount = network.getPeers(1).stream().mapToInt(peer -> peer.proposalCount).sum();
     loop.advanceTime(60_000);
 

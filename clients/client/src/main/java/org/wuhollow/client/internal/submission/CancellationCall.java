@@ -33,6 +33,7 @@ final class CancellationCall extends RetryingCall {
   private @Nullable EndorsedSet endorsedSet;
   // Of the last request: a later update can void the bundle, also before the response arrives.
   private long configurationNumber;
+  private boolean isRefused;
 
   CancellationCall(BundleSubmitter submitter, List<Attempt> attempts) {
     super(submitter.topology.getLoop());
@@ -57,9 +58,10 @@ final class CancellationCall extends RetryingCall {
     if (attemptsByCancellation.isEmpty()) {
       return null;
     }
-    if (configurationNumber != topology.getConfiguration().getNumber()) {
+    if (isRefused || configurationNumber != topology.getConfiguration().getNumber()) {
+      isRefused = false;
       configurationNumber = topology.getConfiguration().getNumber();
-      // The update can have replaced the admin key.
+      // An update can have replaced the admin key, whose file can arrive later.
       List<Attempt> attempts = List.copyOf(attemptsByCancellation.values());
       attemptsByCancellation.clear();
       attempts.forEach(this::signCancellation);
@@ -129,6 +131,7 @@ final class CancellationCall extends RetryingCall {
           .submit();
     }
     if (!attemptsByCancellation.isEmpty()) {
+      isRefused = true;
       topology.getLoop().schedule(REFUSAL_DELAY_MS, this::start);
     }
   }
