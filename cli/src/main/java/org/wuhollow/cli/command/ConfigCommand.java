@@ -87,9 +87,14 @@ final class ConfigCommand {
         new ArrayList<>(new NetworkInstaller(member).installConfiguration(result.configuration()));
     for (NodeDefinition node : proposal.base().listAllNodes()) {
       String owner = proposal.base().getOrganizationName(node.getOrganizationId());
-      if (!owner.equals(member.getName())
-          && result.configuration().findNode(node.getName()) == null) {
-        effects.add(node.getName() + " is not in the configuration; " + owner + " can stop it");
+      NodeDefinition current = result.configuration().findNode(node.getName());
+      if (!owner.equals(member.getName()) && (current == null || current.getId() != node.getId())) {
+        String subject =
+            current == null
+                ? node.getName()
+                : "The former %s, at %s:%s,"
+                    .formatted(node.getName(), node.getHost(), node.getPort());
+        effects.add(subject + " is not in the configuration; " + owner + " can stop it");
       }
     }
     long number = proposal.getNext().getNumber();
