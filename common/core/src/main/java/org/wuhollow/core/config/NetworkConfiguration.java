@@ -141,7 +141,7 @@ public final class NetworkConfiguration {
             getRulesVersion() < 3
                 ? 0
                 : Math.max(getEarlierMaxTransactionBytes(), getLimits().getMaxTransactionBytes()),
-            getHighestMaxTransactionBytes(),
+            getMaxRepeatBytes(),
             lastUpdate));
   }
 
@@ -326,16 +326,9 @@ public final class NetworkConfiguration {
 
   /**
    * Returns the size limit of a proposal for the look-up of its reference, whose holder can have
-   * committed under a higher limit. A request is bounded like a bundle.
+   * committed under any earlier configuration, of any rules version.
    */
   public int getMaxRepeatBytes() {
-    return Math.max(
-        getLimits().getMaxTransactionBytes(),
-        Math.min(getHighestMaxTransactionBytes(), getMaxBundleBytes(1) / 2));
-  }
-
-  /** Returns the highest limit of this or an earlier configuration, of any rules version. */
-  private int getHighestMaxTransactionBytes() {
     return Math.max(
         getLimits().getMaxTransactionBytes(),
         lastUpdate == null ? 0 : lastUpdate.highestMaxTransactionBytes());

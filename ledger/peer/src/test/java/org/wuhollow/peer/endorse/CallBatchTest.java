@@ -115,6 +115,41 @@ class CallBatchTest {
     assertThat(batch.loadCall(1).proposal().encode()).isEqualTo(large.getProposal());
   }
 
+  @Test
+  void decodesARepeatThatExceedsLimitsLoweredUnderRulesVersion2() {
+    TestChain chain = TestChain.createWithRulesVersion(2);
+    int earlierMaxBytes = chain.getConfiguration().getLimits().getMaxTransactionBytes();
+    chain.appendUpdate(
+        next ->
+            next.setLimits(
+                next.getLimits().toBuilder()
+                    .setMaxBundleBytes(16_384)
+                    .setMaxTransactionBytes(4_096)));
+    chain.appendUpdate(next -> next.setRulesVersion(3));
+    snapshot.configuration = chain.getConfiguration();
+    SignedProposal repeat = createRepeat(earlierMaxBytes - 100);
+    CallBatch batch = createBatch(List.of(repeat, createRepeat(earlierMaxBytes)));
+
+    assertThat(batch.loadCall(0).proposal().encode()).isEqualTo(repeat.getProposal());
+    assertThatThrownBy(() -> batch.loadCall(1)).hasMessageContaining("max_transaction_bytes");
+  }
+
+  private static SignedProposal createRepeat(int argumentBytes) {
+    var argument = Optional.of(ByteString.copyFromUtf8("x".repeat(argumentBytes)));
+    var proposal =
+        new Proposal(
+            1,
+            "clerk",
+            TestChain.CONTRACT_ID,
+            0,
+            List.of(argument),
+            ByteString.copyFromUtf8("r1"),
+            0,
+            1,
+            0);
+    return SignedProposal.newBuilder().setProposal(proposal.encode()).build();
+  }
+
   private CallBatch createBatch(List<SignedProposal> proposals) {
     var runner = new FunctionRunner(new BundledContracts(List.of(new PredictingContract())));
     return new CallBatch(runner, snapshot, proposals);
