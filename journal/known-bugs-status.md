@@ -131,3 +131,9 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | `TrustRule` counts members without peers | Needed for safety, by argument | [members-without-peers](members-without-peers.md) |
 | A ledger reopened in `HistoryRecoveryTest` | No bug: it aligns a returned archive | [bug-stop-during-reopening-is-fatal](bug-stop-during-reopening-is-fatal.md) |
 | Two orderers restored across an update: one confirms the other's old disk | Fixed; shown only in simulated time | [bug-provisional-request-confirms-later-epoch](bug-provisional-request-confirms-later-epoch.md), [bug-ended-epoch-confirms-stored-markers](bug-ended-epoch-confirms-stored-markers.md) |
+| The first `daily_position` after an upgrade takes many minutes | Fixed | [bug-initial-values-read-whole-chunks](bug-initial-values-read-whole-chunks.md) |
+| A rejection is truncated without a marker | Fixed | [bug-truncated-rejection-message](bug-truncated-rejection-message.md) |
+| A rejection that scans a hot key is not settled | Fixed for up to 16 present rows. Other scans can still end as a conflict, which is no wrong answer. | [bug-scanning-rejection-gets-no-turn](bug-scanning-rejection-gets-no-turn.md) |
+| A cancellation ignores a late admin key | Fixed | [bug-cancellation-ignores-late-admin-key](bug-cancellation-ignores-late-admin-key.md) |
+| `config submit` omits a node that is replaced under its name | Fixed | [bug-submit-omits-replaced-node](bug-submit-omits-replaced-node.md) |
+| A repeat is refused after 0.2.0 lowered both byte limits | Fixed | [bug-repeat-exceeds-limit-lowered-before-upgrade](bug-repeat-exceeds-limit-lowered-before-upgrade.md) |

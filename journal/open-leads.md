@@ -23,8 +23,6 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - A reference run with a damaged header [still leaves a gap](bug-damaged-reference-run-is-deleted.md), so an only peer waits for its blocks.
 - The audit does [not compare](bug-audit-trusts-index-entries.md) the block summary or the reference index's request hashes.
 - A summary of a backup does not show that its `initial-state.bin` is missing. Seen once: `audit --checkpoint` passes such a backup.
-- Seen once: after an upgrade from 0.2.0 with 38,000 adjustments of 60,000 opening balances, the first `daily_position` had read 225 of 3,163 blocks
-  in 2 minutes. `InitialValues.readRecord` decodes a whole chunk for each balance.
 - Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
 - Seen twice, without a control: a halted peer installs a snapshot that it had requested, since `Recovery` checks for a halt only before staging.
   If that snapshot ends before the replay reaches a contradicted head, the peer probably forgets `PendingHeads` and becomes ready on the second chain.
@@ -34,9 +32,4 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
-- Seen: 13 rejections that scan a hot key ended as not settled. The endorser claims turns for a record's keys, but not for its ranges.
-- `RejectionRecords.createRecord` truncates a message without a marker near the size limit, which could cut a quoted amount.
-- A cancellation is not signed again if a rotated admin key arrives after the configuration.
-- `config submit` omits another member's node that is replaced under the same name.
-- A repeat may be refused if both byte limits were lowered under rules version 2.
 - Seen: a rival's flood of rejected calls cut a holder's rate on one receipt from 28 to 6 a second.
