@@ -14,7 +14,7 @@ The thresholds for a halt are unchanged, and signatures are still verified only 
 **Cost.** Up to 256 KiB of encoded headers per node. A peer that knows of [given-up blocks](bug-peers-wait-for-given-up-blocks.md), and is not
 restarted as the procedure says, now halts when they are replaced. It became ready before.
 
-**Limits.** A restart forgets the heads. A node's lowest heads are evicted beyond that size.
+**Limits.** A restart forgets the heads. A node's heads are [evicted](bug-snapshot-skips-shown-heads.md) beyond that size.
 
 **Tests.** `SynchronizerTest.blockThatContradictsAnEarlierHeadHaltsThePeerOnlyIfAQuorumSignedThatHead`, and on real processes
 `OrdererFaultTest.peerThatKnowsOfGivenUpBlocksHaltsAtTheirReplacement`.

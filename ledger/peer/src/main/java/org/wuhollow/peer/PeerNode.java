@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -59,6 +60,7 @@ public final class PeerNode implements AutoCloseable {
   private final ResourceStack resources = new ResourceStack();
 
   private volatile Ledger ledger;
+  private volatile @Nullable Synchronizer lastSynchronizer;
   private volatile LongSupplier knownHeight = () -> 0;
   private volatile boolean isServing;
   private volatile Supplier<List<Map<String, Object>>> hotKeys = List::of;
@@ -127,7 +129,8 @@ public final class PeerNode implements AutoCloseable {
     context.setStatusSupplier(
         () -> new NodeStatus(false, height, commitHash, false, recovery.getProgress().describe()));
     resources.push(new MeterScope(context.getMeterRegistry()));
-    Ledger opened = recovery.openLedger();
+    Synchronizer previous = lastSynchronizer;
+    Ledger opened = recovery.openLedger(previous == null ? null : previous.getForkDetector());
     resources.push(opened);
     return opened;
   }
@@ -169,6 +172,8 @@ public final class PeerNode implements AutoCloseable {
             context::setConfiguration,
             context::reportFatalError);
     resources.push(synchronizer);
+    Optional.ofNullable(lastSynchronizer).ifPresent(synchronizer::copyEvidenceFrom);
+    lastSynchronizer = synchronizer;
     knownHeight = () -> synchronizer.getStatus().knownHeight();
     startServerIfMember(synchronizer);
     ledger.addCommitListener(_ -> startServerIfMember(synchronizer));

@@ -55,6 +55,7 @@ import org.wuhollow.protocol.PrepareSnapshotResponse;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.transport.CallerIdentity;
 import org.wuhollow.transport.RpcServer;
 
 /** Runs peers over TLS, below one scripted orderer. */
@@ -69,6 +70,7 @@ abstract class PeerNetworkTestBase {
   final NetworkSpecification specification = new NetworkSpecification();
   volatile boolean areOldBlocksWithheld;
   volatile boolean isLeafHeadWithheld;
+  final Set<String> refusedPeerMethods = ConcurrentHashMap.newKeySet();
   final Map<Integer, SigningKey> keyByNodeId = new HashMap<>();
   ClusterDirectory cluster;
   NodeContext ordererContext;
@@ -262,7 +264,8 @@ abstract class PeerNetworkTestBase {
     public <Q, R> ServerCall.Listener<Q> interceptCall(
         ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
       String method = call.getMethodDescriptor().getBareMethodName();
-      if ((areOldBlocksWithheld && "Deliver".equals(method))
+      if (refusedPeerMethods.contains(method)
+          || (areOldBlocksWithheld && "Deliver".equals(method))
           || (isLeafHeadWithheld && peer.equals(leaf) && "GetHead".equals(method))) {
         call.close(Status.UNAVAILABLE, new Metadata());
         return new ServerCall.Listener<>() {};
@@ -273,6 +276,9 @@ abstract class PeerNetworkTestBase {
 
   final class ScriptedOrderer extends DeliveryServiceGrpc.DeliveryServiceImplBase {
     private final Map<StreamObserver<Block>, Long> nextHeightByStream = new HashMap<>();
+
+    /** If not null, its header is the head that the leaf gets. */
+    volatile Block headForLeaf;
 
     synchronized void deliverBlocks() {
       nextHeightByStream.replaceAll(
@@ -304,7 +310,10 @@ abstract class PeerNetworkTestBase {
               .setNonce(request.getNonce())
               .setIsCurrent(true)
               .setFirstHeight(1);
-      if (chain.getHeight() > 0) {
+      Block otherHead = headForLeaf;
+      if (otherHead != null && CallerIdentity.getCurrent().nodeId() == leaf.getId()) {
+        response.setHead(otherHead.getSignedHeader());
+      } else if (chain.getHeight() > 0) {
         response.setHead(chain.getBlock(chain.getHeight()).getSignedHeader());
       }
       responses.onNext(response.build());

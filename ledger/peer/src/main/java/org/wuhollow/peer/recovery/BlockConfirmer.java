@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeContext;
+import org.wuhollow.protocol.BlockRange;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedHeader;
@@ -66,15 +67,13 @@ final class BlockConfirmer {
     return fetchAgreedHashes(
         height,
         survey.describeLedgers(survey.listCandidates(), 0),
-        lastHeight ->
-            stub ->
-                stub
-                    .summarizeBlocks(BlockDownload.createRange(height, lastHeight))
-                    .getBlockHashesList()
-                    .stream()
-                    .map(Hash::fromBytes)
-                    .toList(),
+        lastHeight -> createHashesCall(BlockDownload.createRange(height, lastHeight)),
         survey.createBlockRule()::confirmsCopy);
+  }
+
+  static PeerConnections.Call<List<Hash>> createHashesCall(BlockRange range) {
+    return stub ->
+        stub.summarizeBlocks(range).getBlockHashesList().stream().map(Hash::fromBytes).toList();
   }
 
   /** Other nodes supply the part of the chain that the orderers have pruned. */

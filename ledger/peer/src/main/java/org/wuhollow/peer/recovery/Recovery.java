@@ -35,6 +35,7 @@ import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.peer.reference.OrganizationPeers;
 import org.wuhollow.peer.snapshot.BlockSummaries;
 import org.wuhollow.peer.sync.DiscardedChainFilter;
+import org.wuhollow.peer.sync.ForkDetector;
 import org.wuhollow.peer.sync.HistorySource;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.SnapshotManifest;
@@ -92,6 +93,7 @@ public final class Recovery {
   /** When the start began to wait for other peers. */
   private long waitStartNanos;
 
+  private @Nullable ForkDetector forkDetector;
   private long stalledHeight = -1;
   private long stallStartNanos;
   private long maxGapBlocks;
@@ -134,8 +136,14 @@ public final class Recovery {
     return new StripedReplay(context, replayPermit);
   }
 
-  /** Opens the ledger. What it lacks for that comes from a snapshot or from other peers. */
-  public Ledger openLedger() throws IOException, InterruptedException {
+  /**
+   * Opens the ledger. What it lacks for that comes from a snapshot or from other peers.
+   *
+   * @param forkDetector has the heads that this process has seen, or is null at its start
+   */
+  public Ledger openLedger(@Nullable ForkDetector forkDetector)
+      throws IOException, InterruptedException {
+    this.forkDetector = forkDetector;
     PeerBackup.requireNoUnfinishedRestore(environment);
     waitStartNanos = System.nanoTime();
     try (connections;
@@ -347,7 +355,7 @@ public final class Recovery {
     snapshots.setCancellationCondition(
         () -> {
           planner.recordHeight(ledger.getHeight());
-          return ledger.isReady();
+          return ledger.isReady() || ledger.findHalt().isPresent();
         });
     try {
       // The planner chose this snapshot before a restart, when more of its cost remained.
@@ -368,7 +376,7 @@ public final class Recovery {
       }
       LOG.info("Discarding the snapshot, since the replay reaches its height sooner");
     } catch (CancellationException e) {
-      LOG.info("The replay reached the head before the snapshot arrived");
+      LOG.info("The replay reached the head or halted before the snapshot arrived");
     } finally {
       snapshots.setCancellationCondition(() -> false);
     }
@@ -530,21 +538,45 @@ public final class Recovery {
       }
       progress.setPhase(RecoveryProgress.Phase.INSTALLING_SNAPSHOT);
       checkBlocksBelowWindow(staged.getManifest());
-      references.startOnce();
-      staged.install(
-          environment,
-          progress,
-          store == null ? null : store.finishRows(staged.getManifest()).orElse(null));
-      planner.recordInstallation();
-      maxGapBlocks = 0;
-      LOG.info("Installed the snapshot at height {}", staged.getManifest().getHeight());
+      if (canInstallSnapshot(staged)) {
+        references.startOnce();
+        staged.install(
+            environment,
+            progress,
+            store == null ? null : store.finishRows(staged.getManifest()).orElse(null));
+        planner.recordInstallation();
+        maxGapBlocks = 0;
+        LOG.info("Installed the snapshot at height {}", staged.getManifest().getHeight());
+      } else {
+        LOG.warn("Discarding the staged snapshot, since the peer is halted");
+      }
     } catch (ChainMismatchException e) {
       writeHalt(e);
+    } catch (SourcesUnavailableException e) {
+      // A wait with a closed ledger would withhold this peer's blocks and markers from other nodes.
+      LOG.warn("Discarding the staged snapshot: {}", e.getMessage());
     } catch (DamagedFileException e) {
       planner.recordFailedInstallation();
       LOG.warn("Discarding the staged snapshot: {}", e.getMessage());
     }
     StagedSnapshot.delete(environment.fileSystem(), getStagingDirectory());
+  }
+
+  /** Returns false for a halted peer, and halts one that has seen a contradicting final head. */
+  private boolean canInstallSnapshot(StagedSnapshot staged)
+      throws IOException, InterruptedException {
+    if (Halt.readFile(environment).isPresent()) {
+      return false;
+    }
+    ForkDetector detector = forkDetector;
+    if (detector == null) {
+      return true;
+    }
+    // Retired keys must not halt the peer.
+    learnConfiguration();
+    detector.checkSnapshot(
+        staged.getManifest().getHeight(), new SnapshotChain(staged, survey, connections));
+    return !detector.isForkProven();
   }
 
   private void writeHalt(ChainMismatchException mismatch) {

@@ -14,6 +14,7 @@ import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.commit.BlockLinks;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.SnapshotInstaller;
 import org.wuhollow.peer.snapshot.BlockSummaries;
@@ -140,6 +141,17 @@ final class StagedSnapshot implements AutoCloseable {
     int count = manifest.getWindowBlocksCount();
     int missingCount = Math.toIntExact(manifest.getHeight() + 1 - window.getNextIndex());
     return manifest.getWindowBlocksList().subList(count - missingCount, count);
+  }
+
+  /** Returns no hash below the window. Throws {@link DamagedFileException} for a damaged block. */
+  Optional<Hash> findBlockHash(long height) {
+    try {
+      return height < window.getFirstIndex()
+          ? Optional.empty()
+          : Optional.of(BlockLinks.computeHash(readWindowBlock(height)));
+    } catch (MalformedDataException e) {
+      throw new DamagedFileException(directory, String.valueOf(e.getMessage()));
+    }
   }
 
   void appendWindowBlock(StoredBlock block) {

@@ -117,6 +117,11 @@ final class BlockReceiver implements LocalPeer {
     return forkDetector.findFork();
   }
 
+  void copyEvidenceFrom(BlockReceiver previous) {
+    forkDetector.copyEvidenceFrom(previous.forkDetector);
+    knownHead.copyFrom(previous.knownHead);
+  }
+
   boolean isKnownHeadAbsent() {
     return knownHead.isAbsent(getConfiguration(), verifier.getHeight());
   }
@@ -176,6 +181,12 @@ final class BlockReceiver implements LocalPeer {
     }
     if (verdict instanceof ChainVerifier.FinalHead(long height)) {
       knownHead.recordHeader(height, head, configuration);
+    } else if (verdict instanceof ChainVerifier.LaterConfigurationHead) {
+      NetworkConfiguration latest = client.getReachableConfiguration(configuration);
+      if (latest.getNumber() > configuration.getNumber()
+          && HeaderSigners.reachThreshold(latest, head)) {
+        knownHead.recordHeader(BlockHeader.decode(head.getHeader()).height(), head, latest);
+      }
     }
     return verdict;
   }

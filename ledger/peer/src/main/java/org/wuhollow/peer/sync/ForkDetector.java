@@ -1,12 +1,14 @@
 package org.wuhollow.peer.sync;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -48,6 +50,13 @@ public final class ForkDetector {
     }
   }
 
+  /** The block hashes of a snapshot's chain. */
+  @FunctionalInterface
+  public interface SnapshotHashes {
+    /** Returns no hash for a block that is offline at the other peers. */
+    Optional<Hash> findHash(long height) throws IOException, InterruptedException;
+  }
+
   /** {@code nodeId} has shown the header as its head, unless it is 0. */
   private record Origin(int nodeId, boolean isConfirmed) {}
 
@@ -66,7 +75,7 @@ public final class ForkDetector {
   private final Map<Integer, Hash> headHashByOrdererId = new HashMap<>();
 
   private volatile @Nullable Fork fork;
-  private boolean isProven;
+  private volatile boolean isProven;
 
   ForkDetector(
       NetworkConfiguration genesis,
@@ -86,6 +95,41 @@ public final class ForkDetector {
     for (PendingHeads.Head head : pendingHeads.takeComparableHeads(height)) {
       checkHead(head.nodeId(), head.signed());
     }
+  }
+
+  /**
+   * Compares a snapshot's chain with the heads that its installation would skip, with the same
+   * alarm or halt as in a replay of that chain.
+   */
+  public void checkSnapshot(long snapshotHeight, SnapshotHashes hashes)
+      throws IOException, InterruptedException {
+    for (PendingHeads.Head head : pendingHeads.listHeads()) {
+      if (head.height() > snapshotHeight + 1 || isProven) {
+        return;
+      }
+      boolean isSuccessor = head.height() > snapshotHeight;
+      Hash hash = hashes.findHash(Math.min(head.height(), snapshotHeight)).orElse(null);
+      compareHashes(
+          new Origin(head.nodeId(), false),
+          head.signed(),
+          BlockHeader.decode(head.signed().getHeader()),
+          isSuccessor ? hash : null,
+          isSuccessor ? null : hash);
+    }
+  }
+
+  public boolean isForkProven() {
+    return isProven;
+  }
+
+  /** Takes the alarm of {@code previous}, and its heads above the last recorded block. */
+  void copyEvidenceFrom(ForkDetector previous) {
+    if (fork == null) {
+      fork = previous.fork;
+    }
+    previous.pendingHeads.listHeads().stream()
+        .filter(head -> head.height() > blockHashByHeight.lastKey())
+        .forEach(pendingHeads::addHead);
   }
 
   @Nullable Fork findFork() {
@@ -119,7 +163,8 @@ public final class ForkDetector {
     }
     // Before the comparison, so that a block that is recorded meanwhile is not missed.
     if (origin.nodeId() != 0 && blockHashByHeight.ceilingKey(header.height()) == null) {
-      pendingHeads.addHead(new PendingHeads.Head(origin.nodeId(), header.height(), signed));
+      pendingHeads.addHead(
+          new PendingHeads.Head(origin.nodeId(), header.height(), header.timeMs(), signed));
     }
     Hash previousHash = blockHashByHeight.get(header.height() - 1);
     Hash blockHash = blockHashByHeight.get(header.height());
@@ -180,9 +225,10 @@ public final class ForkDetector {
     String description =
         String.format(
             Locale.ROOT,
-            "block %d is %s here, but orderers %s signed a chain in which it is %s",
+            "block %d is %s %s, but orderers %s signed a chain in which it is %s",
             height,
             localHash,
+            blockHashByHeight.ceilingKey(height) == null ? "in a snapshot's chain" : "here",
             signerIds,
             otherHash);
     LOG.error(

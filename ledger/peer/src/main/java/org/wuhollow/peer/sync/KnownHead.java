@@ -21,6 +21,14 @@ final class KnownHead {
     this.clockMs = clockMs;
   }
 
+  /** {@code previous} must not be in use any more. */
+  synchronized void copyFrom(KnownHead previous) {
+    header = previous.header;
+    height = previous.height;
+    configurationNumber = previous.configurationNumber;
+    lastShownTimeMs = clockMs.getAsLong();
+  }
+
   /** {@code configuration} was in force before {@code newHeader} was verified. */
   synchronized void recordHeader(
       long newHeight, SignedHeader newHeader, NetworkConfiguration configuration) {

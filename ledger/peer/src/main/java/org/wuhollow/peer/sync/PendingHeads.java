@@ -20,11 +20,10 @@ final class PendingHeads {
           .thenComparing(
               head -> head.signed().getHeader(), ByteString.unsignedLexicographicalComparator());
 
-  record Head(int nodeId, long height, SignedHeader signed) {}
+  record Head(int nodeId, long height, long timeMs, SignedHeader signed) {}
 
   private final Map<Integer, NavigableSet<Head>> headsByNodeId = new HashMap<>();
 
-  /** Evicts the node's lowest heads, since a higher one of the same chain shows a fork too. */
   synchronized void addHead(Head head) {
     NavigableSet<Head> heads =
         headsByNodeId.computeIfAbsent(head.nodeId(), _ -> new TreeSet<>(BY_HEIGHT));
@@ -33,8 +32,33 @@ final class PendingHeads {
     heads.add(head);
     long sizeBytes = heads.stream().mapToLong(other -> other.signed().getSerializedSize()).sum();
     while (sizeBytes > MAX_BYTES_PER_NODE) {
-      sizeBytes -= heads.removeFirst().signed().getSerializedSize();
+      Head evicted = selectHeadToEvict(heads);
+      heads.remove(evicted);
+      sizeBytes -= evicted.signed().getSerializedSize();
     }
+  }
+
+  /**
+   * A higher head of the same chain shows a fork too. A second chain starts after an outage, so the
+   * head that is closest in time to the next one is the least likely to be the last of its chain.
+   */
+  private static Head selectHeadToEvict(NavigableSet<Head> heads) {
+    Head previous = heads.first();
+    Head selected = previous;
+    long minIntervalMs = Long.MAX_VALUE;
+    for (Head next : heads.tailSet(previous, false)) {
+      long intervalMs = Math.abs(next.timeMs() - previous.timeMs());
+      if (intervalMs < minIntervalMs) {
+        minIntervalMs = intervalMs;
+        selected = previous;
+      }
+      previous = next;
+    }
+    return selected;
+  }
+
+  synchronized List<Head> listHeads() {
+    return headsByNodeId.values().stream().flatMap(NavigableSet::stream).sorted(BY_HEIGHT).toList();
   }
 
   /**

@@ -46,6 +46,7 @@ public final class Synchronizer implements AutoCloseable {
   private final DeliveryClient client;
   private final MeterRegistry meters;
   private final PeerDeliveryService service;
+  private final ForkDetector forkDetector;
   private final BlockReceiver receiver;
   private final SourceMonitor sourceMonitor;
   private final HeadMonitor monitor;
@@ -106,7 +107,7 @@ public final class Synchronizer implements AutoCloseable {
             mismatches ->
                 CommitHashComparator.findHalt(latestConfiguration.get(), mismatches)
                     .ifPresent(ledger::haltPeer));
-    var forkDetector =
+    forkDetector =
         new ForkDetector(
             ledger.getGenesisConfiguration(), latestConfiguration, storedBlocks, ledger::haltPeer);
     receiver =
@@ -142,6 +143,15 @@ public final class Synchronizer implements AutoCloseable {
 
   public BindableService getDeliveryService() {
     return service;
+  }
+
+  public ForkDetector getForkDetector() {
+    return forkDetector;
+  }
+
+  /** Takes the heads and the fork alarm of the closed {@code previous}, before {@link #start}. */
+  public void copyEvidenceFrom(Synchronizer previous) {
+    receiver.copyEvidenceFrom(previous.receiver);
   }
 
   public void start(HistorySource history) {

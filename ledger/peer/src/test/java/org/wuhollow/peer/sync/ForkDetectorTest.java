@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.Halt;
@@ -44,6 +46,32 @@ class ForkDetectorTest {
     detector.recordBlock(1, new Hash(1, 2, 3, 4));
 
     detector.checkHeader(chain.getBlock(1).getSignedHeader());
+
+    assertThat(halts).hasSize(1);
+  }
+
+  /** The node shows 2,000 heads of the second chain, which exceed its size limit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void headsOfASecondChainDoNotEvictTheLastHeadOfTheFirst(int commonBlockCount) {
+    var first = new TestChain();
+    first.appendEmptyBlocks(commonBlockCount + 1);
+    var second = new TestChain();
+    second.appendEmptyBlocks(commonBlockCount);
+    second.setClockOffsetMs(5_000);
+    second.appendEmptyBlocks(2_000);
+    List<Halt> halts = new ArrayList<>();
+    var detector =
+        new ForkDetector(first.getGenesis(), first::getConfiguration, (_, _) -> {}, halts::add);
+    for (long height = 1; height <= second.getHeight(); height++) {
+      TestChain shown = height <= first.getHeight() ? first : second;
+      detector.checkHead(11, shown.getBlock(height).getSignedHeader());
+    }
+
+    for (long height = 1; height <= first.getHeight(); height++) {
+      detector.recordBlock(
+          height, BlockHeader.computeHash(second.getBlock(height).getSignedHeader().getHeader()));
+    }
 
     assertThat(halts).hasSize(1);
   }

@@ -393,6 +393,51 @@ class SynchronizerTest {
     assertThat(synchronizer.getStatus().fork().height()).isEqualTo(4);
   }
 
+  /** Orderers 15 and 16 sign the head, and only orderer 14 of the peer's verified configuration. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void headOfALearnedConfigurationRaisesTheKnownHeightOnlyWithEnoughSignatures(boolean hasQuorum)
+      throws Exception {
+    for (int id : new int[] {15, 16, 17}) {
+      chain.appendUpdate(
+          next ->
+              next.removeOrderers(0)
+                  .addOrderers(TestChain.createNode(id, id - 14))
+                  .setNextNodeId(id + 1));
+    }
+    chain.appendEmptyBlocks(2);
+    network.areUpdatesKnown = true;
+    Block.Builder head = chain.getBlock(5).toBuilder();
+    if (!hasQuorum) {
+      head.getSignedHeaderBuilder().removeSignatures(0).removeSignatures(0);
+    }
+    for (int nodeId = 1; nodeId <= 17; nodeId++) {
+      network.getNode(nodeId).maxDeliveredHeight = 0;
+      showHead(nodeId, head.build());
+    }
+
+    synchronizer.start(HistorySource.NONE);
+    advanceTime(5_000);
+
+    assertThat(synchronizer.getStatus().knownHeight()).isEqualTo(hasQuorum ? 5 : 0);
+  }
+
+  /** The orderers show the head. All other peers, the delegate among them, lag too. */
+  @Test
+  void headThatTheOrderersStillShowIsNotReportedAsAbsent() throws Exception {
+    chain.appendEmptyBlocks(300);
+    IntStream.rangeClosed(1, 14).forEach(nodeId -> network.getNode(nodeId).maxDeliveredHeight = 3);
+    IntStream.rangeClosed(1, 5).forEach(peerId -> showHead(peerId, chain.getBlock(3)));
+    synchronizer.start(HistorySource.NONE);
+
+    waitUntil(
+        "60 s have passed",
+        () -> synchronizer.getStatus().isKnownHeadAbsent() || scheduler.getTimeMs() > 60_000);
+
+    assertThat(synchronizer.getStatus().knownHeight()).isEqualTo(300);
+    assertThat(synchronizer.getStatus().isKnownHeadAbsent()).isFalse();
+  }
+
   /** The other chain ends below, at, just above or far above this peer's height. */
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 50})
