@@ -24,11 +24,10 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - The audit does [not compare](bug-audit-trusts-index-entries.md) the block summary or the reference index's request hashes.
 - A summary of a backup does not show that its `initial-state.bin` is missing. Seen once: `audit --checkpoint` passes such a backup.
 - Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
-- Seen twice, without a control: a halted peer installs a snapshot that it had requested, since `Recovery` checks for a halt only before staging.
-  If that snapshot ends before the replay reaches a contradicted head, the peer probably forgets `PendingHeads` and becomes ready on the second chain.
-- `PendingHeads` can evict the first chain's heads for the second's. A head of a later configuration does not raise `known_height`.
+- A snapshot is [not compared](bug-snapshot-skips-shown-heads.md) with a head whose block is offline in the own organization.
 - The audit omits a `nodes/NAME` that is a dangling link.
-- `absent_blocks` may show falsely during a snapshot or replay of over 20 s.
+- `absent_blocks` may show falsely at a lagging peer whose delegate and probe targets lag too, which needs more than 64 peers. Without a
+  delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
