@@ -191,7 +191,7 @@ public final class EventStream implements AutoCloseable {
     }
     caller.refreshInBackground();
     if (status.getCode() == Status.Code.PERMISSION_DENIED
-        && !caller.lacksClientConfiguration(peer)
+        && caller.isPeerUpToDate(peer, receivedCursor.height())
         && recordDenial(peerCount)) {
       throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
     }

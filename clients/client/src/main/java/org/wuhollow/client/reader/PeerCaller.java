@@ -233,7 +233,9 @@ final class PeerCaller {
             }
             // A peer that is behind may not know of the identity's enrollment.
             reloadCredential();
-            highestIndex = findHighestPeer(peers, Math.min(remainingMs / 2, HEAD_TIMEOUT_MS));
+            highestIndex =
+                findHighestPeer(
+                    peers, client.getHeight(), Math.min(remainingMs / 2, HEAD_TIMEOUT_MS));
             if (highestIndex.isEmpty()) {
               peerIndexesByOrganization.put(organizationId, peerIndex + 1);
             } else if (!tryUpdateCredential(remainingMs / 2)) {
@@ -296,10 +298,12 @@ final class PeerCaller {
     return findHeads(nodes, HEAD_TIMEOUT_MS);
   }
 
-  /** Returns whether the head of {@code peer} shows that it lacks the client's configuration. */
-  boolean lacksClientConfiguration(NodeDefinition peer) {
-    return findHead(peer, HEAD_TIMEOUT_MS)
-        .filter(head -> !hasClientConfiguration(head))
+  /**
+   * Returns whether {@code peer} has {@code minHeight}, and the client's height and configuration.
+   * Otherwise it can lack an identity's enrollment or key.
+   */
+  boolean isPeerUpToDate(NodeDefinition peer, long minHeight) {
+    return findHighestPeer(List.of(peer), Math.max(minHeight, client.getHeight()), HEAD_TIMEOUT_MS)
         .isPresent();
   }
 
@@ -314,11 +318,10 @@ final class PeerCaller {
   }
 
   /**
-   * Returns the index of the highest of {@code peers}, if that has the client's height and
-   * configuration.
+   * Returns the index of the highest of {@code peers}, if that has {@code minHeight} and the
+   * client's configuration.
    */
-  private OptionalInt findHighestPeer(List<NodeDefinition> peers, long timeoutMs) {
-    long minHeight = client.getHeight();
+  private OptionalInt findHighestPeer(List<NodeDefinition> peers, long minHeight, long timeoutMs) {
     List<Long> heights =
         findHeads(peers, timeoutMs).stream()
             .map(

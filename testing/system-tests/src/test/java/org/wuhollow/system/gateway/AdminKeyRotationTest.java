@@ -38,6 +38,7 @@ import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.governance.ProposalFile;
 import org.wuhollow.system.TestCluster;
 
@@ -161,7 +162,8 @@ class AdminKeyRotationTest {
               ClientIdentity.load(bankDirectory, "admin")
                   .selectSigningKey(rotated, client.getOrganizationId()));
       try (LedgerReader reader =
-              LedgerReader.open(bankDirectory, overrideConfiguration(client, rotated));
+              LedgerReader.open(
+                  bankDirectory, overrideResult(client, "getConfiguration", rotated));
           EventStream events =
               reader.withIdentity(admin).openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
         assertAll(
@@ -177,16 +179,33 @@ class AdminKeyRotationTest {
     }
   }
 
-  private static LedgerClient overrideConfiguration(
-      LedgerClient client, NetworkConfiguration configuration) {
+  @Test
+  void refusalByAPeerBelowTheClientsHeightEndsNoEventStream() throws Exception {
+    var identity = new ClientIdentity("unknown", SigningKey.generate());
+    EventCursor start = EventCursor.atEndOfBlock(0);
+    try (LedgerClient client = LedgerClient.open(bankDirectory);
+        LedgerReader higherReader =
+            LedgerReader.open(bankDirectory, overrideResult(client, "getHeight", 1_000_000L));
+        LedgerReader reader = LedgerReader.open(bankDirectory, client);
+        EventStream retried =
+            higherReader.withIdentity(identity).openEvents(start, EventFilter.ALL);
+        EventStream refused = reader.withIdentity(identity).openEvents(start, EventFilter.ALL)) {
+      assertThat(retried.pollEvent(Duration.ofSeconds(5))).isEmpty();
+      assertThatThrownBy(() -> refused.pollEvent(TestCluster.TIMEOUT))
+          .isInstanceOfSatisfying(
+              LedgerException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAUTHORIZED));
+    }
+  }
+
+  private static LedgerClient overrideResult(
+      LedgerClient client, String methodName, Object result) {
     return (LedgerClient)
         Proxy.newProxyInstance(
             LedgerClient.class.getClassLoader(),
             new Class<?>[] {LedgerClient.class},
             (_, method, arguments) ->
-                method.getName().equals("getConfiguration")
-                    ? configuration
-                    : method.invoke(client, arguments));
+                method.getName().equals(methodName) ? result : method.invoke(client, arguments));
   }
 
   private static void assertAccepted(
