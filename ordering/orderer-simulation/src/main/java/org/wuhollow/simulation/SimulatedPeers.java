@@ -40,6 +40,7 @@ public final class SimulatedPeers {
   private final Map<Integer, Long> maxHeightsByPeer = new HashMap<>();
   private final Map<Integer, SignedHeader> falseHeadsByPeer = new HashMap<>();
   private boolean withholdsBlocks;
+  private long blockRequestCount;
 
   public SimulatedPeers(EventQueue events) {
     this.events = events;
@@ -101,6 +102,10 @@ public final class SimulatedPeers {
     withholdsBlocks = withholds;
   }
 
+  public long getBlockRequestCount() {
+    return blockRequestCount;
+  }
+
   public MarkerClient createClient(int ordererId, Scheduler scheduler) {
     return (peerId, request, callback) ->
         callPeer(peerId, scheduler, () -> exchangeMarker(ordererId, peerId, request), callback);
@@ -122,6 +127,7 @@ public final class SimulatedPeers {
       @Override
       public void fetchBlocks(
           int peerId, DeliverRequest range, Predicate<Block> onBlock, Runnable onEnd) {
+        blockRequestCount++;
         Consumer<@Nullable List<Block>> callback =
             response -> {
               if (response != null && !withholdsBlocks) {

@@ -494,12 +494,14 @@ public final class Orderer implements AutoCloseable {
   }
 
   /**
-   * Only a running quorum shows that the head is the latest block. Otherwise the peers must tell,
-   * since the other orderers can have moved, been removed, or lost the next block.
+   * Only a running quorum that finalizes its decisions shows that the head is the latest block.
+   * Otherwise the peers must tell, since the other orderers can have moved, been removed, or lost
+   * the next block.
    */
   private boolean mayLackBlocks() {
     return isLagging
         || isAddedLater()
+        || (epoch != null && !epoch.areDecidedBlocksFinal())
         || (isInConfiguration() && !(status.isCurrent() && statusExchange.isQuorumRunning()));
   }
 

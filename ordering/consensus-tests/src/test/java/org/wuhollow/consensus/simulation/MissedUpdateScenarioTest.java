@@ -38,6 +38,53 @@ class MissedUpdateScenarioTest extends ScriptedScenario {
     orderBlocks(3);
   }
 
+  /** The moved orderer still reaches the others, which therefore hear a quorum. */
+  @Test
+  void orderersLearnFromThePeersTheUpdateThatMovedItsOnlyHolder() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    stopOrderers(selectMachines(4));
+    orderBlocks(1);
+    Machine moved = machines.get(2);
+    network.addRule(
+        (sender, recipient, message, _) ->
+            (sender.equals(moved) && message.hasHeaderSignature() && message.getEpoch() == 0)
+                    || (recipient.equals(moved)
+                        && sender.getTransportConfigurationNumber() < moved.getEpoch())
+                ? SimulatedNetwork.Rule.DROP
+                : 0,
+        FOREVER_MS);
+    workload.submitUpdate(moved);
+    waitUntil(() -> moved.getEpoch() == 1);
+    events.runFor(5_000);
+    assertThat(selectMachines(1, 2)).allMatch(machine -> machine.getEpoch() == 0);
+
+    waitUntil(() -> selectMachines(1, 2).stream().allMatch(machine -> machine.getEpoch() == 1));
+
+    orderBlocks(3);
+  }
+
+  @Test
+  void ordererThatMissedItsRemovalIsNotReadyAndSendsAtMostFourBlockRequestsPerSecond() {
+    startNetwork(Topology.createWithThreeOfSevenOrderersRemoved());
+    Machine removed = machines.getLast();
+    network.addRule(
+        (_, recipient, _, _) -> recipient.equals(removed) ? SimulatedNetwork.Rule.DROP : 0,
+        FOREVER_MS);
+    orderUpdate();
+    orderBlocks(1);
+    network.clearFaults();
+    peers.setWithholdsBlocks(true);
+    waitUntil(() -> removed.getTransportConfigurationNumber() == 1);
+    orderBlocks(3);
+    long requestCount = peers.getBlockRequestCount();
+
+    events.runFor(60_000);
+
+    assertThat(peers.getBlockRequestCount() - requestCount).isLessThanOrEqualTo(240);
+    assertThat(removed.getStatus().isReady()).isFalse();
+    orderBlocks(3);
+  }
+
   @Test
   void isolatedOrdererLearnsUpdatesFromThePeers() {
     startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
