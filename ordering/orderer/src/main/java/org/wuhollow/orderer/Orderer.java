@@ -21,6 +21,7 @@ import org.wuhollow.orderer.admission.AdmissionQueue;
 import org.wuhollow.orderer.catchup.BlockFetcher;
 import org.wuhollow.orderer.catchup.BlockServer;
 import org.wuhollow.orderer.catchup.PeerBlockFetcher;
+import org.wuhollow.orderer.catchup.PeerBlockRepairer;
 import org.wuhollow.orderer.catchup.PeerHeadSurvey;
 import org.wuhollow.orderer.catchup.PeerLedgerClient;
 import org.wuhollow.orderer.catchup.StatusExchange;
@@ -73,6 +74,7 @@ public final class Orderer implements AutoCloseable {
   private final PeerBlockFetcher peerFetcher;
   private final WaitLogger waitLogger = new WaitLogger();
   private final BlockFetcher fetcher;
+  private final PeerBlockRepairer peerRepairer;
   private final BlockServer server;
   private final UpdateSubmissions updateSubmissions;
   private final EquivocationArchive equivocations;
@@ -149,6 +151,7 @@ public final class Orderer implements AutoCloseable {
     peerFetcher =
         new PeerBlockFetcher(
             environment.scheduler(), store, ledgerClient, survey, fetcher::applyBlock);
+    peerRepairer = new PeerBlockRepairer(environment, store, ledgerClient, fetcher);
     tickTimer = new CoalescingTimer(environment.scheduler(), this::tick);
     pruningTimer = new CoalescingTimer(environment.scheduler(), this::pruneBlocks);
     epochStartTimer = new CoalescingTimer(environment.scheduler(), this::startEpoch);
@@ -483,6 +486,7 @@ public final class Orderer implements AutoCloseable {
     statusExchange.setDiskAccepted(epoch != null && epoch.getGuard().isDiskAccepted());
     statusExchange.broadcastIfDue();
     fetchMissingBlocks();
+    peerRepairer.repairIfOverdue();
     admission.updateThrottle(getConfiguration(), getTimeMs());
     environment
         .metrics()

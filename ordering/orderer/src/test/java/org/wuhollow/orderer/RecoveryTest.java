@@ -33,8 +33,7 @@ class RecoveryTest {
   private static final OrdererSettings SMALL_SETTINGS =
       new OrdererSettings(8 << 20, 4_000, 8_000, 2);
 
-  private static SimulatedCluster startWithSmallSegments(
-      String plugin, int ordererCount, long seed) {
+  static SimulatedCluster startWithSmallSegments(String plugin, int ordererCount, long seed) {
     SimulatedCluster cluster =
         new SimulatedCluster(
             plugin,
@@ -53,7 +52,7 @@ class RecoveryTest {
     }
   }
 
-  private static void assertServesRetainedBlocks(SimulatedCluster cluster, int ordererId) {
+  static void assertServesRetainedBlocks(SimulatedCluster cluster, int ordererId) {
     BlockSource source = cluster.orderers.get(ordererId).getBlockSource();
     for (long height = source.getFirstHeight(); height <= source.getHeight(); height++) {
       Block block = source.readBlock(height);
@@ -427,7 +426,7 @@ class RecoveryTest {
     assertThat(source.readBlock(120)).isNotNull();
   }
 
-  private static void pruneOrderers(
+  static void pruneOrderers(
       SimulatedCluster cluster, List<Integer> ordererIds, long committedHeight) {
     for (int ordererId : ordererIds) {
       List.of(1, 2, 3, 4)
@@ -529,7 +528,7 @@ class RecoveryTest {
   }
 
   /** The audit reads every segment, so the damaged one must be gone. */
-  private static void assertHeaderLogIsRepaired(SimulatedCluster cluster) {
+  static void assertHeaderLogIsRepaired(SimulatedCluster cluster) {
     Path directory = SimulatedCluster.DATA_DIRECTORY.resolve("headers");
     try (var log =
         SegmentedLog.open(cluster.disks.get(2).copy(), directory, LogOptions.startingAt(1))) {
@@ -551,7 +550,7 @@ class RecoveryTest {
     }
   }
 
-  private static long getFirstHeight(SimulatedCluster cluster) {
+  static long getFirstHeight(SimulatedCluster cluster) {
     return cluster.orderers.get(2).getBlockSource().getFirstHeight();
   }
 
@@ -561,7 +560,7 @@ class RecoveryTest {
     return cluster;
   }
 
-  private static SimulatedCluster startWithSixtyBlocks() {
+  static SimulatedCluster startWithSixtyBlocks() {
     SimulatedCluster cluster = new SimulatedCluster("bft", 4, 1, limits -> limits);
     cluster.settings = new OrdererSettings(8 << 20, 4_000, 27_000, 1);
     cluster.startAll().orderBlocks(1, 60, BUNDLE_BYTES);
@@ -733,15 +732,14 @@ class RecoveryTest {
     }
   }
 
-  private static List<Long> listUnreadableHeights(SimulatedCluster cluster) {
+  static List<Long> listUnreadableHeights(SimulatedCluster cluster) {
     BlockSource source = cluster.orderers.get(2).getBlockSource();
     return cluster.chain.keySet().stream()
         .filter(height -> source.readBlock(height) == null)
         .toList();
   }
 
-  private static List<Path> listSegments(SimulatedCluster cluster, String logName)
-      throws IOException {
+  static List<Path> listSegments(SimulatedCluster cluster, String logName) throws IOException {
     Path directory = SimulatedCluster.DATA_DIRECTORY.resolve(logName);
     return cluster.disks.get(2).listNames(directory).stream()
         .filter(name -> name.endsWith(".log"))

@@ -67,6 +67,7 @@ final class SimulatedCluster {
   final Random random;
   MessageFilter filter = (_, _, _) -> true;
   MarkerClient markerClient = MarkerClient.UNREACHABLE;
+  PeerLedgerClient ledgerClient = PeerLedgerClient.UNREACHABLE;
   OrdererSettings settings = OrdererSettings.DEFAULT;
   private final Map<Integer, ProcessScheduler> schedulers = new HashMap<>();
   private long bundleCount;
@@ -111,7 +112,7 @@ final class SimulatedCluster {
                 new Random(random.nextLong()),
                 new OrdererMetrics(new SimpleMeterRegistry())),
             markerClient,
-            PeerLedgerClient.UNREACHABLE,
+            ledgerClient,
             new OrdererListener() {
               @Override
               public void onFinalBlock(long height, Block block) {

@@ -20,6 +20,16 @@ final class InMemoryFile {
   /** Bytes that a failed writeback marked clean. A sync skips them until they are written again. */
   private final BitSet skippedOffsets = new BitSet();
 
+  private boolean isUnreadable;
+
+  void failReads() {
+    isUnreadable = true;
+  }
+
+  boolean isUnreadable() {
+    return isUnreadable;
+  }
+
   int getSize() {
     return cachedSize;
   }

@@ -120,6 +120,11 @@ public final class InMemoryFileSystem implements FileSystem {
     getFile(file).failWriteback();
   }
 
+  /** Fails every read of {@code file}, also after a crash, until another file replaces it. */
+  public synchronized void failReads(Path file) throws IOException {
+    getFile(file).failReads();
+  }
+
   /** Damages one stored byte. */
   public synchronized void flipBit(Path file, long offset) throws IOException {
     getFile(file).flipBit(Math.toIntExact(offset));
@@ -271,6 +276,9 @@ public final class InMemoryFileSystem implements FileSystem {
         checkOpen();
         if (offset + destination.remaining() > file.getSize()) {
           throw new EOFException("The file ends at offset " + file.getSize());
+        }
+        if (file.isUnreadable()) {
+          throw new IOException("Input/output error");
         }
         readCount++;
         file.read((int) offset, destination);

@@ -53,6 +53,9 @@ public final class BlockFetcher {
   /** How long orderers and peers get to confirm the next block before it may be skipped. */
   private static final long WITNESS_TIMEOUT_MS = 10_000;
 
+  /** How long the orderers get to supply a damaged block before the peers are asked too. */
+  private static final long REPAIR_TIMEOUT_MS = 10_000;
+
   private static final long MIN_BACKOFF_MS = 500;
   private static final long MAX_BACKOFF_MS = 8_000;
 
@@ -111,6 +114,9 @@ public final class BlockFetcher {
   /** When a block first lacked witnesses at the store's height. */
   private long unconfirmedTimeMs;
 
+  /** When the pending repairs began, or an orderer last supplied a copy. */
+  private long ordererRepairTimeMs;
+
   /**
    * Creates a fetcher without sources.
    *
@@ -147,6 +153,9 @@ public final class BlockFetcher {
   }
 
   public void reportDamage(long height) {
+    if (repairQueue.isEmpty()) {
+      ordererRepairTimeMs = getTimeMs();
+    }
     repairQueue.add(height);
     fetchIfBehind(false);
   }
@@ -201,6 +210,11 @@ public final class BlockFetcher {
 
   private boolean isUnconfirmed(Source source) {
     return source.unconfirmedAtHeight == store.getHeight();
+  }
+
+  /** Returns whether the last request to {@code source} timed out or brought too little. */
+  private boolean hasFailed(Source source) {
+    return isUnconfirmed(source) || source.backoffMs > MIN_BACKOFF_MS;
   }
 
   private boolean isSilent(Source source) {
@@ -301,9 +315,9 @@ public final class BlockFetcher {
       sendRequest(
           Collections.min(
               prunedSources,
-              Comparator.comparing(this::isUnconfirmed)
+              Comparator.comparing(this::hasFailed)
                   .thenComparingLong(
-                      source -> isUnconfirmed(source) ? source.requestTimeMs : source.firstHeight)),
+                      source -> hasFailed(source) ? source.requestTimeMs : source.firstHeight)),
           createRequest(startHeight).setAllowsGap(true).build());
     }
   }
@@ -514,10 +528,39 @@ public final class BlockFetcher {
         : !storedHash.equals(BlockWitnesses.computeHash(block))) {
       return false;
     }
-    environment.metrics().countEvent("block_repaired");
-    repairQueue.remove(header.height());
-    store.addRepairedBlock(header.height(), block);
+    ordererRepairTimeMs = getTimeMs();
+    storeRepair(header.height(), block);
     return true;
+  }
+
+  /**
+   * Returns the damaged height that cyclically precedes {@code previousHeight}, or null unless the
+   * orderers have supplied no copy for {@link #REPAIR_TIMEOUT_MS}.
+   */
+  @Nullable Long findOverdueRepair(long previousHeight) {
+    repairQueue.removeBelow(store.getFirstHeight());
+    return getTimeMs() - ordererRepairTimeMs >= REPAIR_TIMEOUT_MS
+        ? repairQueue.findPrecedingHeight(previousHeight)
+        : null;
+  }
+
+  /**
+   * Takes a peer's copy of the damaged block at {@code height}, and returns whether it is valid. A
+   * peer can hold a discarded chain with valid signatures, so a stored header must have its hash.
+   */
+  boolean applyPeerRepair(long height, Block block) {
+    if (!BlockWitnesses.computeHash(block).equals(store.findBlockHash(height))
+        || verifyBlock(block) == null) {
+      return false;
+    }
+    storeRepair(height, block);
+    return true;
+  }
+
+  private void storeRepair(long height, Block block) {
+    environment.metrics().countEvent("block_repaired");
+    repairQueue.remove(height);
+    store.addRepairedBlock(height, block);
   }
 
   /** Returns null unless the block is whole and final under the configuration at its height. */

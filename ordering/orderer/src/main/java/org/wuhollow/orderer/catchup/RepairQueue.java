@@ -29,6 +29,16 @@ final class RepairQueue {
     unrequestedHeights.remove(height);
   }
 
+  boolean isEmpty() {
+    return heights.isEmpty();
+  }
+
+  /** Returns the highest height below {@code endHeight}, or else the highest of all, or null. */
+  @Nullable Long findPrecedingHeight(long endHeight) {
+    Long height = heights.lower(endHeight);
+    return height != null ? height : heights.floor(Long.MAX_VALUE);
+  }
+
   void removeBelow(long firstHeight) {
     while (!heights.isEmpty() && heights.first() < firstHeight) {
       remove(heights.first());

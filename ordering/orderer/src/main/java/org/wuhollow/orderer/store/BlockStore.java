@@ -1,6 +1,7 @@
 package org.wuhollow.orderer.store;
 
 import com.google.protobuf.ByteString;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -104,6 +105,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     }
   }
 
+  /** A read error at the head throws: it may be transient, and must not discard blocks. */
   private void recoverHead() {
     HeaderRecord record = truncateToLastIntactRecord();
     if (record != null) {
@@ -129,7 +131,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     long height = headerLog.getNextIndex() - 1;
     HeaderRecord record = null;
     for (; height >= headerLog.getFirstIndex(); height--) {
-      record = findRecord(height);
+      record = HeaderScrubber.readIntactRecord(headerLog, height);
       if (record != null && record.getSyncedPayloadIndex() <= payloads.getLog().getNextIndex()) {
         break;
       }
@@ -149,7 +151,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
   /** Completes a commit that a crash interrupted between the header and configuration logs. */
   private void recoverConfigurationBlock() {
     if (getTip().getEpoch() == configurations.getCurrent().getNumber() + 1) {
-      Block block = readBlock(getHeight());
+      Block block = readIntactBlock(getHeight());
       if (block != null && decodeHeader(block).kind() == BlockHeader.Kind.CONFIGURATION) {
         configurations.append(block);
       }
@@ -424,6 +426,28 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     return nextHeader == null ? null : BlockHeader.decode(nextHeader).previousHash();
   }
 
+  /**
+   * Returns {@code height} if its header is intact. Otherwise returns the last height of a run of
+   * lost headers, at or above {@code height}, for which the next header holds the block's hash.
+   */
+  public long findHeightWithKnownHash(long height) {
+    long low = height;
+    long high = findBlockHash(height) == null ? getHeight() : height;
+    while (low + 1 < high) {
+      long middle = (low + high) >>> 1;
+      if (findHeader(middle) == null) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  public boolean isHeaderLost(long height) {
+    return height >= firstHeight && height <= getHeight() && findHeader(height) == null;
+  }
+
   private @Nullable ByteString findHeader(long height) {
     Block block = cache.containsKey(height) ? cache.get(height) : repairedBlocks.findBlock(height);
     if (block != null) {
@@ -469,6 +493,15 @@ public final class BlockStore implements BlockSource, AutoCloseable {
 
   @Override
   public @Nullable Block readBlock(long height) {
+    try {
+      return readIntactBlock(height);
+    } catch (UncheckedIOException e) {
+      reportDamage(height, e);
+      return null;
+    }
+  }
+
+  private @Nullable Block readIntactBlock(long height) {
     if (height < firstHeight || height > getHeight()) {
       return null;
     }
@@ -476,13 +509,17 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     try {
       return cachedBlock != null ? cachedBlock : readStoredBlock(height);
     } catch (DamagedFileException | MalformedDataException | IndexOutOfBoundsException e) {
-      // Pruning can remove the block during the read.
-      if (height >= firstHeight) {
-        LOG.warn(
-            "Cannot read block {}; fetching it from another orderer: {}", height, e.getMessage());
-        environment.scheduler().execute(() -> listener.onDamaged(height));
-      }
+      reportDamage(height, e);
       return null;
+    }
+  }
+
+  private void reportDamage(long height, RuntimeException cause) {
+    // Pruning can remove the block during the read.
+    if (height >= firstHeight) {
+      LOG.warn(
+          "Cannot read block {}; fetching it from another node: {}", height, cause.getMessage());
+      environment.scheduler().execute(() -> listener.onDamaged(height));
     }
   }
 

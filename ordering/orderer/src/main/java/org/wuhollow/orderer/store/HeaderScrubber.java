@@ -126,21 +126,25 @@ final class HeaderScrubber {
   }
 
   private void readSegment(long segment, long endHeight, Findings findings) {
-    try {
-      findings.isDamaged = segment < endHeight && !log.hasIntactFileHeader(segment);
-      for (long height = segment;
-          height < endHeight && findings.missingHeights.size() < MAX_MISSING_COUNT;
-          height++) {
-        if (findRecord(log, height) == null) {
-          findings.isDamaged = true;
-          if (height >= firstHeight.getAsLong() && repairedBlocks.findBlock(height) == null) {
-            recordMissingBlock(height, findings);
-          }
+    findings.isDamaged = segment < endHeight && !hasIntactFileHeader(segment);
+    for (long height = segment;
+        height < endHeight && findings.missingHeights.size() < MAX_MISSING_COUNT;
+        height++) {
+      if (findRecord(log, height) == null) {
+        findings.isDamaged = true;
+        if (height >= firstHeight.getAsLong() && repairedBlocks.findBlock(height) == null) {
+          recordMissingBlock(height, findings);
         }
       }
-    } catch (IOException | UncheckedIOException e) {
-      LOG.warn("Cannot check the headers from height {}: {}", segment, e.getMessage());
-      findings.isDamaged = false;
+    }
+  }
+
+  private boolean hasIntactFileHeader(long segment) {
+    try {
+      return log.hasIntactFileHeader(segment);
+    } catch (IOException e) {
+      LOG.warn("Cannot read the headers from height {}: {}", segment, e.getMessage());
+      return false;
     }
   }
 
@@ -213,7 +217,17 @@ final class HeaderScrubber {
     return next.toBuilder().setSignedHeader(block.getSignedHeader()).clearPayloadIndexes().build();
   }
 
+  /** Returns null if the record is absent, damaged or unreadable. */
   static @Nullable HeaderRecord findRecord(SegmentedLog log, long height) {
+    try {
+      return readIntactRecord(log, height);
+    } catch (UncheckedIOException _) {
+      return null;
+    }
+  }
+
+  /** Returns null if the record is absent or damaged, but throws after a read error. */
+  static @Nullable HeaderRecord readIntactRecord(SegmentedLog log, long height) {
     try {
       return log.read(height, HeaderRecord::parseFrom);
     } catch (DamagedFileException | IndexOutOfBoundsException _) {

@@ -55,7 +55,7 @@ final class RepairedBlocks {
     try {
       Optional<byte[]> bytes = new AtomicFile(fileSystem, getPath(height)).read();
       return bytes.isEmpty() ? null : Block.parseFrom(bytes.get());
-    } catch (DamagedFileException | InvalidProtocolBufferException e) {
+    } catch (DamagedFileException | UncheckedIOException | InvalidProtocolBufferException e) {
       LOG.warn("The repaired copy of block {} is damaged too: {}", height, e.getMessage());
       return null;
     }
