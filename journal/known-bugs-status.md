@@ -138,3 +138,9 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | A cancellation ignores a late admin key | Fixed | [bug-cancellation-ignores-late-admin-key](bug-cancellation-ignores-late-admin-key.md) |
 | `config submit` omits a node that is replaced under its name | Fixed | [bug-submit-omits-replaced-node](bug-submit-omits-replaced-node.md) |
 | A repeat is refused after 0.2.0 lowered both byte limits | Fixed | [bug-repeat-exceeds-limit-lowered-before-upgrade](bug-repeat-exceeds-limit-lowered-before-upgrade.md) |
+| Orderers: headers lost twice; damage that all others have pruned; a read error; a damaged source across a gap | Fixed | [bug-orderer-repairs-only-from-orderers](bug-orderer-repairs-only-from-orderers.md), [bug-read-error-stops-orderer](bug-read-error-stops-orderer.md), [bug-gap-request-keeps-damaged-source](bug-gap-request-keeps-damaged-source.md) |
+| `bft`: only the moved orderer has the block that moved it | Fixed if a peer has that block; shown only in simulated time | [bug-unfinalized-update-ignores-peers](bug-unfinalized-update-ignores-peers.md) |
+| An orderer that missed its removal requests blocks at every tick | Speed only: 4 requests a second in a simulation, and it is not ready | `MissedUpdateScenarioTest` |
+| Failing repairs back off the sources of a catch-up | Speed only: the backoff is at most 8 s, and a simulated catch-up ended within 10 s | `BlockRepairTest` |
+| `bft` changes its leader with fsyncs of 1.5 s | Speed only: in a simulation, each of 30 blocks was final after 4 to 14 s, and the last view was 22 | `SlowDiskScenarioTest`, [bug-idle-time-resets-slowness-backoff](bug-idle-time-resets-slowness-backoff.md) |
+| The grace period of `raft` survives idle time | Speed only, by reading: it delays the replacement of a slow leader by at most 128 s, and not that of a dead one | docs/raft.md |

@@ -4,18 +4,10 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
-- Seen: with fsyncs of 1.5 s at all orderers, `bft` [changes its leader](bug-idle-time-resets-slowness-backoff.md) about every 20 s, although the height rises.
 - Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
   [likely cause](bug-raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
 - After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bug-orderer-trusts-too-few-signers.md).
-- A read error in an old header segment may stop an orderer instead of starting a repair.
-- `requestAcrossGap` may keep choosing a source whose first block is damaged, so that only the peers end the stall.
-- After a slow decision, the grace period of `raft`, up to 128 s, survives any idle time.
-- An orderer repairs a damaged block only from orderers. If all have pruned it, the audit fails until the orderer prunes it too, unless the damage is in its [oldest headers](bug-lost-pruning-point-fails-audit.md).
 - The fixes against forged headers ran with lying orderers only in simulations.
-- Seen once under `bft`, not repeated: an orderer with a longer retention than the others lost header segments twice, kept `first_height` at a repaired block, and failed the audit. Probably `HeaderScrubber.recordMissingBlock` drops no run that starts with a repaired copy.
-- By reading: a removed orderer that missed its removal requests blocks from the peers at every tick; an unrepairable height backs off the sources of ordinary catch-up too, by up to 8 s.
-- By reading: under `bft`, if only one running orderer has the block that moved it, the others never survey the peers (`mayLackBlocks`).
 - `rejoin-epochs.pml` omits the case in which all orderers but not all peers answer, and [more](bug-marker-from-ended-epoch.md).
 
 ## Peers and tools
