@@ -19,3 +19,6 @@ Validators read no values, so a check on the commit path would add one state rea
 
 **A third review** (a model; by reading) agrees, and changed no code. In the test, the replaced value of `open/1` is only in block 1, and could have counted towards either sum.
 The one right source is another member's copy of that block. Reports cannot fetch blocks, and that was not built.
+
+**A fourth review** (a model; of the test and this entry) changed no code. An answer without the shortfall would end the refusal, but a
+program could take the missing field for no shortfall.

@@ -144,3 +144,5 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | Failing repairs back off the sources of a catch-up | Speed only: the backoff is at most 8 s, and a simulated catch-up ended within 10 s | `BlockRepairTest` |
 | `bft` changes its leader with fsyncs of 1.5 s | Speed only: in a simulation, each of 30 blocks was final after 4 to 14 s, and the last view was 22 | `SlowDiskScenarioTest`, [bug-idle-time-resets-slowness-backoff](bug-idle-time-resets-slowness-backoff.md) |
 | The grace period of `raft` survives idle time | Speed only, by reading: it delays the replacement of a slow leader by at most 128 s, and not that of a dead one | docs/raft.md |
+| A rival's flood of rejected calls cut a holder's rate from 28 to 6 a second | Speed only. That run was not repeated; in three like it with an installed contract, no change of the key was refused. | [bug-scanning-rejection-gets-no-turn](bug-scanning-rejection-gets-no-turn.md) |
+| A peer that missed an enrollment ends event streams | Fixed | [bug-lagging-peer-ends-event-stream](bug-lagging-peer-ends-event-stream.md) |

@@ -21,6 +21,3 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - `absent_blocks` may show falsely at a lagging peer whose delegate and probe targets lag too, which needs more than 64 peers. Without a
   delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
-
-## Clients and contracts
-- Seen: a rival's flood of rejected calls cut a holder's rate on one receipt from 28 to 6 a second.
