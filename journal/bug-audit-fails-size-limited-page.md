@@ -7,4 +7,5 @@
 **Fix.** The audit also accepts the page up to the row that exceeds 2 MiB, with the next serial as its cursor. It has no model of `bushels`,
 so it allows up to 40 bytes for that field in each row. A whole page stays right, since earlier releases gave one.
 
-**Test.** `QueryAnswersTest.acceptsAShortPageOnlyIfItEndsAtTheSizeLimit` covers the new method; the tester's script showed the bug and its absence.
+**Test.** `QueryAnswersTest.acceptsAShortPageOnlyIfItEndsAtTheSizeLimit` at first covered only the new method, and passed with the change of `ReadChecker` reverted.
+It now also audits a history with that page, and with one that is a row shorter, and fails with that change reverted. The tester's script showed the bug and its absence.
