@@ -1,33 +1,49 @@
 package org.wuhollow.audit;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
+import org.wuhollow.audit.validate.Verdict;
 
 /**
  * Compares the peers' reference indexes, which alone keep an old reference from applying twice,
  * with the replay.
  */
 final class ReferenceComparison implements AuditObserver {
+  /**
+   * A holder's hash, or a sum of those, for each source from which a peer can take the holder. They
+   * differ only under rules version 1, whose state keys lack the request hash.
+   */
+  private record Hashes(long fromBlocks, long fromStateKeys) {
+    static final Hashes ZERO = new Hashes(0, 0);
+
+    Hashes addHashes(Hashes other) {
+      return new Hashes(fromBlocks + other.fromBlocks, fromStateKeys + other.fromStateKeys);
+    }
+  }
+
   private final Findings findings;
   private final List<ReferenceSpan> spans = new ArrayList<>();
 
   /** By organization ID, since the start of the replay. */
-  private final Map<Integer, Long> holderSums = new HashMap<>();
+  private final Map<Integer, Hashes> holderSums = new HashMap<>();
 
   /** Copies of {@link #holderSums} before and after each span. */
-  private final Map<Long, Map<Integer, Long>> holderSumsByHeight = new HashMap<>();
+  private final Map<Long, Map<Integer, Hashes>> holderSumsByHeight = new HashMap<>();
 
-  /** By organization ID, the holders outside their spans that the replay has not reached. */
+  /** By organization ID, the holders outside the sums that the replay has not reached. */
   private final Map<Integer, Set<ReferenceSpan.Holder>> unmatchedHolders = new HashMap<>();
 
   ReferenceComparison(Findings findings) {
@@ -38,8 +54,9 @@ final class ReferenceComparison implements AuditObserver {
   void addSpan(ReferenceSpan span) {
     spans.add(span);
     getUnmatchedHolders(span.organizationId()).addAll(span.outsideHolders());
-    holderSums.put(span.organizationId(), 0L);
+    holderSums.put(span.organizationId(), Hashes.ZERO);
     holderSumsByHeight.put(span.firstHeight() - 1, Map.of());
+    holderSumsByHeight.put(span.lastUnhashedHeight(), Map.of());
     holderSumsByHeight.put(span.lastHeight(), Map.of());
   }
 
@@ -49,22 +66,43 @@ final class ReferenceComparison implements AuditObserver {
   @Override
   public void onTransaction(ValidatedTransaction validated) {
     Transaction transaction = validated.transaction();
-    if (transaction != null
-        && validated.verdict().isOutcome()
-        && !transaction.proposal().reference().isEmpty()
-        && holderSums.containsKey(transaction.proposal().organizationId())) {
-      int organizationId = transaction.proposal().organizationId();
-      long hash =
-          ReferenceSpan.hashHolder(
-              Digest.compute(Digest.REFERENCE_KEY, transaction.proposal().reference())
-                  .substring(0, ReferenceSpan.KEY_BYTES),
-              validated.getPosition(),
-              validated.verdict().flag().getNumber(),
-              transaction.id());
-      holderSums.merge(organizationId, hash, Long::sum);
-      getUnmatchedHolders(organizationId)
-          .remove(new ReferenceSpan.Holder(validated.height(), hash));
+    if (transaction == null || !takesReference(transaction.proposal(), validated.verdict())) {
+      return;
     }
+    int organizationId = transaction.proposal().organizationId();
+    if (holderSums.containsKey(organizationId)) {
+      Hashes hashes = hashHolder(validated, transaction);
+      holderSums.merge(organizationId, hashes, Hashes::addHashes);
+      Set<ReferenceSpan.Holder> unmatched = getUnmatchedHolders(organizationId);
+      unmatched.remove(new ReferenceSpan.Holder(validated.height(), hashes.fromBlocks));
+      unmatched.remove(new ReferenceSpan.Holder(validated.height(), hashes.fromStateKeys));
+    }
+  }
+
+  private static boolean takesReference(Proposal proposal, Verdict verdict) {
+    return !proposal.reference().isEmpty()
+        && (isOfRulesVersion1(proposal) ? verdict.isValid() : verdict.isOutcome());
+  }
+
+  /** {@code proposal} must have a reference. */
+  private static boolean isOfRulesVersion1(Proposal proposal) {
+    return proposal.checkedHeight() < 0;
+  }
+
+  private static Hashes hashHolder(ValidatedTransaction validated, Transaction transaction) {
+    Proposal proposal = transaction.proposal();
+    ByteString key =
+        Digest.compute(Digest.REFERENCE_KEY, proposal.reference())
+            .substring(0, ReferenceSpan.KEY_BYTES);
+    int flag = validated.verdict().flag().getNumber();
+    LongUnaryOperator hasher =
+        requestHash ->
+            ReferenceSpan.hashHolder(
+                key, validated.getPosition(), flag, requestHash, transaction.id());
+    long hash = hasher.applyAsLong(proposal.computeRequestHash().asReadOnlyByteBuffer().getLong());
+    return new Hashes(
+        hash,
+        isOfRulesVersion1(proposal) ? hasher.applyAsLong(ReferenceSpan.UNKNOWN_REQUEST) : hash);
   }
 
   @Override
@@ -75,9 +113,7 @@ final class ReferenceComparison implements AuditObserver {
   @Override
   public void onFinish(long height) {
     for (ReferenceSpan span : spans) {
-      if (span.lastHeight() <= height
-          && span.holderSum()
-              != getSum(span, span.lastHeight()) - getSum(span, span.firstHeight() - 1)) {
+      if (span.lastHeight() <= height && span.holderSum() != computeExpectedSum(span)) {
         findings.addFailure(
             span.peer(),
             span.firstHeight(),
@@ -102,9 +138,15 @@ final class ReferenceComparison implements AuditObserver {
     return unmatchedHolders.computeIfAbsent(organizationId, _ -> new HashSet<>());
   }
 
-  private long getSum(ReferenceSpan span, long height) {
+  private long computeExpectedSum(ReferenceSpan span) {
+    Hashes boundary = getSums(span, span.lastUnhashedHeight());
+    return (boundary.fromStateKeys - getSums(span, span.firstHeight() - 1).fromStateKeys)
+        + (getSums(span, span.lastHeight()).fromBlocks - boundary.fromBlocks);
+  }
+
+  private Hashes getSums(ReferenceSpan span, long height) {
     return holderSumsByHeight
         .getOrDefault(height, Map.of())
-        .getOrDefault(span.organizationId(), 0L);
+        .getOrDefault(span.organizationId(), Hashes.ZERO);
   }
 }

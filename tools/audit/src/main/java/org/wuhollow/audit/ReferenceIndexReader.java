@@ -18,7 +18,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
@@ -34,6 +33,20 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
   private static final int HOLDERS_PER_PAGE = 63;
   private static final int KEYS_PER_FILTER_LINE = 32;
 
+  /** Bounds the holders of one run whose request hashes are compared one by one. */
+  private static final int MAX_LISTED_HOLDERS = 1 << 16;
+
+  private record StoredHolder(
+      ByteString key, long position, int flag, long requestHash, ByteString transactionId) {
+    long getHeight() {
+      return position / StateValue.VERSIONS_PER_BLOCK;
+    }
+
+    long computeHash(long assumedRequestHash) {
+      return ReferenceSpan.hashHolder(key, position, flag, assumedRequestHash, transactionId);
+    }
+  }
+
   List<ReferenceSpan> readSpans(Findings findings) throws IOException {
     List<ReferenceSpan> spans = new ArrayList<>();
     Set<Path> readFiles = new HashSet<>();
@@ -43,7 +56,9 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
         Matcher name = RUN_NAME.matcher(file.getFileName().toString());
         try {
           if (name.matches() && readFiles.add(file)) {
-            spans.add(readRun(file, Long.parseLong(name.group(1)), Long.parseLong(name.group(2))));
+            spans.add(
+                readRun(
+                    file, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)), findings));
           }
         } catch (NoSuchFileException e) {
           // A running peer has merged it into a new run.
@@ -64,7 +79,20 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
     }
   }
 
-  private ReferenceSpan readRun(Path file, long firstHeight, long lastHeight) throws IOException {
+  /** Reads a run with unknown request hashes twice, since the first pass finds their heights. */
+  private ReferenceSpan readRun(Path file, long firstHeight, long lastHeight, Findings findings)
+      throws IOException {
+    long floorHeight = Math.max(firstHeight, minHeight) - 1;
+    ReferenceSpan span = sumHolders(file, firstHeight, lastHeight, floorHeight, findings);
+    return span.lastUnhashedHeight() == floorHeight
+        ? span
+        : sumHolders(file, firstHeight, lastHeight, span.lastUnhashedHeight(), findings);
+  }
+
+  /** The sum is valid if the result's {@code lastUnhashedHeight} equals {@code unhashedHeight}. */
+  private ReferenceSpan sumHolders(
+      Path file, long firstHeight, long lastHeight, long unhashedHeight, Findings findings)
+      throws IOException {
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file), 1 << 18)) {
       ByteBuffer header = readPage(input, firstHeight, lastHeight, 0);
       require(header.getLong() == MAGIC_AND_VERSION, "it is not a run of version 1");
@@ -77,6 +105,7 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
       long lastPageNumber =
           Math.ceilDiv(remainingCount, HOLDERS_PER_PAGE) + Math.ceilDiv(filterBytes, CONTENT_BYTES);
       long holderSum = 0;
+      long lastUnhashedHeight = unhashedHeight;
       List<ReferenceSpan.Holder> outsideHolders = new ArrayList<>();
       for (long pageNumber = 1; pageNumber <= lastPageNumber; pageNumber++) {
         ByteBuffer page = readPage(input, firstHeight, lastHeight, pageNumber);
@@ -86,14 +115,31 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
         for (int index = 0;
             index < HOLDERS_PER_PAGE && remainingCount > 0;
             index++, remainingCount--) {
-          ReferenceSpan.Holder holder = readNextHolder(page, filter);
-          if (holder == null) {
+          StoredHolder holder = readNextHolder(page, filter);
+          long height = holder.getHeight();
+          if (height < minHeight || height > maxHeight) {
             continue;
           }
-          if (holder.height() < firstHeight || holder.height() > lastHeight) {
-            outsideHolders.add(holder);
+          long hash = holder.computeHash(holder.requestHash);
+          if (height < firstHeight || height > lastHeight) {
+            outsideHolders.add(new ReferenceSpan.Holder(height, hash));
+          } else if (holder.requestHash == ReferenceSpan.UNKNOWN_REQUEST) {
+            holderSum += hash;
+            lastUnhashedHeight = Math.max(lastUnhashedHeight, height);
+          } else if (height > unhashedHeight) {
+            holderSum += hash;
           } else {
-            holderSum += holder.hash();
+            holderSum += holder.computeHash(ReferenceSpan.UNKNOWN_REQUEST);
+            if (outsideHolders.size() < MAX_LISTED_HOLDERS) {
+              outsideHolders.add(new ReferenceSpan.Holder(height, hash));
+            } else {
+              findings.addWarning(
+                  peer.name(),
+                  "not all request hashes up to block "
+                      + unhashedHeight
+                      + " were compared in "
+                      + file);
+            }
           }
         }
       }
@@ -103,25 +149,23 @@ record ReferenceIndexReader(PeerLedger peer, long minHeight, long maxHeight) {
           organizationId,
           Math.max(firstHeight, minHeight),
           Math.min(lastHeight, maxHeight),
+          lastUnhashedHeight,
           holderSum,
           outsideHolders);
     }
   }
 
-  /** Returns null for a holder outside the audited heights. */
-  private ReferenceSpan.@Nullable Holder readNextHolder(
-      ByteBuffer page, ReferenceFilterCheck filter) {
+  private static StoredHolder readNextHolder(ByteBuffer page, ReferenceFilterCheck filter) {
     ByteString key = ByteString.copyFrom(page, ReferenceSpan.KEY_BYTES);
     filter.addKey(key);
     long outcome = page.getLong();
-    ByteString transactionId =
-        ByteString.copyFrom(page.position(page.position() + Long.BYTES), Digest.BYTES);
-    long position = outcome >>> Byte.SIZE;
-    long height = position / StateValue.VERSIONS_PER_BLOCK;
-    return height < minHeight || height > maxHeight
-        ? null
-        : new ReferenceSpan.Holder(
-            height, ReferenceSpan.hashHolder(key, position, (int) (outcome & 0xff), transactionId));
+    long requestHash = page.getLong();
+    return new StoredHolder(
+        key,
+        outcome >>> Byte.SIZE,
+        (int) (outcome & 0xff),
+        requestHash,
+        ByteString.copyFrom(page, Digest.BYTES));
   }
 
   private static ByteBuffer readPage(

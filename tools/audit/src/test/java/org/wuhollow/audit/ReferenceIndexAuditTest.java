@@ -8,11 +8,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.protocol.ValidityFlag;
@@ -20,6 +24,12 @@ import org.wuhollow.storage.LocalFileSystem;
 
 class ReferenceIndexAuditTest extends AuditTestBase {
   private static final int PAGE_BYTES = 4_096;
+
+  enum RequestHash {
+    CORRECT,
+    WRONG,
+    UNKNOWN
+  }
 
   @Test
   void holderThatTheBlocksLackFails() throws IOException {
@@ -50,21 +60,104 @@ class ReferenceIndexAuditTest extends AuditTestBase {
             .putLong((((8L << 16) + 1) << 8) | ValidityFlag.VALID_VALUE)
             .putLong(0)
             .put(isCorrect ? draft.transactionId.toByteArray() : new byte[Digest.BYTES]);
-    Path directory = Files.createDirectory(storePeer("only").resolveSibling("reference-index"));
-    writeRun(
-        directory, 1, index -> 1L << ((holder.getLong(8) >>> (6 * index)) & 63), holder.array());
-    Path summary = cluster.resolve("summary.json");
-    Auditor.writeSummary(cluster, summary);
-    AuditReport localReport = runAudit();
-    LocalFileSystem.INSTANCE.deleteRecursively(directory);
-    AuditReport summaryReport =
-        Auditor.audit(AuditOptions.of(cluster).withSummaryFiles(List.of(summary)));
 
-    for (AuditReport report : List.of(localReport, summaryReport)) {
+    for (AuditReport report : auditHolders(7, List.of(holder))) {
       assertThat(report.failures())
           .hasSize(isCorrect ? 0 : 1)
           .allMatch(failure -> failure.message().contains("its reference index differs"));
     }
+  }
+
+  /** A run that a peer merged from state keys and from blocks has both kinds of holder. */
+  @ParameterizedTest
+  @CsvSource({
+    "CORRECT, CORRECT, 9",
+    "UNKNOWN, UNKNOWN, 9",
+    "UNKNOWN, CORRECT, 9",
+    "CORRECT, UNKNOWN, 9",
+    "CORRECT, UNKNOWN, 7",
+    "CORRECT, WRONG, 9",
+    "UNKNOWN, WRONG, 9",
+    "WRONG, UNKNOWN, 9",
+    "CORRECT, WRONG, 8"
+  })
+  void onlyAWrongRequestHashFails(RequestHash first, RequestHash second, long lastHeight)
+      throws IOException {
+    List<ByteBuffer> holders =
+        List.of(commitHolder("first", first), commitHolder("second", second));
+
+    for (AuditReport report : auditHolders(lastHeight, holders)) {
+      assertThat(report.failures())
+          .hasSize(first == RequestHash.WRONG || second == RequestHash.WRONG ? 1 : 0)
+          .allMatch(failure -> failure.message().contains("its reference index differs"));
+      assertThat(report.warnings()).isEmpty();
+    }
+  }
+
+  @Test
+  void failedDeltaOfRulesVersion1NeedsNoHolder() throws IOException {
+    String command = "withdraw_cash bank=bank account=main amount=400";
+    var first = network.simulate(TestNetwork.BANK, command);
+    var second = network.simulate(TestNetwork.BANK, command);
+    second.reference = "overdraft";
+    assertThat(network.commit(first, second))
+        .containsExactly(ValidityFlag.VALID, ValidityFlag.DELTA_OUT_OF_BOUNDS);
+
+    for (AuditReport report : auditHolders(8, List.of())) {
+      assertThat(report.failures()).isEmpty();
+    }
+  }
+
+  private ByteBuffer commitHolder(String reference, RequestHash requestHash) {
+    var draft =
+        network.simulate(TestNetwork.BANK, "deposit_cash owner=buyer account=main amount=1");
+    draft.reference = reference;
+    assertThat(network.commit(draft)).containsExactly(ValidityFlag.VALID);
+    var request = new Encoder();
+    request.writeNumbers(TestNetwork.CONTRACT_ID, draft.functionId);
+    request.writeList(
+        draft.arguments.stream().takeWhile(Objects::nonNull).toList(),
+        argument -> {
+          request.writeNumbers(argument.length() + 1);
+          request.writeRaw(ByteString.copyFromUtf8(argument));
+        });
+    long correctHash =
+        Digest.compute(0x15, request.toByteString()).asReadOnlyByteBuffer().getLong();
+    ByteString key = Digest.compute(Digest.REFERENCE_KEY, ByteString.copyFromUtf8(reference));
+    long position = ((long) network.blocks.size() << 16) + 1;
+    return ByteBuffer.allocate(64)
+        .put(key.toByteArray(), 0, ReferenceSpan.KEY_BYTES)
+        .putLong((position << 8) | ValidityFlag.VALID_VALUE)
+        .putLong(
+            switch (requestHash) {
+              case CORRECT -> correctHash;
+              case WRONG -> correctHash + 1;
+              case UNKNOWN -> 0;
+            })
+        .put(draft.transactionId.toByteArray());
+  }
+
+  /** Audits a peer with one run of {@code holders}, directly and by its summary. */
+  private List<AuditReport> auditHolders(long lastHeight, List<ByteBuffer> holders)
+      throws IOException {
+    ByteBuffer page = ByteBuffer.allocate(64 * holders.size());
+    holders.stream().map(ByteBuffer::array).sorted(Arrays::compareUnsigned).forEach(page::put);
+    Path directory = Files.createDirectory(storePeer("only").resolveSibling("reference-index"));
+    writeRun(
+        directory,
+        lastHeight,
+        holders.size(),
+        index ->
+            holders.stream()
+                .mapToLong(holder -> 1L << ((holder.getLong(8) >>> (6 * index)) & 63))
+                .reduce(0, (left, right) -> left | right),
+        page.array());
+    Path summary = cluster.resolve("summary.json");
+    Auditor.writeSummary(cluster, summary);
+    AuditReport localReport = runAudit();
+    LocalFileSystem.INSTANCE.deleteRecursively(directory);
+    return List.of(
+        localReport, Auditor.audit(AuditOptions.of(cluster).withSummaryFiles(List.of(summary))));
   }
 
   @Test
@@ -97,13 +190,17 @@ class ReferenceIndexAuditTest extends AuditTestBase {
   private static Path writeRun(Path directory, int holderCount, long filterWord)
       throws IOException {
     byte[] holder = ByteBuffer.allocate(64).putLong(16, ((3L << 16) + 1) << 8).array();
-    return writeRun(directory, holderCount, _ -> filterWord, holder);
+    return writeRun(directory, 7, holderCount, _ -> filterWord, holder);
   }
 
   private static Path writeRun(
-      Path directory, int holderCount, IntToLongFunction filterWords, byte[] holder)
+      Path directory,
+      long lastHeight,
+      int holderCount,
+      IntToLongFunction filterWords,
+      byte[] holder)
       throws IOException {
-    int pageCount = 2 + holderCount;
+    int pageCount = holderCount == 0 ? 2 : 3;
     ByteBuffer run = ByteBuffer.allocate(pageCount * PAGE_BYTES);
     run.put("WHRF".getBytes(UTF_8))
         .putInt(1)
@@ -118,11 +215,12 @@ class ReferenceIndexAuditTest extends AuditTestBase {
     }
     for (int page = 0; page < pageCount; page++) {
       var checksum = new CRC32C();
-      checksum.update(ByteBuffer.allocate(24).putLong(1).putLong(7).putLong(page).flip());
+      checksum.update(ByteBuffer.allocate(24).putLong(1).putLong(lastHeight).putLong(page).flip());
       checksum.update(run.array(), page * PAGE_BYTES, PAGE_BYTES - 4);
       run.putInt((page + 1) * PAGE_BYTES - 4, (int) checksum.getValue());
     }
     return Files.write(
-        directory.resolve("00000000000000000001-00000000000000000007.run"), run.array());
+        directory.resolve(String.format(Locale.ROOT, "%020d-%020d.run", 1, lastHeight)),
+        run.array());
   }
 }

@@ -26,6 +26,7 @@ public final class Digest {
   public static final int SESSION = 0x12;
   public static final int SESSION_SUBSET = 0x13;
   public static final int DELEGATED_LEAF = 0x14;
+  public static final int REQUEST = 0x15;
   public static final int REFERENCE_KEY = 0x16;
 
   /** Used only in the audit's own summary files. */

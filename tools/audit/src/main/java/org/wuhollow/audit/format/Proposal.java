@@ -78,6 +78,22 @@ public record Proposal(
     return contractId == 0 && functionId == Integer.MAX_VALUE && !reference.isEmpty();
   }
 
+  public ByteString computeRequestHash() {
+    int argumentCount = arguments.size();
+    while (argumentCount > 0 && arguments.get(argumentCount - 1) == null) {
+      argumentCount--;
+    }
+    var digest = new Digest(Digest.REQUEST);
+    digest.addRaw(new byte[] {(byte) contractId});
+    digest.addUvarint(functionId);
+    digest.addUvarint(argumentCount);
+    for (int index = 0; index < argumentCount; index++) {
+      digest.addUvarint(arguments.get(index) == null ? 0 : rawArguments.get(index).size() + 1L);
+      digest.addRaw(rawArguments.get(index));
+    }
+    return digest.finish();
+  }
+
   public boolean isReferenceAUuid() {
     return UUID_TEXT.matcher(reference.toStringUtf8()).matches();
   }
