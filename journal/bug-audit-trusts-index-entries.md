@@ -20,7 +20,7 @@ The audit's decoder of grain records accepted units, flags, tolerances and a ban
 blamed the peer for leaving such a record out, so it now refuses them too.
 
 **Not compared.** Totals and invariants that begin below a checkpoint, and the indexes of earlier releases or other bundled contracts. Each gets a warning;
-a failure would reject good ledgers. The block summary and the reference index's request hashes are not compared either. None of these was attempted.
+a failure would reject good ledgers. None of these was attempted. The block summary and the request hashes came [later](bug-audit-skips-summary-and-request-hashes.md).
 
 **Cost.** Each changed receipt is decoded twice more on the replay's thread, and each index of terms or invariants costs a scan of the state. Not measured.
 

@@ -137,6 +137,20 @@ class BackupVerificationTest extends PeerNetworkTestBase {
     restoreAndStartPeer();
   }
 
+  @Test
+  void errorForADamagedOrganizationFileNamesTheRemedy() throws Exception {
+    createBackup();
+    Path file = backup.path().resolve("backup-organization");
+    flipBit(file, 12);
+    wipePeer(leaf);
+
+    assertThatThrownBy(() -> PeerBackup.restoreBackup(backup.path(), peer))
+        .hasMessageContainingAll(file.toString(), "delete that file");
+
+    Files.delete(file);
+    restoreAndStartPeer();
+  }
+
   /** An empty file is a well-formed history without updates. */
   @Test
   void backupHasTheUpdatesThatThePeersFileLacks() throws Exception {

@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,7 +38,7 @@ import org.wuhollow.protocol.Genesis;
 /** The entry point of the audit. It only reads, so the peers may be running. */
 public final class Auditor {
   private static final String GENESIS_FILE = "genesis.bin";
-  private static final String INITIAL_STATE_FILE = "initial-state.bin";
+  static final String INITIAL_STATE_FILE = "initial-state.bin";
 
   private final AuditOptions options;
   private final Findings findings = new Findings();
@@ -116,6 +118,7 @@ public final class Auditor {
     try (var _ = auditor.states;
         ExecutorService executor = createExecutor()) {
       auditor.compareGenesisCopies();
+      auditor.checkBackups();
       for (PeerLedger peer : auditor.peers) {
         auditor.checkRequiredHeight(peer);
         auditor.checkInitialState(peer);
@@ -165,6 +168,7 @@ public final class Auditor {
     }
     Genesis genesis = parseGenesis();
     compareGenesisCopies();
+    checkBackups();
     Path checkpointDirectory = options.checkpointDirectory();
     var invariants = new GrainInvariants();
     Checkpoint checkpoint =
@@ -175,6 +179,9 @@ public final class Auditor {
     var indexes = new IndexComparison(findings);
     List<AuditObserver> observers =
         new ArrayList<>(List.of(invariants, references, indexes, reportIndexes));
+    Map<PeerLedger, BlockSummaryCheck> blockSummaries = new LinkedHashMap<>();
+    peers.forEach(peer -> blockSummaries.put(peer, new BlockSummaryCheck(peer, findings)));
+    observers.addAll(blockSummaries.values());
     observers.addAll(options.observers());
     var delegations = new DelegationHistory(new ReplayState(delegationStore));
     Replay replay =
@@ -197,7 +204,8 @@ public final class Auditor {
       options.progress().accept("checking the blocks up to the checkpoint");
       for (PeerLedger peer : peers) {
         checkInitialState(peer);
-        new CheckpointedBlocks(startHeight, findings, executor).checkPeer(peer);
+        new CheckpointedBlocks(startHeight, findings, executor)
+            .checkPeer(peer, Objects.requireNonNull(blockSummaries.get(peer))::onBlockStart);
       }
     }
     readReferenceSpans(startHeight + 1).forEach(references::addSpan);
@@ -312,6 +320,18 @@ public final class Auditor {
     }
   }
 
+  private void checkBackups() throws IOException {
+    for (PeerLedger peer : peers) {
+      try {
+        if (peer.isFinishedBackup()) {
+          new BackupCheck(peer, parseGenesis(), verifier, findings).checkBackup(states);
+        }
+      } catch (BadDataException e) {
+        findings.addFailure(peer.name(), 0L, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
   private List<ReferenceSpan> readReferenceSpans(long minHeight) throws IOException {
     long maxHeight = peers.stream().mapToLong(PeerLedger::getHeight).max().orElse(0);
     List<ReferenceSpan> spans = new ArrayList<>();
@@ -322,12 +342,9 @@ public final class Auditor {
   }
 
   private void checkRequiredHeight(PeerLedger peer) {
-    peer.findUnfinishedCommand()
-        .ifPresent(
-            command ->
-                findings.addFailure(
-                    peer.name(), null, "'wuhollow " + command + "' did not finish; run it again"));
-    if (peer.hasBackupMarker() && peer.getFirstHeight() > 1) {
+    peer.describeUnfinishedCommand()
+        .ifPresent(message -> findings.addFailure(peer.name(), null, message));
+    if (peer.isFinishedBackup() && peer.getFirstHeight() > 1) {
       findings.addFailure(
           peer.name(),
           1L,

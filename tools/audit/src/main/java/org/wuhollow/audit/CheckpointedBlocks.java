@@ -1,9 +1,8 @@
 package org.wuhollow.audit;
 
-import static org.wuhollow.audit.format.BadDataException.require;
-
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Header;
@@ -14,7 +13,8 @@ import org.wuhollow.audit.log.PeerLedger;
  * Finds damage in the blocks up to a checkpoint: each must be intact, and link to its predecessor.
  */
 record CheckpointedBlocks(long checkpointHeight, Findings findings, Executor executor) {
-  void checkPeer(PeerLedger peer) {
+  /** Passes each verified header to {@code headers}. Logs can overlap, so heights can repeat. */
+  void checkPeer(PeerLedger peer, Consumer<Header> headers) {
     Header previous = null;
     for (BlockLog log : peer.logs()) {
       long height = log.getFirstHeight();
@@ -26,13 +26,8 @@ record CheckpointedBlocks(long checkpointHeight, Findings findings, Executor exe
               (_, stored) -> Header.decode(stored.getBlock()),
               executor)) {
         for (Header header = reader.takeResult(); header != null; header = reader.takeResult()) {
-          require(header.height() == height, "the header states height " + header.height());
-          // Logs can overlap.
-          require(
-              previous == null
-                  || previous.height() != height - 1
-                  || previous.blockHash().equals(header.previousBlockHash()),
-              "the header does not link to the previous block");
+          header.requirePosition(height, previous);
+          headers.accept(header);
           previous = header;
           height++;
         }

@@ -55,6 +55,8 @@ record LedgerSummary(
   /** A damaged or missing block, or at height 0 another damaged file. */
   record Failure(long height, String message) {}
 
+  private record SummarizedBlock(Header header, ByteString digest) {}
+
   /** The concatenated digests of consecutive blocks. */
   @SuppressWarnings("ArrayRecordComponent")
   record Run(long firstHeight, byte[] digests) {
@@ -162,37 +164,44 @@ record LedgerSummary(
   }
 
   static ByteString summarizeBlock(StoredBlock stored) {
-    return computeDigest(
-        new BlockVerdict(
-            Header.decode(stored.getBlock()).blockHash(),
-            stored.getFlags(),
-            stored.getFlagSubjectsList(),
-            stored.getCommitHash()));
+    return decodeBlock(stored).digest();
+  }
+
+  private static SummarizedBlock decodeBlock(StoredBlock stored) {
+    Header header = Header.decode(stored.getBlock());
+    return new SummarizedBlock(
+        header,
+        computeDigest(
+            new BlockVerdict(
+                header.blockHash(),
+                stored.getFlags(),
+                stored.getFlagSubjectsList(),
+                stored.getCommitHash())));
   }
 
   private static Peer summarizePeer(
       PeerLedger peer, List<Finding> fileFailures, Executor executor) {
     List<Run> runs = new ArrayList<>();
     List<Failure> failures = new ArrayList<>();
+    Header previous = null;
     for (BlockLog log : peer.logs()) {
+      long height = log.getFirstHeight();
       ByteArrayOutputStream digests = new ByteArrayOutputStream();
-      try (ParallelBlockReader<ByteString> reader =
+      try (ParallelBlockReader<SummarizedBlock> reader =
           new ParallelBlockReader<>(
               log,
               log.getFirstHeight(),
               log.lastHeight(),
-              (_, stored) -> summarizeBlock(stored),
+              (_, stored) -> decodeBlock(stored),
               executor)) {
-        for (ByteString digest = reader.takeResult();
-            digest != null;
-            digest = reader.takeResult()) {
-          digest.writeTo(digests);
+        for (var block = reader.takeResult(); block != null; block = reader.takeResult()) {
+          block.header().requirePosition(height, previous);
+          block.digest().writeTo(digests);
+          previous = block.header();
+          height++;
         }
       } catch (BadDataException | IOException e) {
-        failures.add(
-            new Failure(
-                log.getFirstHeight() + digests.size() / DIGEST_BYTES,
-                String.valueOf(e.getMessage())));
+        failures.add(new Failure(height, String.valueOf(e.getMessage())));
       }
       runs.add(new Run(log.getFirstHeight(), digests.toByteArray()));
     }

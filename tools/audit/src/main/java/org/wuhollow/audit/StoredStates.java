@@ -101,6 +101,9 @@ final class StoredStates implements AutoCloseable {
     SnapshotManifest manifest =
         SnapshotManifest.parseFrom(AtomicFiles.readPayload(directory.resolve("manifest")));
     require(
+        manifest.getFormatVersion() == 1 || manifest.getFormatVersion() == 2,
+        directory + " has the unknown format_version " + manifest.getFormatVersion());
+    require(
         digestBlocks(directory.resolve("window"))
             .equals(manifest.getWindowBlocksList().stream().map(BlockSummary::getDigest).toList()),
         directory.resolve("window") + " does not hold the manifest's blocks");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,7 +23,6 @@ import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Which blocks the audit expects in a peer's directories, in a backup and in a summary. */
 class StoredCopiesTest extends AuditTestBase {
@@ -127,8 +127,7 @@ class StoredCopiesTest extends AuditTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"0.chunk", "manifest", "complete"})
   void backupWithoutAFileOfItsSnapshotFails(String fileName) throws IOException {
-    Path backup = cluster.resolve("nodes/archiving");
-    Files.delete(backup.resolve("node.yaml"));
+    Path backup = convertToBackup();
     Path snapshot = Files.createDirectory(backup.resolve("data/snapshot"));
     new AtomicFile(LocalFileSystem.INSTANCE, snapshot.resolve("manifest"))
         .write(writeSnapshot(snapshot).toByteArray());
@@ -195,17 +194,142 @@ class StoredCopiesTest extends AuditTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"updates.bin", "backup-organization", "keys/genesis.approval"})
+  void backupWithDamagedNetworkFilesFails(String name) throws IOException {
+    Path backup = convertToAuditedBackup();
+    Files.createDirectory(backup.resolve("keys"));
+    Files.write(backup.resolve(name), new byte[] {9, 1});
+
+    assertEveryAuditFails(backup, name + " is damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup-complete-1.tmp", "backup-complete-2"})
+  void backupWithoutAMarkerOfVersion1Fails(String markerName) throws IOException {
+    Path backup = convertToAuditedBackup();
+    Files.move(backup.resolve("backup-complete-1"), backup.resolve(markerName));
+
+    assertEveryAuditFails(backup, "lacks backup-complete-1");
+  }
+
   @Test
-  @ExpectedFailure("the audit does not read a backup's updates.bin and backup-organization")
-  void backupWithDamagedNetworkFilesFails() throws IOException {
+  void backupWithAnArchivedSegmentFails() throws IOException {
+    Path backup = convertToAuditedBackup();
+    archiveSegment(0);
+
+    assertEveryAuditFails(backup, "the backup lacks the blocks");
+  }
+
+  @Test
+  void backupWithoutAnySegmentFails() throws IOException {
+    Path backup = convertToAuditedBackup();
+    LocalFileSystem.INSTANCE.deleteRecursively(blockDirectory);
+    Files.createDirectory(blockDirectory);
+
+    assertEveryAuditFails(backup, "holds no segment");
+  }
+
+  @Test
+  void backupWhoseRecordedLastBlockIsTornFails() throws IOException {
+    Path backup = convertToAuditedBackup();
+    writeBackupMarker(backup, (byte) 19);
+    byte[] bytes = Files.readAllBytes(segments.getLast());
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(segments.getLast(), bytes);
+    Files.write(Path.of(segments.getLast().toString().replace(".log", ".offsets")), new byte[0]);
+
+    assertEveryAuditFails(backup, "block 19: its record is torn");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"format_version, false", "commit hash, false", "commit hash, true"})
+  void backupWithAWrongManifestFails(String field, boolean hasSettings) throws IOException {
+    Path backup = convertToAuditedBackup();
+    Path snapshot = Files.createDirectory(backup.resolve("data/snapshot"));
+    SnapshotManifest.Builder manifest = writeSnapshot(snapshot).toBuilder();
+    if (field.equals("format_version")) {
+      manifest.setFormatVersion(3);
+    } else {
+      manifest.setHeight(18);
+    }
+    new AtomicFile(LocalFileSystem.INSTANCE, snapshot.resolve("manifest"))
+        .write(manifest.build().toByteArray());
+    if (hasSettings) {
+      Files.writeString(backup.resolve("node.yaml"), "role: peer\nname: archiving");
+    }
+
+    assertEveryAuditFails(backup, field);
+  }
+
+  @Test
+  void backupWithABlockOfAnotherChainFails(@TempDir Path otherCluster) throws IOException {
+    Path backup = convertToAuditedBackup();
+    var otherNetwork = new TestNetwork();
+    otherNetwork.commit(TestNetwork.BANK, "open_account account=main owner=buyer");
+    var blocks = new ArrayList<>(network.blocks);
+    blocks.set(0, otherNetwork.blocks.getFirst());
+    LocalFileSystem.INSTANCE.deleteRecursively(blockDirectory);
+    Files.move(network.storePeer(otherCluster, "mixed", 1, blocks), blockDirectory);
+
+    assertEveryAuditFails(backup, "does not link to the previous block");
+  }
+
+  private Path convertToBackup() throws IOException {
     Path backup = cluster.resolve("nodes/archiving");
     Files.delete(backup.resolve("node.yaml"));
-    new AtomicFile(LocalFileSystem.INSTANCE, backup.resolve("backup-complete-1"))
-        .write(new byte[0]);
-    Files.write(backup.resolve("updates.bin"), new byte[] {9, 1});
-    Files.write(backup.resolve("backup-organization"), new byte[] {9, 1});
+    writeBackupMarker(backup);
+    return backup;
+  }
 
-    assertThat(Auditor.audit(AuditOptions.of(backup)).failures()).isNotEmpty();
+  /** Also leaves a checkpoint at the backup's height. */
+  private Path convertToAuditedBackup() throws IOException {
+    Path backup = convertToBackup();
+    network.storePeer(otherHost, "local", 1, network.blocks);
+    assertThat(auditBackup(backup)).allSatisfy(report -> assertThat(report.failures()).isEmpty());
+    return backup;
+  }
+
+  private static void writeBackupMarker(Path backup, byte... payload) {
+    new AtomicFile(LocalFileSystem.INSTANCE, backup.resolve("backup-complete-1")).write(payload);
+  }
+
+  /** Audits from the genesis, from a checkpoint, and by a summary below that checkpoint. */
+  private List<AuditReport> auditBackup(Path backup) throws IOException {
+    Path checkpoint = cluster.resolve("checkpoint");
+    Path summary = cluster.resolve("summary.json");
+    Auditor.writeSummary(backup, summary);
+    return List.of(
+        Auditor.audit(AuditOptions.of(backup)),
+        Auditor.audit(AuditOptions.of(backup).withCheckpointDirectory(checkpoint)),
+        Auditor.audit(
+            AuditOptions.of(otherHost)
+                .withCheckpointDirectory(checkpoint)
+                .withSummaryFiles(List.of(summary))));
+  }
+
+  private void assertEveryAuditFails(Path backup, String expectedMessage) throws IOException {
+    assertThat(auditBackup(backup))
+        .allSatisfy(report -> assertThat(report.failures()).asString().contains(expectedMessage));
+  }
+
+  @Test
+  void nodeThatIsADanglingLinkIsRefused() throws IOException {
+    Path link =
+        Files.createSymbolicLink(cluster.resolve("nodes/detached"), otherHost.resolve("absent"));
+
+    assertThatThrownBy(this::runAudit).hasMessageContaining(link + " is a dangling link");
+    assertThatThrownBy(() -> Auditor.writeSummary(cluster, cluster.resolve("summary.json")))
+        .hasMessageContaining(link + " is a dangling link");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "role: pear\nname: archiving"})
+  void nodeWithoutAKnownRoleIsRefused(String settings) throws IOException {
+    storePeer("intact");
+    Path file = Files.writeString(cluster.resolve("nodes/archiving/node.yaml"), settings);
+
+    assertThatThrownBy(this::runAudit).hasMessageContaining("the role in " + file);
   }
 
   @ParameterizedTest
@@ -263,10 +387,9 @@ class StoredCopiesTest extends AuditTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void backupBelowItsRecordedHeightFails(boolean hasMarker) throws IOException {
-    Path backup = cluster.resolve("nodes/archiving");
-    Files.delete(backup.resolve("node.yaml"));
-    if (hasMarker) {
+  void backupBelowItsRecordedHeightFails(boolean hasHeightInMarker) throws IOException {
+    Path backup = convertToBackup();
+    if (hasHeightInMarker) {
       new AtomicFile(LocalFileSystem.INSTANCE, backup.resolve("backup-complete-1"))
           .write(new byte[] {19});
     } else {

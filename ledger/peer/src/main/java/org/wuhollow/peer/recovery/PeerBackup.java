@@ -286,9 +286,12 @@ public final class PeerBackup {
 
   private static boolean isSameOrganization(NodeDirectory peer, NodeDirectory backup)
       throws IOException {
-    return Arrays.equals(
-        readOrganizationName(peer),
-        new AtomicFile(FILE_SYSTEM, backup.path().resolve(ORGANIZATION_NAME)).read().orElse(null));
+    var file = new AtomicFile(FILE_SYSTEM, backup.path().resolve(ORGANIZATION_NAME));
+    try {
+      return Arrays.equals(readOrganizationName(peer), file.read().orElse(null));
+    } catch (DamagedFileException e) {
+      throw new IOException(e.getMessage() + "; delete that file, and run the command again", e);
+    }
   }
 
   private static byte[] readOrganizationName(NodeDirectory peer) throws IOException {

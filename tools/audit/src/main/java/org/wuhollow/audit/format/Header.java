@@ -4,6 +4,7 @@ import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.Block;
 
 /** A block's header, and its hash. */
@@ -46,5 +47,15 @@ public record Header(
           "payload " + i + " does not match its digest in the header");
     }
     return header;
+  }
+
+  /** Requires {@code expectedHeight}, and a link to {@code previous} if that is one block lower. */
+  public void requirePosition(long expectedHeight, @Nullable Header previous) {
+    require(height == expectedHeight, "the header states height " + height);
+    require(
+        previous == null
+            || previous.height != height - 1
+            || previous.blockHash.equals(previousBlockHash),
+        "the header does not link to the previous block");
   }
 }

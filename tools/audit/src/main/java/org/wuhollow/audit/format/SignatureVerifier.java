@@ -23,6 +23,7 @@ public final class SignatureVerifier {
   public static final int ENDORSEMENT = 0x42;
   public static final int BLOCK = 0x43;
   public static final int CONFIGURATION = 0x44;
+  public static final int GENESIS_APPROVAL = 0x48;
   public static final int DELEGATION = 0x4a;
   public static final int SESSION = 0x4b;
 

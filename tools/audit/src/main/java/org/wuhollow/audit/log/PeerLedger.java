@@ -1,5 +1,7 @@
 package org.wuhollow.audit.log;
 
+import static org.wuhollow.audit.log.StoredNode.BACKUP_MARKER_NAME;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,15 +18,13 @@ import org.wuhollow.audit.format.Decoder;
  * @param syncedHeight the last height in its offset files, before the logs were listed
  */
 public record PeerLedger(String name, Path directory, long syncedHeight, List<BlockLog> logs) {
-  private static final String BACKUP_MARKER_NAME = "backup-complete-1";
-
   /**
    * Finds the peers of a cluster's directory, or the one peer whose directory or backup this is.
    */
   public static List<StoredNode> findNodes(Path directory) throws IOException {
     StoredNode.requireAttachedData(directory.resolve("data"));
     var node = new StoredNode("backup", directory);
-    return node.isBackup() && Files.isDirectory(directory.resolve("data/blocks"))
+    return !node.hasSettings() && Files.isDirectory(directory.resolve("data/blocks"))
         ? List.of(node)
         : StoredNode.findAll(directory, "peer");
   }
@@ -33,12 +33,7 @@ public record PeerLedger(String name, Path directory, long syncedHeight, List<Bl
     List<PeerLedger> peers = new ArrayList<>();
     for (StoredNode node : nodes) {
       long syncedHeight = BlockLog.readSyncedHeight(node.directory().resolve("data/blocks"));
-      peers.add(
-          new PeerLedger(
-              node.name(),
-              node.directory(),
-              syncedHeight,
-              findLogs(node.directory().resolve("data"))));
+      peers.add(new PeerLedger(node.name(), node.directory(), syncedHeight, findLogs(node)));
     }
     return peers;
   }
@@ -47,8 +42,8 @@ public record PeerLedger(String name, Path directory, long syncedHeight, List<Bl
     return Files.isDirectory(directory.resolve("data/blocks"));
   }
 
-  public boolean hasBackupMarker() {
-    return Files.exists(directory.resolve(BACKUP_MARKER_NAME));
+  public boolean isFinishedBackup() {
+    return new StoredNode(name, directory).isFinishedBackup();
   }
 
   /** Returns 1 if there is no block. */
@@ -65,17 +60,21 @@ public record PeerLedger(String name, Path directory, long syncedHeight, List<Bl
     return Math.max(syncedHeight, readHeight(directory.resolve(BACKUP_MARKER_NAME)));
   }
 
-  /**
-   * Returns the command, "backup" or "restore", that began to fill the directory and did not
-   * finish.
-   */
-  public Optional<String> findUnfinishedCommand() {
-    if (Files.exists(directory.resolve("backup-organization"))
-        && !Files.exists(directory.resolve(BACKUP_MARKER_NAME))) {
-      return Optional.of("backup");
+  /** Returns a message if a backup or a restore began to fill the directory and did not finish. */
+  public Optional<String> describeUnfinishedCommand() {
+    var node = new StoredNode(name, directory);
+    if (Files.exists(directory.resolve("data/restore-unfinished"))) {
+      return Optional.of("'wuhollow restore' did not finish; run it again");
     }
-    return Files.exists(directory.resolve("data/restore-unfinished"))
-        ? Optional.of("restore")
+    // Release 0.1.0 wrote no backup-organization.
+    boolean needsMarker =
+        Files.exists(directory.resolve("backup-organization"))
+            || (node.isBackup() && !node.wasOpenedByPeer());
+    return needsMarker && !node.hasBackupMarker()
+        ? Optional.of(
+            "it lacks "
+                + BACKUP_MARKER_NAME
+                + ", so it is of a later release, or 'wuhollow backup' did not finish; run it again")
         : Optional.empty();
   }
 
@@ -98,7 +97,14 @@ public record PeerLedger(String name, Path directory, long syncedHeight, List<Bl
     return files;
   }
 
-  private static List<BlockLog> findLogs(Path dataDirectory) throws IOException {
+  private static List<BlockLog> findLogs(StoredNode node) throws IOException {
+    Path dataDirectory = node.directory().resolve("data");
+    if (node.isFinishedBackup()) {
+      // A restore needs every block in this directory.
+      return BlockLog.findLog(dataDirectory.resolve("blocks")).stream()
+          .filter(log -> log.holdsHeight(log.getFirstHeight()))
+          .toList();
+    }
     // During a backfill, a gap can separate the segments below this height from the others.
     long minHeight = readHeight(dataDirectory.resolve("backfill"));
     return SegmentListing.listLogs(

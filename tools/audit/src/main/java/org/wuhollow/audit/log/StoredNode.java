@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** A node's directory, with the name in its settings. */
 public record StoredNode(String name, Path directory) {
   static final String SETTINGS_FILE = "node.yaml";
+  static final String BACKUP_MARKER_NAME = "backup-complete-1";
 
   /** Finds the nodes with {@code role} in a cluster's directory or in one node's. */
   public static List<StoredNode> findAll(Path directory, String role) throws IOException {
@@ -22,8 +23,13 @@ public record StoredNode(String name, Path directory) {
     YAMLMapper mapper = new YAMLMapper();
     List<StoredNode> nodes = new ArrayList<>();
     for (Path nodeDirectory : nodeDirectories) {
-      JsonNode settings = mapper.readTree(nodeDirectory.resolve(SETTINGS_FILE).toFile());
-      if (settings.path("role").asText().equalsIgnoreCase(role)) {
+      Path settingsFile = nodeDirectory.resolve(SETTINGS_FILE);
+      JsonNode settings = mapper.readTree(settingsFile.toFile());
+      String nodeRole = settings.path("role").asText();
+      if (Stream.of("peer", "orderer").noneMatch(nodeRole::equalsIgnoreCase)) {
+        throw new IOException("the role in " + settingsFile + " is neither peer nor orderer");
+      }
+      if (nodeRole.equalsIgnoreCase(role)) {
         requireAttachedData(nodeDirectory.resolve("data"));
         nodes.add(new StoredNode(settings.path("name").asText(), nodeDirectory));
       }
@@ -31,8 +37,25 @@ public record StoredNode(String name, Path directory) {
     return nodes;
   }
 
+  /** A backup stays one with a copy of the settings in it, until a peer runs there. */
   public boolean isBackup() {
-    return !Files.exists(directory.resolve(SETTINGS_FILE));
+    return !hasSettings() || (hasBackupMarker() && !wasOpenedByPeer());
+  }
+
+  boolean isFinishedBackup() {
+    return isBackup() && hasBackupMarker();
+  }
+
+  boolean hasSettings() {
+    return Files.exists(directory.resolve(SETTINGS_FILE));
+  }
+
+  boolean hasBackupMarker() {
+    return Files.exists(directory.resolve(BACKUP_MARKER_NAME));
+  }
+
+  boolean wasOpenedByPeer() {
+    return Files.exists(directory.resolve("data/configurations"));
   }
 
   /** An absent disk would otherwise pass as an empty one. Only the archive may be offline. */
@@ -43,6 +66,10 @@ public record StoredNode(String name, Path directory) {
         entries.filter(entry -> !entry.endsWith("archive")).forEach(paths::add);
       }
     }
+    requireNoDanglingLink(paths);
+  }
+
+  private static void requireNoDanglingLink(List<Path> paths) throws IOException {
     for (Path path : paths) {
       if (Files.isSymbolicLink(path) && !Files.exists(path)) {
         throw new IOException(path + " is a dangling link; attach its disk");
@@ -55,7 +82,9 @@ public record StoredNode(String name, Path directory) {
       return List.of();
     }
     try (Stream<Path> entries = Files.list(parent)) {
-      return entries.filter(Files::isDirectory).sorted().toList();
+      List<Path> paths = entries.sorted().toList();
+      requireNoDanglingLink(paths);
+      return paths.stream().filter(Files::isDirectory).toList();
     }
   }
 }
