@@ -129,6 +129,9 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | Reference runs: holders above the span; a repair above the ledger | Fixed | [bug-reference-run-exceeds-its-span](bug-reference-run-exceeds-its-span.md), [bug-run-repair-above-ledger-stops-peer](bug-run-repair-above-ledger-stops-peer.md) |
 | Backups: missing first blocks; damaged network files | Fixed | [bug-audit-passes-backup-without-first-blocks](bug-audit-passes-backup-without-first-blocks.md), [bug-backup-update-omits-first-blocks](bug-backup-update-omits-first-blocks.md), [bug-backup-copies-damaged-network-files](bug-backup-copies-damaged-network-files.md) |
 | The audit passes an absent disk; `daily_position` hides an offline block | Fixed | [bug-audit-passes-absent-disk](bug-audit-passes-absent-disk.md), [bug-index-retry-hides-offline-block](bug-index-retry-hides-offline-block.md) |
+| The audit passes backups that `restore` refuses, and omits a dangling node | Fixed | [bug-audit-passes-unrestorable-backups](bug-audit-passes-unrestorable-backups.md) |
+| The audit skips the block summary and the request hashes | Fixed, except for deletions below a checkpoint and another host's block summary | [bug-audit-skips-summary-and-request-hashes](bug-audit-skips-summary-and-request-hashes.md) |
+| The audit fails a ledger of 0.1.0 with an overdraft | Fixed | [bug-audit-expects-holder-of-failed-delta](bug-audit-expects-holder-of-failed-delta.md) |
 | `TrustRule` counts members without peers | Needed for safety, by argument | [members-without-peers](members-without-peers.md) |
 | A ledger reopened in `HistoryRecoveryTest` | No bug: it aligns a returned archive | [bug-stop-during-reopening-is-fatal](bug-stop-during-reopening-is-fatal.md) |
 | Two orderers restored across an update: one confirms the other's old disk | Fixed; shown only in simulated time | [bug-provisional-request-confirms-later-epoch](bug-provisional-request-confirms-later-epoch.md), [bug-ended-epoch-confirms-stored-markers](bug-ended-epoch-confirms-stored-markers.md) |

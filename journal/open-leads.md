@@ -13,11 +13,8 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 ## Peers and tools
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
 - A reference run with a damaged header [still leaves a gap](bug-damaged-reference-run-is-deleted.md), so an only peer waits for its blocks.
-- The audit does [not compare](bug-audit-trusts-index-entries.md) the block summary or the reference index's request hashes.
-- A summary of a backup does not show that its `initial-state.bin` is missing. Seen once: `audit --checkpoint` passes such a backup.
 - Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
 - A snapshot is [not compared](bug-snapshot-skips-shown-heads.md) with a head whose block is offline in the own organization.
-- The audit omits a `nodes/NAME` that is a dangling link.
 - `absent_blocks` may show falsely at a lagging peer whose delegate and probe targets lag too, which needs more than 64 peers. Without a
   delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
