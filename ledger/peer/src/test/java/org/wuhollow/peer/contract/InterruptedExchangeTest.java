@@ -19,6 +19,7 @@ import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.SnapshotKeys;
 
 class InterruptedExchangeTest {
   public static final class FaultyContract implements Contract {
@@ -38,13 +39,7 @@ class InterruptedExchangeTest {
       switch (context.getArguments().getText("mode")) {
         case "overflow_in_read" -> readRecursively(context, 0, 1);
         case "overflow_outside_read" -> readRecursively(context, 0, 0);
-        case "catch_overflow" -> {
-          try {
-            readRecursively(context, 0, 1);
-          } catch (StackOverflowError e) {
-            context.setReturnValue(new byte[1]);
-          }
-        }
+        case "catch_overflow" -> catchOverflowInRead(context);
         case "retain_context" -> retainedContext = context;
         case "use_retained_context" -> Objects.requireNonNull(retainedContext).get("row/1");
         case "read_concurrently" -> readConcurrently(context);
@@ -55,6 +50,31 @@ class InterruptedExchangeTest {
     private static void readRecursively(ContractContext context, int index, int step) {
       if (context.get("row/" + index).isPresent()) {
         readRecursively(context, index + step, step);
+      }
+    }
+
+    private static void catchOverflowInRead(ContractContext context) {
+      SnapshotKeys keys = context.getSnapshotKeys();
+      // Loads the classes of a read, which needs more stack than the read itself.
+      keys.containsKey("row/0");
+      try {
+        readAtStackLimit(keys);
+      } catch (IllegalStateException readAfterOverflow) {
+        context.setReturnValue(new byte[1]);
+      }
+    }
+
+    /**
+     * Retries a read with one more frame of free stack each time, so that the overflow advances
+     * into the exchange. A recursion that reads in every frame can overflow before the exchange,
+     * depending on which methods the JIT has compiled.
+     */
+    @SuppressWarnings("InfiniteRecursion")
+    private static void readAtStackLimit(SnapshotKeys keys) {
+      try {
+        readAtStackLimit(keys);
+      } catch (StackOverflowError e) {
+        keys.containsKey("row/0");
       }
     }
 
