@@ -2,6 +2,7 @@ package org.wuhollow.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import io.grpc.StatusRuntimeException;
@@ -232,6 +233,24 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
         StandardCopyOption.ATOMIC_MOVE);
 
     waitUntilAllBlocksAreServed(leaf);
+  }
+
+  /** No read of a block checks the file header, but the audit does. */
+  @Test
+  void damagedFileHeaderOfASealedSegmentIsRepaired() throws Exception {
+    startNetwork(directory, 3, 1);
+    commitBlocks(80);
+    stopPeer(leaf);
+    Path segment = listSegments(getBlockDirectory(leaf)).get(1);
+    Path original = Files.copy(segment, directory.resolve("original"));
+    flipBit(segment, 0);
+
+    startPeer(leaf);
+
+    waitUntil(
+        "the segment is repaired",
+        () -> assertDoesNotThrow(() -> Files.mismatch(segment, original)) < 0);
+    assertAuditAcceptsAllFiles();
   }
 
   @Test

@@ -153,6 +153,20 @@ public final class BlockLog implements AutoCloseable {
     return log.findLastAbsentSegment();
   }
 
+  public List<Long> listSealedSegmentHeights() {
+    List<Long> segments = log.listSegmentFirstIndexes();
+    return segments.subList(0, segments.size() - 1);
+  }
+
+  /** No read of a block checks the file header. Returns false for an absent or unreadable file. */
+  public boolean hasDamagedFileHeader(long segmentHeight) {
+    try {
+      return !log.hasIntactFileHeader(segmentHeight) && log.hasSegmentFile(segmentHeight);
+    } catch (IOException reportedByTheReadOfABlock) {
+      return false;
+    }
+  }
+
   /** Returns whether a segment file has appeared among the blocks that this log serves. */
   public boolean hasUnknownSegment() {
     try {

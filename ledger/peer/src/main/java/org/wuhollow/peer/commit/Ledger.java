@@ -158,7 +158,9 @@ public final class Ledger implements LedgerView, AutoCloseable {
       throws IOException {
     Ledger ledger = new Ledger(environment, shouldCreateState);
     try {
+      ledger.storage.stateStore().awaitVerificationIfSmall();
       ledger.replayLog();
+      ledger.storage.stateStore().addVerificationListener(ledger::stopWithError);
       return ledger;
     } catch (IOException | RuntimeException e) {
       LedgerStorage.closeAfterFailure(ledger, e);

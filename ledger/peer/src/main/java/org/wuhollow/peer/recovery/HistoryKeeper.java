@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,6 +26,7 @@ final class HistoryKeeper {
   private static final long SCRUB_STEP_BYTES = 1 << 20;
 
   private static final int SCRUB_STEP_BLOCKS = 64;
+  private static final int SCRUB_STEP_FILE_HEADERS = 16;
   private static final Duration SCRUB_PASS_INTERVAL = Duration.ofHours(1);
 
   private static final Duration ARCHIVE_CHECK_INTERVAL = Duration.ofSeconds(5);
@@ -38,6 +41,7 @@ final class HistoryKeeper {
   private final RecoveryProgress progress;
   private final int archiveAfterSegments;
   private final Set<Long> damagedHeights = ConcurrentHashMap.newKeySet();
+  private final Queue<Long> segmentsWithUncheckedHeader = new ArrayDeque<>();
   private final long initialFirstHeight;
   private long scrubHeight;
   private boolean hasScrubWrapped;
@@ -59,6 +63,7 @@ final class HistoryKeeper {
     this.archiveAfterSegments = archiveAfterSegments;
     log = ledger.getBlockLog();
     initialFirstHeight = log.getFirstHeight();
+    segmentsWithUncheckedHeader.addAll(log.listSealedSegmentHeights());
     // A random start covers the whole log over time, also if the peer restarts often.
     scrubHeight = ThreadLocalRandom.current().nextLong(ledger.getHeight() + 1);
     log.setDamageListener(
@@ -197,6 +202,7 @@ final class HistoryKeeper {
 
   /** Reads some blocks, so that damage is found while other peers still have them. */
   void scrubBlocks() {
+    scrubFileHeaders();
     long sizeBytes = 0;
     for (int i = 0; i < SCRUB_STEP_BLOCKS && sizeBytes < SCRUB_STEP_BYTES; i++) {
       if (System.nanoTime() - nextScrubNanos < 0) {
@@ -207,12 +213,24 @@ final class HistoryKeeper {
         scrubHeight = 0;
         nextScrubNanos = System.nanoTime() + (hasScrubWrapped ? SCRUB_PASS_INTERVAL.toNanos() : 0);
         hasScrubWrapped = true;
+        if (segmentsWithUncheckedHeader.isEmpty()) {
+          segmentsWithUncheckedHeader.addAll(log.listSealedSegmentHeights());
+        }
         return;
       }
       try {
         sizeBytes += log.readBlock(scrubHeight).getSerializedSize();
       } catch (DamagedLogException reportedToListener) {
         return;
+      }
+    }
+  }
+
+  private void scrubFileHeaders() {
+    for (int i = 0; i < SCRUB_STEP_FILE_HEADERS && !segmentsWithUncheckedHeader.isEmpty(); i++) {
+      long segmentHeight = segmentsWithUncheckedHeader.remove();
+      if (log.hasDamagedFileHeader(segmentHeight)) {
+        damagedHeights.add(segmentHeight);
       }
     }
   }

@@ -71,6 +71,9 @@ final class LogRepairer {
             "Repaired blocks {} to {} from other peers",
             fetchedHeights.getMin(),
             fetchedHeights.getMax());
+      } else if (log.hasDamagedFileHeader(segment.firstHeight())) {
+        writer.finish();
+        LOG.warn("Repaired the file header of the segment at height {}", segment.firstHeight());
       }
     }
   }

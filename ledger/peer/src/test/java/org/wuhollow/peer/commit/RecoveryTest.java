@@ -21,8 +21,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.fixture.Conditions;
 import org.wuhollow.peer.fixture.InMemoryStateStoreFactory;
 import org.wuhollow.peer.fixture.RandomBlockGenerator;
 import org.wuhollow.peer.fixture.TestChain;
@@ -209,6 +211,53 @@ class RecoveryTest {
         actual.reopen();
 
         assertEqualLedgers(actual, expected);
+      }
+    }
+  }
+
+  @Test
+  void unreadDamageInASmallStateIsRepairedBeforeTheLedgerOpens() throws Exception {
+    try (TestLedger ledger = TestLedger.openOnDisk(chain, directory)) {
+      commitValuesAndDamageThem(ledger, 1);
+
+      ledger.reopen();
+
+      try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
+        assertThat(snapshot.get(TestTransaction.createKey("open/0"))).isNotNull();
+      }
+      assertThat(ledger.getFatalErrors()).isEmpty();
+    }
+  }
+
+  @Test
+  void unreadDamageInALargeStateStopsAnIdleLedger() throws Exception {
+    try (TestLedger ledger = TestLedger.openOnDisk(chain, directory)) {
+      commitValuesAndDamageThem(ledger, 600);
+
+      ledger.reopen();
+
+      Conditions.waitUntil("the ledger stops", () -> !ledger.getFatalErrors().isEmpty());
+      assertThat(ledger.getFatalErrors().getFirst()).hasMessageContaining("next start rebuilds it");
+    }
+  }
+
+  /** Each value has 32 KiB. Closes the ledger, and flips the last bit of each value file. */
+  private void commitValuesAndDamageThem(TestLedger ledger, int valueCount) throws Exception {
+    var random = new Random(1);
+    byte[] value = new byte[32 << 10];
+    for (int index = 0; index < valueCount; index++) {
+      random.nextBytes(value);
+      chain.appendTransactions(
+          new TestTransaction(index, index + 1L)
+              .addChange("open/" + index, new Change.Write(ByteString.copyFrom(value), null)));
+    }
+    ledger.catchUp();
+    ledger.close();
+    for (Path file : findFiles("state/*.values")) {
+      byte[] content = Files.readAllBytes(file);
+      if (content.length > value.length) {
+        content[content.length - 1] ^= 1;
+        Files.write(file, content);
       }
     }
   }

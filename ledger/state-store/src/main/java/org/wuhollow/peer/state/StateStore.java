@@ -1,6 +1,7 @@
 package org.wuhollow.peer.state;
 
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /**
  * Holds the world state. It has no log of its own: after a crash it is as it was after some earlier
@@ -23,6 +24,15 @@ public interface StateStore extends AutoCloseable {
    */
   void applyRows(StateStoreFactory.RowSource rows, long rowCount, byte[] savepoint)
       throws IOException;
+
+  /**
+   * Waits until a small store has verified its files, and throws {@link StateDamagedException} for
+   * damage. A large store returns at once.
+   */
+  default void awaitVerificationIfSmall() {}
+
+  /** {@code listener} gets a failure of the verification after opening, on any thread. */
+  default void addVerificationListener(Consumer<RuntimeException> listener) {}
 
   /** Returns a view of everything applied so far. */
   StateSnapshot createSnapshot();

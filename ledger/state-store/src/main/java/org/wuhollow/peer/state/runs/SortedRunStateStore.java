@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.state.ChangeBatch;
@@ -46,6 +47,16 @@ final class SortedRunStateStore implements StateStore {
   @Override
   public byte[] getSavepoint() {
     return savepoint.clone();
+  }
+
+  @Override
+  public void awaitVerificationIfSmall() {
+    verifier.awaitEndIfSmall();
+  }
+
+  @Override
+  public void addVerificationListener(Consumer<RuntimeException> listener) {
+    verifier.addFailureListener(listener);
   }
 
   @Override
