@@ -1,8 +1,10 @@
 package org.wuhollow.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -79,15 +81,7 @@ class SnapshotForkTest extends PeerNetworkTestBase {
 
   @Test
   void haltedPeerDiscardsItsStagedSnapshot() throws Exception {
-    // Organization 2 forges its manifests.
-    chain.getGenesis().getPeers(2).forEach(this::stopPeer);
-    String organizationName = chain.getGenesis().getOrganizations().getFirst().getName();
-    try (NodeContext context = openContext(leaf)) {
-      assertThat(
-              PeerNode.fetchSnapshot(
-                  context, cluster.loadOrganization(organizationName).loadAdminKey()))
-          .isEqualTo(SNAPSHOT_HEIGHT);
-    }
+    assertThat(fetchSnapshotAsAdmin()).isEqualTo(SNAPSHOT_HEIGHT);
     Path dataDirectory = getDirectory(leaf).getDataDirectory();
     Files.createFile(dataDirectory.resolve("halt"));
 
@@ -95,6 +89,23 @@ class SnapshotForkTest extends PeerNetworkTestBase {
 
     assertThat(getLeafStatus().height()).isZero();
     assertThat(dataDirectory.resolve("snapshot")).doesNotExist();
+  }
+
+  /** Only organization 2 runs, and it forges its manifests. */
+  @Test
+  void adminDoesNotAcceptTheManifestOfOneMember() {
+    stopPeer(relay);
+    chain.getGenesis().getPeers(3).forEach(this::stopPeer);
+
+    assertThatThrownBy(this::fetchSnapshotAsAdmin).isInstanceOf(IOException.class);
+  }
+
+  private long fetchSnapshotAsAdmin() throws Exception {
+    String organizationName = chain.getGenesis().getOrganizations().getFirst().getName();
+    try (NodeContext context = openContext(leaf)) {
+      return PeerNode.fetchSnapshot(
+          context, cluster.loadOrganization(organizationName).loadAdminKey());
+    }
   }
 
   /** The leaf learns of the other peers' ledgers only after it has verified the head. */

@@ -192,12 +192,14 @@ final class ManifestCollector {
         .filter(peer -> peer.equals(configuration.findPeer(peer.getId())))
         .forEach(peer -> organizationIds.add(peer.getOrganizationId()));
     Organization own = configuration.findOrganization(survey.getOwnOrganizationId());
+    TrustRule rule = trustRules.apply(configuration);
     if (adminKey != null
         && own != null
         && own.getAdminKeysList().contains(adminKey.getVerifyingKey().getBytes())) {
-      organizationIds.add(own.getId());
+      // The admin has verified nothing, and so is no signer.
+      rule = new TrustRule(rule.countedIds(), own.getId(), false);
     }
-    return trustRules.apply(configuration).isSatisfiedByOrganizations(organizationIds);
+    return rule.isSatisfiedByOrganizations(organizationIds);
   }
 
   private SignedManifest acceptManifest(ByteString bytes, List<NodeDefinition> signers)
