@@ -251,7 +251,13 @@ class RecoveryTest {
           new TestTransaction(index, index + 1L)
               .addChange("open/" + index, new Change.Write(ByteString.copyFrom(value), null)));
     }
-    ledger.catchUp();
+    // A snapshot leaves one run, which no compaction reads.
+    try (TestLedger source = TestLedger.openInMemory(chain)) {
+      source.catchUp();
+      try (LedgerSnapshot snapshot = source.get().acquireSnapshot()) {
+        ledger.installSnapshot(source.get(), snapshot);
+      }
+    }
     ledger.close();
     for (Path file : findFiles("state/*.values")) {
       byte[] content = Files.readAllBytes(file);
