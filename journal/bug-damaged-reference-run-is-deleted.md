@@ -14,7 +14,8 @@ and is retried, until other runs cover its span.
 **Rejected.** Adding the rebuilt parts beside the run: a run whose span another contains counts as redundant, and is deleted.
 
 **Remaining.** A damaged header, or a wrong size, still makes the span a gap, since the header says which pages are holders. Two peers do not combine the
-intact pages of their damaged copies.
+intact pages of their damaged copies. `runWithADamagedHeaderAnswersWhileItsBlocksAreOffline` confirms the gap, and is expected to fail. No fix was built:
+only the header names the run's owner and its holder count, and a wrong guess of either could report a used reference as unused.
 
 **Cost.** A repair needs free space of twice the run's size, and writes at the rate of a merge. Runs below a damaged one are not merged meanwhile.
 

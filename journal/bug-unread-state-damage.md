@@ -6,7 +6,7 @@
 [reverted such damage](loosened-checks.md) before.
 
 **Fix.** After a start, `TableVerifier` reads every row once. Damage fails the next commit, so the peer stops and then rebuilds its state.
-An idle peer therefore keeps the damage until its next block.
+An idle peer therefore kept the damage, until a [second fix](bug-damage-outlasts-the-fault-test.md).
 
 **Cost.** A tenth of one thread during the scan, which also keeps replaced tables on disk. Neither was measured.
 

@@ -26,6 +26,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.FileHandle;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class ReferenceIndexTest {
@@ -139,6 +140,16 @@ class ReferenceIndexTest {
       waitUntil(() -> countRefusedHolders(index, 30) == 0);
     }
     assertThat(fileSystem.listNames(DIRECTORY)).isEqualTo(listRunNames());
+  }
+
+  @Test
+  @ExpectedFailure("a reference run with a damaged header needs its blocks or another own peer")
+  void runWithADamagedHeaderAnswersWhileItsBlocksAreOffline() throws Exception {
+    flipBit(writeRun(20), 0);
+
+    try (ReferenceIndex index = openIndex(20)) {
+      assertThat(countRefusedHolders(index, 20)).isZero();
+    }
   }
 
   @Test
