@@ -125,6 +125,9 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | A transaction fails for 10 s after a peer's kill | One possible cause is fixed | [bug-operation-waits-for-one-witness](bug-operation-waits-for-one-witness.md) |
 | A start deletes a reference run with a damaged page | Fixed | [bug-damaged-reference-run-is-deleted](bug-damaged-reference-run-is-deleted.md) |
 | A snapshot ignores a halt or an earlier head; evicted heads; heads of a later configuration | Fixed | [bug-snapshot-skips-shown-heads](bug-snapshot-skips-shown-heads.md) |
+| An idle peer keeps a damaged state table; a damaged segment header stays | Fixed | [bug-damage-outlasts-the-fault-test](bug-damage-outlasts-the-fault-test.md) |
+| One member can forge the snapshot of `fetch-snapshot` | Fixed | [bug-admin-counts-as-snapshot-signer](bug-admin-counts-as-snapshot-signer.md) |
+| A reference run with a damaged header needs its blocks | Open, with an expected-to-fail test; no fix was built | [bug-damaged-reference-run-is-deleted](bug-damaged-reference-run-is-deleted.md) |
 | A peer commits blocks that contradict an earlier head | Fixed | [bug-earlier-head-is-not-compared](bug-earlier-head-is-not-compared.md) |
 | Reference runs: holders above the span; a repair above the ledger | Fixed | [bug-reference-run-exceeds-its-span](bug-reference-run-exceeds-its-span.md), [bug-run-repair-above-ledger-stops-peer](bug-run-repair-above-ledger-stops-peer.md) |
 | Backups: missing first blocks; damaged network files | Fixed | [bug-audit-passes-backup-without-first-blocks](bug-audit-passes-backup-without-first-blocks.md), [bug-backup-update-omits-first-blocks](bug-backup-update-omits-first-blocks.md), [bug-backup-copies-damaged-network-files](bug-backup-copies-damaged-network-files.md) |

@@ -12,8 +12,8 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 
 ## Peers and tools
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
-- A reference run with a damaged header [still leaves a gap](bug-damaged-reference-run-is-deleted.md), so an only peer waits for its blocks.
 - Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
+  No crash was seen: the JVM's limit is the heap's size, and a failed allocation of the transport [closes one connection](bug-direct-memory-hang.md).
 - A snapshot is [not compared](bug-snapshot-skips-shown-heads.md) with a head whose block is offline in the own organization.
 - `absent_blocks` may show falsely at a lagging peer whose delegate and probe targets lag too, which needs more than 64 peers. Without a
   delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
