@@ -107,6 +107,72 @@ class RestoreAcrossUpdateTest {
     assertThat(isVoterDiskCurrent()).isTrue();
   }
 
+  @Test
+  void holderThatMissedTheAdditionOfItsPeerConfirmsADiskOnceItsOwnPeersAnswer() {
+    addHolderPeerDuringItsOutage();
+    restoreBackups();
+    isConnected = link -> !link.equals(new Link(HOLDER_ID, HOLDER_PEER_ID));
+
+    startOrderer(HOLDER_ID, FIRST_EPOCH_VOTE);
+    startOrderer(VOTER_ID, SECOND_EPOCH_VOTE);
+
+    assertThat(isVoterDiskCurrent()).isFalse();
+    isConnected = _ -> true;
+    assertThat(isVoterDiskCurrent()).isTrue();
+  }
+
+  @Test
+  void holderThatMissedTheAdditionOfItsPeerAbstainsIfItsDiskIsOlderThanItsLastVote() {
+    addHolderPeerDuringItsOutage();
+    restoreBackups();
+
+    startOrderer(HOLDER_ID, VoteMarkers.create(0, 1, 0, 0));
+    startOrderer(VOTER_ID, SECOND_EPOCH_VOTE);
+
+    assertThat(isVoterDiskCurrent()).isFalse();
+  }
+
+  /** Only the other orderers have the holder's marker of the second epoch. */
+  @Test
+  void holderThatWasRestoredAcrossTheAdditionOfItsPeerAbstains() {
+    takeBackup(HOLDER_ID);
+    isConnected = link -> link.ordererId() != HOLDER_ID;
+    orderUpdate(List.of(TestNetworks.createNode(200, HOLDER_ID)));
+    List.of(VOTER_ID, HOLDER_ID).forEach(this::waitForSecondEpoch);
+    List.of(VOTER_ID, HOLDER_ID).forEach(id -> castVote(id, SECOND_EPOCH_START));
+    takeBackup(VOTER_ID);
+    isConnected = _ -> false;
+    voteAndRestoreBackups();
+
+    startOrderer(HOLDER_ID, FIRST_EPOCH_VOTE);
+    startOrderer(VOTER_ID, SECOND_EPOCH_START);
+
+    assertThat(isVoterDiskCurrent()).isFalse();
+  }
+
+  @Test
+  void missedEpochConfirmsAMarkerInNoOtherEpoch() {
+    OptionalMarker.Builder answer =
+        OptionalMarker.newBuilder().setMarker(FIRST_EPOCH_VOTE).setIsUnconfirmed(true);
+    assertThat(VoteMarkers.isConfirmed(answer.build(), 0)).isFalse();
+
+    answer.setMissedEpoch(2);
+
+    assertThat(List.of(0L, 1L, 2L, 3L))
+        .filteredOn(epoch -> VoteMarkers.isConfirmed(answer.build(), epoch))
+        .containsExactly(2L);
+  }
+
+  /** The backups are the current disks. */
+  private void addHolderPeerDuringItsOutage() {
+    takeBackup(HOLDER_ID);
+    cluster.crash(HOLDER_ID);
+    orderUpdate(List.of(TestNetworks.createNode(200, HOLDER_ID)));
+    waitForSecondEpoch(VOTER_ID);
+    castVote(VOTER_ID, SECOND_EPOCH_VOTE);
+    takeBackup(VOTER_ID);
+  }
+
   private void takeBackup(int ordererId) {
     backups.put(ordererId, cluster.disks.get(ordererId).copy());
   }

@@ -53,7 +53,9 @@ public final class VoteMarkers {
   /** Returns whether {@code stored} covers all that its holder acknowledged up to {@code epoch}. */
   public static boolean isConfirmed(OptionalMarker stored, long epoch) {
     return stored.hasMarker()
-        && (!stored.getIsUnconfirmed() || epoch < stored.getConfirmedEpochCount())
+        && (!stored.getIsUnconfirmed()
+            || epoch < stored.getConfirmedEpochCount()
+            || (stored.hasMissedEpoch() && epoch == stored.getMissedEpoch()))
         && (!stored.getMarker().getIsProvisional() || stored.getMarker().getEpoch() >= epoch);
   }
 

@@ -353,6 +353,28 @@ class RestartScenarioTest extends ScriptedScenario {
     orderBlocks(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedQuorumResumesAlthoughOneOrdererMissedTheReplacementOfItsPeers(
+      boolean areRemovedPeersStopped) {
+    startNetwork(4, Topology.Change.REPLACE_PEERS);
+    stopOrderers(selectMachines(1));
+    events.runFor(3_000);
+    workload.submitUpdate(machines.getLast());
+    events.runFor(6_000);
+    workload.submitBundle(machines.getLast(), () -> {});
+    events.runFor(6_000);
+    assertThat(selectMachines(2, 3, 4)).allMatch(machine -> machine.getEpoch() == 1);
+    stopOrderers(selectMachines(2, 3, 4));
+    if (areRemovedPeersStopped) {
+      stopOwnPeers(1);
+    }
+
+    startOrderers(1, 2, 3);
+
+    orderBlocks(1);
+  }
+
   @Test
   void peersHeadOfAnEndedEpochDoesNotKeepAnEmptyOrdererWaiting() {
     ScriptedScenario forgery = new ScriptedScenario() {};
