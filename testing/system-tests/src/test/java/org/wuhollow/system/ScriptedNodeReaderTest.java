@@ -291,6 +291,35 @@ final class ScriptedNodeReaderTest {
   }
 
   @Test
+  void proofExportLeavesALaggingRelayThatDeniesTheIdentity() throws IOException {
+    ReaderCredential formerCredential =
+        cluster.loadOrganization("trader1").signAdminCredential(reader.getGenesisHash());
+    BindableService attestations = createAttestationService(true);
+    startNode(
+        "bank1-peer1",
+        createSessionService(),
+        createHeadService(encodeHeader(1)),
+        () -> ServerInterceptors.intercept(attestations, createCredentialCheck(formerCredential)));
+    startNode(
+        "bank1-peer2",
+        createSessionService(),
+        createHeadService(encodeHeader(2)),
+        createAttestationService("bank1-peer2", true));
+    for (String name : List.of("trader1-peer1", "warehouse1-peer1", "shipper1-peer1")) {
+      startNode(name, createHeadService(encodeHeader(2)));
+    }
+
+    byte[] proof =
+        reader.exportReportProof(
+            ReportQuery.of("grain", "receipt", Map.of())
+                .withHeight(1)
+                .withTimeout(TestCluster.TIMEOUT));
+
+    assertThat(ProofVerifier.verifyProof(proof, reader.getGenesisHash()).signers())
+        .hasSizeGreaterThan(1);
+  }
+
+  @Test
   void followsARotatedAdminKey() throws IOException {
     Path keys = cluster.getOrganizationPath("bank1").resolve("keys");
     Files.copy(
@@ -377,7 +406,9 @@ final class ScriptedNodeReaderTest {
       @Override
       public <Q, R> ServerCall.Listener<Q> interceptCall(
           ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        if (expected.equals(ReaderCredential.fromHeaders(headers))) {
+        // A peer serves its head without a credential.
+        if (expected.equals(ReaderCredential.fromHeaders(headers))
+            || "GetHead".equals(call.getMethodDescriptor().getBareMethodName())) {
           return next.startCall(call, headers);
         }
         call.close(Status.PERMISSION_DENIED, new Metadata());
@@ -485,12 +516,17 @@ final class ScriptedNodeReaderTest {
   }
 
   private BindableService createAttestationService(boolean canRelay) throws IOException {
+    return createAttestationService("bank1-peer1", canRelay);
+  }
+
+  private BindableService createAttestationService(String ownName, boolean canRelay)
+      throws IOException {
     NetworkConfiguration configuration = reader.getConfiguration();
     Map<Integer, SigningKey> keysById = new HashMap<>();
     for (NodeDefinition peer : configuration.getPeers()) {
       keysById.put(peer.getId(), cluster.getNode(peer.getName()).loadSigningKey());
     }
-    int ownId = configuration.findNode("bank1-peer1").getId();
+    int ownId = configuration.findNode(ownName).getId();
     ByteString statement =
         Statement.newBuilder()
             .setConfigurationHash(configuration.getHash().toByteString())

@@ -233,12 +233,13 @@ final class PeerCaller {
             }
             // A peer that is behind may not know of the identity's enrollment.
             reloadCredential();
-            highestIndex =
-                findHighestPeer(
-                    peers, client.getHeight(), Math.min(remainingMs / 2, HEAD_TIMEOUT_MS));
+            long headTimeoutMs = Math.min(remainingMs / 3, HEAD_TIMEOUT_MS);
+            highestIndex = findHighestPeer(peers, client.getHeight(), headTimeoutMs);
+            boolean lacksRelay =
+                organizationId != getOrganizationId() && !trySelectHighestRelay(headTimeoutMs);
             if (highestIndex.isEmpty()) {
               peerIndexesByOrganization.put(organizationId, peerIndex + 1);
-            } else if (!tryUpdateCredential(remainingMs / 2)) {
+            } else if (lacksRelay || !tryUpdateCredential(remainingMs / 3)) {
               highestIndex = OptionalInt.empty();
             }
           }
@@ -271,6 +272,14 @@ final class PeerCaller {
                 .refreshConfiguration()
                 .handle((result, error) -> error == null)
                 .completeOnTimeout(false, timeoutMs, TimeUnit.MILLISECONDS));
+  }
+
+  /** The relay checks the credential. Returns false if no own peer is up to date. */
+  private boolean trySelectHighestRelay(long timeoutMs) {
+    OptionalInt relayIndex =
+        findHighestPeer(listPeers(getOrganizationId()), client.getHeight(), timeoutMs);
+    relayIndex.ifPresent(index -> peerIndexesByOrganization.put(getOrganizationId(), index));
+    return relayIndex.isPresent();
   }
 
   /** A relayed call's status does not say which peer failed, so this probes the own one. */
