@@ -21,3 +21,8 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - `absent_blocks` may show falsely at a lagging peer whose delegate and probe targets lag too, which needs more than 64 peers. Without a
   delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
+
+## Clients and contracts
+- Seen twice: with one own peer cut off, `config submit` of the own key rotation took 14 s or more, and then succeeded.
+- The console's filters cannot select a former member, and Sites on the Stock page ignores the filter `height`.
+- After a current peer's denial, the SDK's stream of a revoked identity can still get old blocks from a peer that has missed the revocation.
