@@ -20,7 +20,11 @@ The response has that epoch in the new field `missed_epoch`. Nothing is stored, 
 The foreign peers alone would miss a vote whose marker only the own peers or the orderers hold.
 
 **Cost.** The limit in rejoin.md on suspended markers and restored holders now applies across such an update as across any other. Before, this case waited.
-No model covers the rule. By reading, two orderers of a bare quorum that both missed a change of their own peers still wait for each other.
+No model covers the rule.
+
+**Open.** In a simulation, five of seven `bft` orderers still wait if two of them each missed the addition of an own peer. The first condition needs the other's confirmed marker.
+Without that condition, `holderThatWasRestoredAcrossTheAdditionOfItsPeerAbstains` accepted an old disk. No other rule was tried.
+`RestartScenarioTest.restartedQuorumResumesAlthoughTwoOrderersEachMissedTheAdditionOfAnOwnPeer` is expected to fail.
 
 **Tests.** `RestartScenarioTest.restartedQuorumResumesAlthoughOneOrdererMissedTheReplacementOfItsPeers` and `RestoreAcrossUpdateTest.holderThat*`.
 The two that expect an abstention fail without the first and the third condition, respectively.

@@ -376,6 +376,36 @@ class RestartScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void restartedQuorumResumesAlthoughTwoOrderersMissedTheAdditionOfAPeer() {
+    restartQuorumAfterTwoOrderersMissedAddedPeers(List.of(3));
+
+    orderBlocks(1);
+  }
+
+  @Test
+  @ExpectedFailure("a bare quorum waits if two of its orderers missed a change of their own peers")
+  void restartedQuorumResumesAlthoughTwoOrderersEachMissedTheAdditionOfAnOwnPeer() {
+    restartQuorumAfterTwoOrderersMissedAddedPeers(List.of(3, 6));
+
+    orderBlocks(1);
+  }
+
+  /** Members 3 and 6 have one peer each, so a read quorum needs an added one too. */
+  private void restartQuorumAfterTwoOrderersMissedAddedPeers(List<Integer> organizationIds) {
+    startNetwork(Topology.createWithAddedPeers(organizationIds));
+    List<Machine> updated = selectMachines(1, 2, 4, 5, 7);
+    stopOrderers(selectMachines(3, 6));
+    events.runFor(6_000);
+    workload.submitUpdate(machines.getLast());
+    events.runFor(6_000);
+    workload.submitBundle(machines.getLast(), () -> {});
+    events.runFor(6_000);
+    assertThat(updated).allMatch(machine -> machine.getEpoch() == 1);
+    stopOrderers(updated);
+    startOrderers(1, 2, 3, 4, 6);
+  }
+
+  @Test
   void peersHeadOfAnEndedEpochDoesNotKeepAnEmptyOrdererWaiting() {
     ScriptedScenario forgery = new ScriptedScenario() {};
     forgery.startNetwork(4, Topology.Change.NONE);

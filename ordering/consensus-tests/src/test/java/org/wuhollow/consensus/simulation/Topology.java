@@ -72,6 +72,15 @@ record Topology(
     return topology;
   }
 
+  /** Returns seven orderers, and one update that adds a peer to each of {@code organizationIds}. */
+  static Topology createWithAddedPeers(List<Integer> organizationIds) {
+    Topology topology = create(new Key(7, Change.NONE));
+    Configuration.Builder next = topology.getGenesis().getMessage().toBuilder();
+    organizationIds.forEach(id -> SimulatedMembers.addPeer(next, id));
+    topology.addUpdate(next.build());
+    return topology;
+  }
+
   /** Returns seven orderers of four members, under rules version 2. */
   static Topology createWithFourOwnersOfSevenOrderers() {
     Genesis.Builder genesis = createGenesis(7).getGenesis().toBuilder();
