@@ -130,6 +130,15 @@ public final class DirectoryDoctor {
               settings.name(),
               node.getId()));
     }
+    if (configuration.isNameReused(node)
+        && !TlsCredential.read(directory.getCredentialFile()).hasSigningKey()) {
+      return new Finding(
+          Severity.ERROR,
+          subject,
+          "certificate",
+          settings.name()
+              + " has the name of a removed node, and its certificate has no UID; run 'wuhollow member renew'");
+    }
     if (node.getPort() != settings.listenPort()) {
       return new Finding(
           Severity.WARNING,

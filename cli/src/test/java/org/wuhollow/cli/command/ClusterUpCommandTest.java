@@ -11,14 +11,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.cli.doctor.DirectoryDoctor;
+import org.wuhollow.cli.doctor.Finding;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.governance.ConfigurationDraft;
 import org.wuhollow.governance.Endpoint;
 import org.wuhollow.governance.Member;
 import org.wuhollow.governance.NetworkInstaller;
 import org.wuhollow.governance.NodeRequest;
+import org.wuhollow.governance.ReleaseUpgrade;
 import org.wuhollow.governance.UpdateProposal;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeRole;
@@ -32,6 +36,35 @@ class ClusterUpCommandTest {
 
   @Test
   void renewsOnlyTheOldCertificateOfAReusedName(@TempDir Path path) throws IOException {
+    ClusterDirectory cluster = createClusterWithReusedName(path);
+    // The command then fails before it launches its first node.
+    Files.writeString(cluster.getNode("orderer1").getSettingsFile(), "malformed");
+
+    var output = new PrintWriter(new StringWriter());
+    WuhollowCommand.execute(output, output, "cluster", "up", "--dir=" + path);
+
+    assertThat(readSubject(cluster, REUSED_NAME)).contains("UID=");
+    assertThat(readSubject(cluster, "trader1-peer1")).doesNotContain("UID=");
+  }
+
+  @Test
+  void doctorReportsOnlyTheOldCertificateOfAReusedName(@TempDir Path path) throws IOException {
+    ClusterDirectory cluster = createClusterWithReusedName(path);
+    Predicate<Finding> isReuseError =
+        finding ->
+            finding.severity() == Finding.Severity.ERROR
+                && finding.message().matches(".*name of a removed node.*member renew.*");
+
+    assertThat(DirectoryDoctor.checkNode(cluster.getNode(REUSED_NAME), 0)).anyMatch(isReuseError);
+    assertThat(DirectoryDoctor.checkNode(cluster.getNode("trader1-peer1"), 0))
+        .noneMatch(isReuseError);
+
+    ReleaseUpgrade.renewAmbiguousCertificates(cluster, _ -> {});
+
+    assertThat(DirectoryDoctor.checkNode(cluster.getNode(REUSED_NAME), 0)).noneMatch(isReuseError);
+  }
+
+  private static ClusterDirectory createClusterWithReusedName(Path path) throws IOException {
     var specification =
         new NetworkSpecification()
             .setOrganizationCount(1)
@@ -59,14 +92,7 @@ class ClusterUpCommandTest {
           .issueNodeCredential(name, ByteString.EMPTY, Instant.now(), Duration.ofDays(1))
           .write(cluster.getNode(name).getCredentialFile());
     }
-    // The command then fails before it launches its first node.
-    Files.writeString(cluster.getNode("orderer1").getSettingsFile(), "malformed");
-
-    var output = new PrintWriter(new StringWriter());
-    WuhollowCommand.execute(output, output, "cluster", "up", "--dir=" + path);
-
-    assertThat(readSubject(cluster, REUSED_NAME)).contains("UID=");
-    assertThat(readSubject(cluster, "trader1-peer1")).doesNotContain("UID=");
+    return cluster;
   }
 
   private static String readSubject(ClusterDirectory cluster, String name) throws IOException {

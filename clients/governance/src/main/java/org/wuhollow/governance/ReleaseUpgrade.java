@@ -3,7 +3,6 @@ package org.wuhollow.governance;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.function.Consumer;
@@ -75,21 +74,11 @@ public final class ReleaseUpgrade {
    */
   public static void renewAmbiguousCertificates(ClusterDirectory cluster, Consumer<String> progress)
       throws IOException {
-    NetworkConfiguration known = cluster.loadGenesisConfiguration();
-    List<NodeDefinition> earlierNodes = new ArrayList<>();
-    for (var update : readNewestConfiguration(cluster, known).listUpdates()) {
-      earlierNodes.addAll(known.getOrderers());
-      earlierNodes.addAll(known.getPeers());
-      known = known.applyUpdate(update);
-    }
+    NetworkConfiguration known =
+        readNewestConfiguration(cluster, cluster.loadGenesisConfiguration());
     for (String name : cluster.listNodeNames()) {
       NodeDefinition node = known.findNode(name);
-      if (node == null
-          || earlierNodes.stream()
-              .noneMatch(
-                  earlier ->
-                      earlier.getName().equals(name)
-                          && !earlier.getSigningKey().equals(node.getSigningKey()))) {
+      if (node == null || !known.isNameReused(node)) {
         continue;
       }
       NodeDirectory directory = cluster.getNode(name);

@@ -216,6 +216,16 @@ public final class NetworkConfiguration {
         .toList();
   }
 
+  /** Returns whether {@code node} has the name of a former node of its organization. */
+  public boolean isNameReused(NodeDefinition node) {
+    return listAllNodes().stream()
+        .anyMatch(
+            other ->
+                other.getName().equals(node.getName())
+                    && other.getOrganizationId() == node.getOrganizationId()
+                    && !other.getSigningKey().equals(node.getSigningKey()));
+  }
+
   private Stream<Organization> streamAllOrganizations() {
     return streamAllConfigurations()
         .flatMap(configuration -> configuration.getOrganizationsList().stream());
