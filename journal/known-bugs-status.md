@@ -154,3 +154,5 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | A peer that missed an enrollment ends event streams | Fixed | [bug-lagging-peer-ends-event-stream](bug-lagging-peer-ends-event-stream.md) |
 | A restarted quorum halts after one orderer missed a change of its own peers | Fixed. Open if two of its orderers did. | `RestartScenarioTest` (EF), [bug-holder-missed-own-peer-change](bug-holder-missed-own-peer-change.md) |
 | A lagging own peer fails `proof export` | Fixed | [bug-lagging-relay-fails-proof-export](bug-lagging-relay-fails-proof-export.md) |
+| A delta that fails only at validation is final, although its function would have caught `DeltaRejection` | No bug, by reading: `ContractContext.add` and docs/sdk.md state that outcome |  |
+| The upgrade steps from 0.1.0 omit a renewal | Fixed | [bug-upgrade-steps-omit-renewal](bug-upgrade-steps-omit-renewal.md) |
