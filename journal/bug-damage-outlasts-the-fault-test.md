@@ -26,3 +26,24 @@ peer at once. The block scrub checks 16 file headers per step, and the repair re
 **Cost.** A start reads up to 16 MiB of tables before it replays. Not measured.
 
 **Tests,** each seen failing: the peer's `RecoveryTest.unreadDamageIn*`, and `HistoryRecoveryTest.damagedFileHeaderOfASealedSegmentIsRepaired`.
+
+## The orderers' files
+
+A model compared these in the same way, and found no defect. The audit reads only `headers/`.
+
+| An orderer's files | Repair | Needs a later commit |
+|---|---|---|
+| `headers/*.log`, sealed: a record, the file header or the whole file | The scrub after each start, from orderers or peers. The test repeats its audit until then | No |
+| `headers/*.log`, last | The start truncates it, and the blocks are fetched | No |
+| The version field of any last segment | The start exits with a remedy, which the test applies | No |
+| `*.offsets` | A read or the start | No |
+| `payloads/*.log`, `repaired/` | The start or a read; unread damage stays and fails no check | No |
+| `first_height`, `orderer_markers` | Derived from the headers, or written again by the other orderers | No |
+| bft: `wal/`, `decisions/` | Damaged records are skipped, and the orderer rejoins | The round waits for it under load |
+| raft: `log_*`, a deleted `log_base` | The log ends before the damage, and the orderer rejoins | The same |
+| raft: `vote`, a changed `log_base` or `replaced_log_end` | An exit with a remedy, before the orderer is ready | The same |
+| raft: `raft-meta`, `raft-meta.conf`, `in_use.lock`; `disk_probe`; an empty `configurations/` log | Rewritten | No |
+
+**Checked** on real processes under the test's load, with a copy of the injector that takes a file, a method and an offset:
+29 rounds on raft and 28 on bft, each run with its final audit, gave no violation. No peer was damaged in those rounds.
+Not damaged, and so judged only by reading: `repaired/`, `*.offsets`, `disk_probe`, and a changed (not deleted) `replaced_log_end`.
