@@ -224,8 +224,12 @@ final class OrdererFaultTest {
     cluster.getProcesses().killNodes(otherPeers);
     startAndWaitUntilReady(otherPeers);
 
-    for (String account : List.of("first", "second")) {
-      cluster.invokeGrain("bank1", "open_account owner=bank1 account=" + account).assertSuccess();
+    // Resubmissions add blocks, and the peer compares its known head only near that height.
+    NodeReport waitingReport =
+        waitForReport(peer, "a known head", report -> report.details().has("known_height"));
+    long knownHeight = waitingReport.details().path("known_height").asLong();
+    for (long height = 1; height <= knownHeight; height++) {
+      cluster.invokeGrain("bank1", "open_account owner=bank1 account=a" + height).assertSuccess();
     }
 
     waitForReport(
@@ -444,7 +448,7 @@ final class OrdererFaultTest {
                     .equals(expectedNames));
   }
 
-  private void waitForReport(String name, String description, Predicate<NodeReport> condition)
+  private NodeReport waitForReport(String name, String description, Predicate<NodeReport> condition)
       throws Exception {
     long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
     NodeReport report = cluster.getProcesses().fetchStatus(List.of(name)).getFirst();
@@ -455,6 +459,7 @@ final class OrdererFaultTest {
       Thread.sleep(200);
       report = cluster.getProcesses().fetchStatus(List.of(name)).getFirst();
     }
+    return report;
   }
 
   private Path getDataDirectory(String name) {

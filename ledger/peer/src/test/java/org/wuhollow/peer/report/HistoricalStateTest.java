@@ -81,7 +81,8 @@ class HistoricalStateTest {
                 .addDelta("open/absent", 1);
         assertThat(ledger.commit(invalid)).containsOnly(ValidityFlag.DELTA_NOT_INTEGER);
         // Later rounds find the rollbacks of this one in the cache.
-        expectedByHeight.forEach((height, expected) -> assertRows(ledger, height, expected));
+        expectedByHeight.forEach(
+            (height, expected) -> assertRowsDespiteStalls(ledger, height, expected));
       }
     }
   }
@@ -113,6 +114,21 @@ class HistoricalStateTest {
       StateReader.Row row = readState(ledger, height, state -> state.get(KEY.getBytes(UTF_8)));
 
       assertThat(row).isNotNull();
+    }
+  }
+
+  /** A request may end without an answer only after its budget of real time. */
+  private void assertRowsDespiteStalls(TestLedger ledger, long height, List<String> expected) {
+    while (true) {
+      long startNanos = System.nanoTime();
+      try {
+        assertRows(ledger, height, expected);
+        return;
+      } catch (IndexNotReadyException e) {
+        assertThat(System.nanoTime() - startNanos)
+            .as(e.getMessage())
+            .isGreaterThan(HistoricalState.MAX_ROLLBACK_NANOS);
+      }
     }
   }
 

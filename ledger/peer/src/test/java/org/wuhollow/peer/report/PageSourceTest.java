@@ -221,7 +221,9 @@ class PageSourceTest {
   /** Repeats {@code handler} while the index is built, and returns the next page's cursor. */
   private @Nullable PageCursor readPage(PageCursor cursor, Consumer<PageSource> handler) {
     PageSource source = null;
-    for (int attempt = 0; ; attempt++) {
+    int earlyRefusalCount = 0;
+    while (true) {
+      long startNanos = System.nanoTime();
       PageSource.Reduction interrupted = source == null ? null : source.getReduction();
       try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot();
           var initialValues =
@@ -241,7 +243,10 @@ class PageSourceTest {
         handler.accept(source);
         return source.getNextCursor();
       } catch (IndexNotReadyException e) {
-        assertThat(attempt).as(e.getMessage()).isLessThan(5);
+        // How many requests exceed their budget of real time depends on the machine's load.
+        if (System.nanoTime() - startNanos <= HistoricalState.MAX_ROLLBACK_NANOS) {
+          assertThat(earlyRefusalCount++).as(e.getMessage()).isLessThan(5);
+        }
       }
     }
   }
