@@ -51,7 +51,7 @@ final class DoctorCommand implements Callable<Integer> {
     var node = new NodeDirectory(path);
     if (Files.exists(node.getSettingsFile())) {
       findings.addAll(DirectoryDoctor.checkNode(node, minFreePercent));
-      checkNetwork(node.path(), node.getCredentialFile());
+      checkNetwork(node.path(), List.of(), node.getCredentialFile());
     } else {
       checkNodesAndOrganizations();
     }
@@ -90,24 +90,29 @@ final class DoctorCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           path + " is not a node's, an organization's or a cluster's directory");
     }
-    if (Files.isDirectory(cluster.getNodesDirectory())) {
-      for (String name : cluster.listNodeNames()) {
-        findings.addAll(DirectoryDoctor.checkNode(cluster.getNode(name), minFreePercent));
-      }
+    List<NodeDirectory> localNodes =
+        Files.isDirectory(cluster.getNodesDirectory())
+            ? cluster.listNodeNames().stream().map(cluster::getNode).toList()
+            : List.of();
+    for (NodeDirectory node : localNodes) {
+      findings.addAll(DirectoryDoctor.checkNode(node, minFreePercent));
     }
     for (OrganizationDirectory organization : organizations) {
       findings.add(
           DirectoryDoctor.checkCredential(
               organization.getPath().toString(), organization.getCredentialFile()));
     }
-    checkNetwork(organizations.getFirst().getPath(), organizations.getFirst().getCredentialFile());
+    checkNetwork(
+        organizations.getFirst().getPath(),
+        localNodes,
+        organizations.getFirst().getCredentialFile());
   }
 
-  private void checkNetwork(Path directory, Path credentialFile) {
+  private void checkNetwork(Path directory, List<NodeDirectory> localNodes, Path credentialFile) {
     try {
       findings.addAll(
           NetworkDoctor.checkNetwork(
-              directory, credentialFile, SignerOptions.checkTimeout(timeoutSeconds)));
+              directory, localNodes, credentialFile, SignerOptions.checkTimeout(timeoutSeconds)));
     } catch (IOException e) {
       findings.add(
           new Finding(

@@ -137,7 +137,7 @@ public final class DirectoryDoctor {
           subject,
           "certificate",
           settings.name()
-              + " has the name of a removed node, and its certificate has no UID; run 'wuhollow member renew'");
+              + " has the name of a removed node, and its certificate has no UID; run 'wuhollow member renew', and then restart this node, whose connections keep the old certificate");
     }
     if (node.getPort() != settings.listenPort()) {
       return new Finding(

@@ -20,6 +20,7 @@ import javax.net.ssl.SSLException;
 import org.wuhollow.cli.doctor.Finding.Severity;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.FailureText;
+import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.DescribeNodeRequest;
 import org.wuhollow.protocol.DiagnosticServiceGrpc;
@@ -28,7 +29,6 @@ import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.NodeDescription;
 import org.wuhollow.transport.Transport;
-import org.wuhollow.transport.UpdatesFile;
 
 /** Calls every node of the configuration on its gRPC port, as another member would. */
 public final class NetworkDoctor {
@@ -40,10 +40,18 @@ public final class NetworkDoctor {
     this.timeout = timeout;
   }
 
-  /** {@code directory} holds the genesis and the known configuration updates. */
-  public static List<Finding> checkNetwork(Path directory, Path credentialFile, Duration timeout)
+  /**
+   * {@code directory} holds the genesis. {@code localNodes} and the peers can have later updates
+   * than it.
+   */
+  public static List<Finding> checkNetwork(
+      Path directory, List<NodeDirectory> localNodes, Path credentialFile, Duration timeout)
       throws IOException {
-    NetworkConfiguration configuration = UpdatesFile.readConfiguration(directory);
+    NetworkConfiguration configuration =
+        ConfigurationFinder.fetchNewestConfiguration(
+            ConfigurationFinder.readNewestConfiguration(directory, localNodes),
+            credentialFile,
+            timeout);
     try (var transport = new Transport(credentialFile, () -> configuration, Clock.systemUTC());
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       if (!transport.isOwnCertificateAccepted()) {
@@ -52,7 +60,7 @@ public final class NetworkDoctor {
                 Severity.ERROR,
                 directory.toString(),
                 transport.getCertificateExpiry().isAfter(Instant.now()) ? "genesis" : "certificate",
-                "no node can be checked, because network %s does not accept %s: the certificate is expired, or genesis.bin is of another network"
+                "no node can be checked, because network %s does not accept %s: the certificate is expired, its TLS root is no longer in the configuration, or genesis.bin is of another network"
                     .formatted(configuration.getNetworkId(), credentialFile)));
       }
       var doctor = new NetworkDoctor(transport, timeout);
@@ -120,6 +128,11 @@ public final class NetworkDoctor {
     } else if (hasCause(failure, CertificateNotYetValidException.class)) {
       check = "clock";
       text = "has a certificate that is not valid yet (%s); synchronize this host with NTP";
+    } else if (hasCause(failure, CertificateException.class)
+        && transport.getConfiguration().isNameReused(node)) {
+      check = "certificate";
+      text =
+          "does not prove that it is this node, which has the name of a removed one (%s); unless another node has that port, its organization must run 'wuhollow member renew', and then restart the node";
     } else if (hasCause(failure, CertificateException.class)) {
       check = "genesis";
       text =

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,9 @@ import org.wuhollow.governance.NodeRequest;
 import org.wuhollow.governance.ReleaseUpgrade;
 import org.wuhollow.governance.UpdateProposal;
 import org.wuhollow.node.ClusterDirectory;
+import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeRole;
+import org.wuhollow.node.generator.FreePorts;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.storage.LocalFileSystem;
@@ -53,7 +56,7 @@ class ClusterUpCommandTest {
     Predicate<Finding> isReuseError =
         finding ->
             finding.severity() == Finding.Severity.ERROR
-                && finding.message().matches(".*name of a removed node.*member renew.*");
+                && finding.message().matches(".*name of a removed node.*member renew.*restart.*");
 
     assertThat(DirectoryDoctor.checkNode(cluster.getNode(REUSED_NAME), 0)).anyMatch(isReuseError);
     assertThat(DirectoryDoctor.checkNode(cluster.getNode("trader1-peer1"), 0))
@@ -62,6 +65,26 @@ class ClusterUpCommandTest {
     ReleaseUpgrade.renewAmbiguousCertificates(cluster, _ -> {});
 
     assertThat(DirectoryDoctor.checkNode(cluster.getNode(REUSED_NAME), 0)).noneMatch(isReuseError);
+  }
+
+  @Test
+  void doctorNamesTheRenewalOfARemoteNodeWithAReusedName(@TempDir Path path) throws IOException {
+    ClusterDirectory cluster = createClusterWithReusedName(path);
+    var text = new StringWriter();
+    var output = new PrintWriter(text);
+
+    try (NodeContext node = NodeContext.open(cluster.getNode(REUSED_NAME));
+        var _ = node.startServer(List.of())) {
+      WuhollowCommand.execute(
+          output,
+          output,
+          "doctor",
+          "--timeout-s=120",
+          "--dir=" + cluster.getOrganizationPath("trader1"));
+    }
+
+    assertThat(text.toString())
+        .containsPattern(REUSED_NAME + ": certificate: .*member renew.*restart");
   }
 
   private static ClusterDirectory createClusterWithReusedName(Path path) throws IOException {
@@ -82,7 +105,11 @@ class ClusterUpCommandTest {
         "trader1",
         member.createPendingNode(
             new NodeRequest(
-                REUSED_NAME, NodeRole.PEER, Endpoint.parse("127.0.0.1:7000"), "", Map.of())));
+                REUSED_NAME,
+                NodeRole.PEER,
+                Endpoint.parse("127.0.0.1:" + FreePorts.findRange(2)),
+                "",
+                Map.of())));
     new NetworkInstaller(member).installConfiguration(applyDraft(configuration, draft, member));
     for (String name : cluster.listNodeNames()) {
       // Release 0.2.0 put no signing key into a certificate.

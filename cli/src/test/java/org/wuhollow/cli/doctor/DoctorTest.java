@@ -57,7 +57,7 @@ final class DoctorTest {
 
       assertThat(
               NetworkDoctor.checkNetwork(
-                  node.path(), node.getCredentialFile(), Duration.ofSeconds(60)))
+                  node.path(), List.of(), node.getCredentialFile(), Duration.ofSeconds(60)))
           .filteredOn(finding -> finding.check().equals("state"))
           .map(Finding::severity)
           .containsExactly(expected);
