@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.storage.DiskErrors;
 
 /**
@@ -38,16 +39,34 @@ public final class DirectoryLock implements AutoCloseable {
     this.channel = channel;
   }
 
-  public static synchronized DirectoryLock acquire(Path directory) throws IOException {
+  public static DirectoryLock acquire(Path directory) throws IOException {
+    return acquireLock(directory, /* isShared= */ false);
+  }
+
+  /**
+   * Excludes an owner without a write, so {@code directory} can be read-only. Returns null if it
+   * has no lock file.
+   */
+  public static @Nullable DirectoryLock acquireSharedLock(Path directory) throws IOException {
+    return Files.exists(directory.resolve(FILE_NAME))
+        ? acquireLock(directory, /* isShared= */ true)
+        : null;
+  }
+
+  private static synchronized DirectoryLock acquireLock(Path directory, boolean isShared)
+      throws IOException {
     Path file = directory.toRealPath().resolve(FILE_NAME);
     if (!FILES_LOCKED_HERE.contains(file)) {
-      FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
+      FileChannel channel =
+          isShared ? FileChannel.open(file, READ) : FileChannel.open(file, CREATE, READ, WRITE);
       try {
-        if (channel.tryLock(OWNER_BYTE, 1, false) != null) {
-          // A fixed width overwrites in place, which also works on a full disk.
-          String line = String.format(Locale.ROOT, "%-19d\n", ProcessHandle.current().pid());
-          channel.write(ByteBuffer.wrap(line.getBytes(US_ASCII)), 0);
-          channel.lock(PUBLISHED_BYTE, 1, false);
+        if (channel.tryLock(OWNER_BYTE, 1, isShared) != null) {
+          if (!isShared) {
+            // A fixed width overwrites in place, which also works on a full disk.
+            String line = String.format(Locale.ROOT, "%-19d\n", ProcessHandle.current().pid());
+            channel.write(ByteBuffer.wrap(line.getBytes(US_ASCII)), 0);
+            channel.lock(PUBLISHED_BYTE, 1, false);
+          }
           FILES_LOCKED_HERE.add(file);
           return new DirectoryLock(file, channel);
         }

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.wuhollow.core.config.GenesisApprovals;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.protocol.Approval;
 import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.SigningKeyFiles;
@@ -80,8 +81,14 @@ public record NodeDirectory(Path path) {
     NetworkConfiguration latest = UpdatesFile.applyUpdates(path, genesis);
     String organization = TlsCredential.read(getCredentialFile()).getOrganizationName();
     Path file = getGenesisApprovalFile();
-    if (!Files.exists(file)
-        || !GenesisApprovals.isApprovedBy(latest, organization, ApprovalFiles.readApproval(file))) {
+    Approval approval = Files.exists(file) ? ApprovalFiles.readApproval(file) : null;
+    if (approval != null && GenesisApprovals.hasUnknownSigner(latest, approval)) {
+      throw new IOException(
+          "%s is missing or outdated: no known configuration gives %s the admin key that signed %s; copy a current %s from any other node"
+              .formatted(
+                  path.resolve(UpdatesFile.FILE_NAME), organization, file, UpdatesFile.FILE_NAME));
+    }
+    if (approval == null || !GenesisApprovals.isApprovedBy(latest, organization, approval)) {
       throw new IOException(
           "%s holds no signature of %s for the genesis of network %s; 'wuhollow member join' installs the genesis that the organization signed"
               .formatted(file, organization, genesis.getNetworkId()));

@@ -21,8 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.core.config.GenesisApprovals;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.transport.ApprovalFiles;
 
 class NodeContextTest {
   private NodeDirectory node;
@@ -50,6 +53,18 @@ class NodeContextTest {
           .contains("wuhollow_node_height 7", "process_cpu_time_ns_total");
       assertThat(sendGet("/other").statusCode()).isEqualTo(404);
     }
+  }
+
+  @Test
+  void approvalByAKeyOfAMissingUpdateNamesTheUpdatesFile() throws IOException {
+    ApprovalFiles.writeApproval(
+        node.getGenesisApprovalFile(),
+        GenesisApprovals.createApproval(
+            node.loadGenesisConfiguration().getNetworkId(), 1, SigningKey.generate()));
+
+    assertThatThrownBy(() -> NodeContext.open(node))
+        .hasMessageContaining("updates.bin is missing or outdated")
+        .hasMessageNotContaining("holds no signature");
   }
 
   @Test

@@ -16,7 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.config.GenesisApprovals;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.node.DirectoryLock;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.fixture.TestChain;
@@ -32,6 +35,7 @@ import org.wuhollow.storage.LogOptions;
 import org.wuhollow.storage.SegmentedLog;
 import org.wuhollow.storage.StateFileWriter;
 import org.wuhollow.storage.StateRecord;
+import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.UpdatesFile;
 
 /** A backup or a restore succeeds only with a complete, intact copy. */
@@ -134,6 +138,45 @@ class BackupVerificationTest extends PeerNetworkTestBase {
         .hasMessageContainingAll(backup.path().toString(), UpdatesFile.FILE_NAME);
 
     Files.delete(damagedFile);
+    restoreAndStartPeer();
+  }
+
+  /** A backup of release 0.2.0 or earlier has no updates.bin. */
+  @Test
+  void restoreTakesMissingUpdatesFromTheBlocks() throws Exception {
+    SigningKey laterKey = SigningKey.generate();
+    var next = chain.getGenesis().getMessage().toBuilder();
+    next.getOrganizationsBuilder(0).setAdminKeys(0, laterKey.getVerifyingKey().getBytes());
+    chain.appendSignedUpdate(approveFirstUpdate(next));
+    orderer.deliverBlocks();
+    commitBlocks(0);
+    waitUntil(
+        "the update is recorded", () -> Files.exists(peer.path().resolve(UpdatesFile.FILE_NAME)));
+    ApprovalFiles.writeApproval(
+        peer.getGenesisApprovalFile(),
+        GenesisApprovals.createApproval(chain.getGenesis().getNetworkId(), 1, laterKey));
+    assertThat(PeerBackup.createBackup(peer, backup.path())).isEqualTo(61);
+    wipePeer(leaf);
+    Files.delete(backup.path().resolve(UpdatesFile.FILE_NAME));
+    Files.delete(peer.path().resolve(UpdatesFile.FILE_NAME));
+    Files.delete(peer.path().resolve("genesis.bin"));
+
+    PeerBackup.restoreBackup(backup.path(), peer);
+
+    assertThat(peer.loadApprovedConfiguration(peer.loadGenesisConfiguration()).listUpdates())
+        .isEqualTo(chain.getConfiguration().listUpdates());
+  }
+
+  @Test
+  void restoreRefusesABackupThatIsBeingUpdated() throws Exception {
+    createBackup();
+    wipePeer(leaf);
+
+    try (var _ = DirectoryLock.acquire(backup.path())) {
+      assertThatThrownBy(() -> PeerBackup.restoreBackup(backup.path(), peer))
+          .hasMessageContaining(backup.path() + " is in use");
+    }
+
     restoreAndStartPeer();
   }
 

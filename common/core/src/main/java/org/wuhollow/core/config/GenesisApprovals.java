@@ -2,6 +2,7 @@ package org.wuhollow.core.config;
 
 import com.google.protobuf.ByteString;
 import java.util.stream.Stream;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
@@ -36,11 +37,32 @@ public final class GenesisApprovals {
                     organization.getName().equals(organizationName)
                         && organization.getId() == approval.getOrganizationId()
                         && organization.getAdminKeysList().contains(approval.getPublicKey()))
-        && VerifyingKey.fromValidatedBytes(approval.getPublicKey())
-            .verify(
-                SignatureDomain.GENESIS_APPROVAL,
-                latest.getNetworkId(),
-                ByteString.EMPTY,
-                approval.getSignature());
+        && isSignatureValid(latest.getNetworkId(), approval);
+  }
+
+  /**
+   * Returns whether {@code approval} signs the genesis with a key that no configuration through
+   * {@code latest} lists.
+   */
+  public static boolean hasUnknownSigner(NetworkConfiguration latest, Approval approval) {
+    return latest
+            .streamAllConfigurations()
+            .flatMap(configuration -> configuration.getOrganizationsList().stream())
+            .noneMatch(
+                organization -> organization.getAdminKeysList().contains(approval.getPublicKey()))
+        && isSignatureValid(latest.getNetworkId(), approval);
+  }
+
+  private static boolean isSignatureValid(Hash networkId, Approval approval) {
+    try {
+      return VerifyingKey.fromBytes(approval.getPublicKey())
+          .verify(
+              SignatureDomain.GENESIS_APPROVAL,
+              networkId,
+              ByteString.EMPTY,
+              approval.getSignature());
+    } catch (MalformedDataException e) {
+      return false;
+    }
   }
 }

@@ -9,9 +9,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.BlockLinks;
 import org.wuhollow.peer.concurrent.Throttle;
+import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.DamagedFileException;
@@ -70,6 +73,22 @@ final class BackupLog implements AutoCloseable {
     } catch (DamagedFileException e) {
       throw new IOException("the backup's first block is damaged: " + e.getMessage(), e);
     }
+  }
+
+  /** Applies the updates in the blocks of {@code directory}, up to the first unreadable block. */
+  static NetworkConfiguration readConfiguration(Path directory, NetworkConfiguration genesis)
+      throws IOException {
+    NetworkConfiguration configuration = genesis;
+    try (var reader = new LogReader(FILE_SYSTEM, directory, 1)) {
+      for (byte[] payload = reader.readNext(); payload != null; payload = reader.readNext()) {
+        Block block = StoredBlock.parseFrom(payload).getBlock();
+        if (BlockHeader.decode(block.getSignedHeader().getHeader()).kind()
+            == BlockHeader.Kind.CONFIGURATION) {
+          configuration = configuration.applyUpdate(block.getPayloads(0));
+        }
+      }
+    }
+    return configuration;
   }
 
   /** Appends the peer's blocks through {@code peerHeight}. */

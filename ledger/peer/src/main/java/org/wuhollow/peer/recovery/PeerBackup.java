@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -123,7 +125,8 @@ public final class PeerBackup {
     }
     var files = new BackupFiles(new Throttle(1, Long.MAX_VALUE));
     boolean isOwnBackup = isSameOrganization(peer, backup);
-    try (var _ = DirectoryLock.acquire(peer.path())) {
+    try (var _ = DirectoryLock.acquire(peer.path());
+        var _ = DirectoryLock.acquireSharedLock(backupDirectory)) {
       long height = readCompleteHeight(backup);
       if (BackupFiles.listNames(backup.getDataDirectory().resolve("blocks"), ".log").isEmpty()) {
         throw new IOException(backup.getDataDirectory() + " holds no blocks; attach its disk");
@@ -155,11 +158,14 @@ public final class PeerBackup {
             .filter(name -> Files.exists(backup.path().resolve(name)))
             .filter(name -> !Files.exists(peer.path().resolve(name)))
             .filter(name -> isOwnBackup || !name.equals(ApprovalFiles.OWN_GENESIS_APPROVAL))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     for (String name : names) {
       files.copyFile(backup.path().resolve(name), peer.path().resolve(name));
     }
     try {
+      if (restoreUpdatesFromBlocks(backup, peer)) {
+        names.add(UpdatesFile.FILE_NAME);
+      }
       var _ = peer.loadApprovedConfiguration(peer.loadGenesisConfiguration());
     } catch (IOException | RuntimeException e) {
       if (names.isEmpty()) {
@@ -173,6 +179,22 @@ public final class PeerBackup {
               .formatted(String.join(", ", names), backup.path(), e.getMessage()),
           e);
     }
+  }
+
+  /** A backup of release 0.2.0 or earlier has no updates file. Returns whether one was written. */
+  private static boolean restoreUpdatesFromBlocks(NodeDirectory backup, NodeDirectory peer)
+      throws IOException {
+    if (Files.exists(peer.path().resolve(UpdatesFile.FILE_NAME))) {
+      return false;
+    }
+    NetworkConfiguration configuration =
+        BackupLog.readConfiguration(
+            backup.getDataDirectory().resolve("blocks"), peer.loadGenesisConfiguration());
+    if (configuration.getNumber() == 0) {
+      return false;
+    }
+    UpdatesFile.writeUpdates(peer.path(), configuration);
+    return true;
   }
 
   static void requireNoUnfinishedRestore(LedgerEnvironment environment) throws IOException {
