@@ -156,3 +156,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | A lagging own peer fails `proof export` | Fixed | [bug-lagging-relay-fails-proof-export](bug-lagging-relay-fails-proof-export.md) |
 | A delta that fails only at validation is final, although its function would have caught `DeltaRejection` | No bug, by reading: `ContractContext.add` and docs/sdk.md state that outcome |  |
 | The upgrade steps from 0.1.0 omit a renewal | Fixed | [bug-upgrade-steps-omit-renewal](bug-upgrade-steps-omit-renewal.md) |
+| `doctor` checks an outdated configuration | Fixed | [bug-doctor-checks-outdated-configuration](bug-doctor-checks-outdated-configuration.md) |
+| `restore` refuses a later member's old backup, or one that is being updated, with a false cause | Fixed | [bug-restore-lacks-updates-of-old-backup](bug-restore-lacks-updates-of-old-backup.md), [bug-restore-overlaps-backup](bug-restore-overlaps-backup.md) |
+| `holdings` and `collateral` have another row order at another peer | No bug, by reading: below a peer's scan the order is by key, and a cursor keeps its order after a failover | `PageSourceTest.cursorContinuesAtAPeerWhoseIndexIsLater` |
+| `audit --write-summary` exits with 0 for a damaged peer | No wrong verdict: on real processes, the audit that read the summary failed and named the block | docs/audit.md |

@@ -20,6 +20,8 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - A snapshot is [not compared](bug-snapshot-skips-shown-heads.md) with a head whose block is offline in the own organization.
 - `absent_blocks` may show falsely at a lagging peer whose delegate and probe targets lag too, which needs more than 64 peers. Without a
   delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
+- By reading: `backup` refuses a ready peer that lacks references, for example while it rebuilds a damaged run, and calls it "not ready".
+- Seen: a deleted archive is not fetched again, since it looks like an offline one. A start with an empty `data/` fetched all blocks.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
