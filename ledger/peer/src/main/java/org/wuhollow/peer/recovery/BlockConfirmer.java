@@ -154,7 +154,7 @@ final class BlockConfirmer {
     }
   }
 
-  private static <T> Optional<T> findAgreedValue(
+  static <T> Optional<T> findAgreedValue(
       Map<NodeDefinition, T> answers, Predicate<List<NodeDefinition>> includesCorrectNode) {
     return answers.values().stream()
         .filter(

@@ -574,8 +574,9 @@ public final class Recovery {
     }
     // Retired keys must not halt the peer.
     learnConfiguration();
+    long height = staged.getManifest().getHeight();
     detector.checkSnapshot(
-        staged.getManifest().getHeight(), new SnapshotChain(staged, survey, connections));
+        height, new SnapshotChain(height, staged::findBlockHash, survey, connections));
     return !detector.isForkProven();
   }
 

@@ -5,9 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongFunction;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.sync.ForkDetector;
-import org.wuhollow.protocol.BlockRange;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 
@@ -17,15 +18,23 @@ import org.wuhollow.protocol.NodeDefinition;
  */
 final class SnapshotChain implements ForkDetector.SnapshotHashes {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration LAST_SOURCES_TIMEOUT = Duration.ofSeconds(2);
 
-  private final StagedSnapshot staged;
+  private final long snapshotHeight;
+  private final LongFunction<Optional<Hash>> windowHashes;
   private final PeerSurvey survey;
   private final PeerConnections connections;
   private final Map<Long, Optional<Hash>> hashByHeight = new HashMap<>();
   private final Map<NodeDefinition, LedgerDescription> readyLedgers = new HashMap<>();
+  private Set<NodeDefinition> lastSources = Set.of();
 
-  SnapshotChain(StagedSnapshot staged, PeerSurvey survey, PeerConnections connections) {
-    this.staged = staged;
+  SnapshotChain(
+      long snapshotHeight,
+      LongFunction<Optional<Hash>> windowHashes,
+      PeerSurvey survey,
+      PeerConnections connections) {
+    this.snapshotHeight = snapshotHeight;
+    this.windowHashes = windowHashes;
     this.survey = survey;
     this.connections = connections;
   }
@@ -35,7 +44,7 @@ final class SnapshotChain implements ForkDetector.SnapshotHashes {
       throws SourcesUnavailableException, InterruptedException {
     Optional<Hash> hash = hashByHeight.get(height);
     if (hash == null) {
-      Optional<Hash> windowHash = staged.findBlockHash(height);
+      Optional<Hash> windowHash = windowHashes.apply(height);
       hash = windowHash.isPresent() ? windowHash : fetchHash(height);
       hashByHeight.put(height, hash);
     }
@@ -48,26 +57,46 @@ final class SnapshotChain implements ForkDetector.SnapshotHashes {
       readyLedgers.putAll(survey.describeLedgers(survey.listOwnPeers(), 0));
       readyLedgers
           .values()
-          .removeIf(
-              ledger ->
-                  !ledger.getIsReady() || ledger.getHeight() < staged.getManifest().getHeight());
+          .removeIf(ledger -> !ledger.getIsReady() || ledger.getHeight() < snapshotHeight);
     }
     List<NodeDefinition> holders = SnapshotHeights.listHolders(readyLedgers, height);
     // Any member can show an old head, so an offline block must not prevent the installation.
     if (holders.isEmpty() && !readyLedgers.isEmpty()) {
       return Optional.empty();
     }
-    BlockRange range = BlockDownload.createRange(height, height);
-    for (NodeDefinition holder : holders) {
-      Optional<Hash> hash =
-          connections
-              .tryCall(holder, TIMEOUT, BlockConfirmer.createHashesCall(range))
-              .flatMap(hashes -> hashes.stream().findFirst());
-      if (hash.isPresent()) {
-        return hash;
-      }
+    Optional<Hash> hash = fetchAgreedHash(holders, height, TIMEOUT);
+    if (hash.isEmpty()) {
+      throw new SourcesUnavailableException(
+          "no ready peer of this organization supplies the hash of block " + height);
     }
-    throw new SourcesUnavailableException(
-        "no ready peer of this organization supplies the hash of block " + height);
+    return hash;
+  }
+
+  /** Asks the sources of the last hash first, so that a paused peer delays only one height. */
+  private Optional<Hash> fetchAgreedHash(
+      List<NodeDefinition> holders, long height, Duration timeout) throws InterruptedException {
+    List<NodeDefinition> preferredHolders = holders.stream().filter(lastSources::contains).toList();
+    Optional<Hash> hash = requestHash(preferredHolders, height, LAST_SOURCES_TIMEOUT);
+    return hash.isPresent() ? hash : requestHash(holders, height, timeout);
+  }
+
+  private Optional<Hash> requestHash(List<NodeDefinition> peers, long height, Duration timeout)
+      throws InterruptedException {
+    TrustRule rule = survey.createBlockRule();
+    Map<NodeDefinition, List<Hash>> hashesByPeer =
+        connections.callAll(
+            peers,
+            timeout,
+            BlockConfirmer.createHashesCall(BlockDownload.createRange(height, height)),
+            answers -> findAgreedHash(answers, rule).isPresent());
+    lastSources = Set.copyOf(hashesByPeer.keySet());
+    return findAgreedHash(hashesByPeer, rule);
+  }
+
+  private static Optional<Hash> findAgreedHash(
+      Map<NodeDefinition, List<Hash>> hashesByPeer, TrustRule rule) {
+    Map<NodeDefinition, List<Hash>> answers = new HashMap<>(hashesByPeer);
+    answers.values().removeIf(List::isEmpty);
+    return BlockConfirmer.findAgreedValue(answers, rule::includesTrustedPeer).map(List::getFirst);
   }
 }
