@@ -357,6 +357,22 @@ class RestartScenarioTest extends ScriptedScenario {
   @ValueSource(booleans = {false, true})
   void restartedQuorumResumesAlthoughOneOrdererMissedTheReplacementOfItsPeers(
       boolean areRemovedPeersStopped) {
+    resumeQuorumAfterAMissedReplacementOfPeers(areRemovedPeersStopped);
+  }
+
+  @Test
+  @ExpectedFailure("after an orderer missed the removal of an own peer, a second bare quorum waits")
+  void anotherQuorumResumesAfterAnOrdererMissedTheRemovalOfItsPeers() {
+    resumeQuorumAfterAMissedReplacementOfPeers(/* areRemovedPeersStopped= */ true);
+    events.runFor(6_000);
+    stopOrderers(selectMachines(1, 2, 3));
+
+    startOrderers(1, 3, 4);
+
+    orderBlocks(1);
+  }
+
+  private void resumeQuorumAfterAMissedReplacementOfPeers(boolean areRemovedPeersStopped) {
     startNetwork(4, Topology.Change.REPLACE_PEERS);
     stopOrderers(selectMachines(1));
     events.runFor(3_000);
@@ -386,6 +402,19 @@ class RestartScenarioTest extends ScriptedScenario {
   @ExpectedFailure("a bare quorum waits if two of its orderers missed a change of their own peers")
   void restartedQuorumResumesAlthoughTwoOrderersEachMissedTheAdditionOfAnOwnPeer() {
     restartQuorumAfterTwoOrderersMissedAddedPeers(List.of(3, 6));
+
+    orderBlocks(1);
+  }
+
+  /** Orderer 5 is down throughout the catch-up of orderer 3, which holds its marker. */
+  @Test
+  void anotherQuorumResumesAfterAnOrdererMissedTheAdditionOfAnOwnPeer() {
+    restartQuorumAfterTwoOrderersMissedAddedPeers(List.of(3));
+    orderBlocks(1);
+    events.runFor(6_000);
+    stopOrderers(selectMachines(1, 2, 3, 4, 6));
+
+    startOrderers(1, 2, 3, 5, 6);
 
     orderBlocks(1);
   }

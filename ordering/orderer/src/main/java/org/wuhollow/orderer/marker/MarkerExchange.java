@@ -117,10 +117,16 @@ public final class MarkerExchange {
       return 0;
     }
     long epoch = state.getEpoch() + 1;
-    while (epoch <= catchUpEpoch && coversPeerMarkers(VoteMarkers.create(epoch, 0, 0, 0))) {
+    while (epoch <= catchUpEpoch && hasNoEarlierVote(epoch)) {
       epoch++;
     }
     return epoch > catchUpEpoch ? MarkerRegistry.ALL_EPOCHS : epoch;
+  }
+
+  /** Returns whether the holders show that no earlier process voted in {@code epoch}. */
+  private boolean hasNoEarlierVote(long epoch) {
+    return coversPeerMarkers(VoteMarkers.create(epoch, 0, 0, 0))
+        || (epoch == configurations.getCurrent().getNumber() && hasMissedOwnPeerChange());
   }
 
   /**
