@@ -181,6 +181,23 @@ class BackupVerificationTest extends PeerNetworkTestBase {
   }
 
   @Test
+  void updateRepairsTheFileHeaderOfASealedSegment() throws Exception {
+    createBackup();
+    Path blocks = backup.getDataDirectory().resolve("blocks");
+    try (var log = SegmentedLog.open(LocalFileSystem.INSTANCE, blocks, LogOptions.startingAt(1))) {
+      log.sealThrough(60);
+    }
+    assertThat(listSegments(blocks)).hasSize(2);
+    Path segment = listSegments(blocks).getFirst();
+    byte[] content = Files.readAllBytes(segment);
+    flipBit(segment, 2);
+
+    createBackup();
+
+    assertThat(segment).hasBinaryContent(content);
+  }
+
+  @Test
   void errorForADamagedOrganizationFileNamesTheRemedy() throws Exception {
     createBackup();
     Path file = backup.path().resolve("backup-organization");

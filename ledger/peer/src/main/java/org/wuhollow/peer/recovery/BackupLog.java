@@ -50,6 +50,7 @@ final class BackupLog implements AutoCloseable {
     var opened = new BackupLog(directory, networkId);
     try {
       opened.verifyBlocks(minHeight);
+      opened.repairFileHeaders();
       return opened;
     } catch (IOException | RuntimeException e) {
       opened.close();
@@ -180,6 +181,28 @@ final class BackupLog implements AutoCloseable {
                   + " of the backup is missing or damaged; back up to a new directory, or restore another backup");
         }
         extendChain(StoredBlock.parseFrom(payload));
+      }
+    }
+  }
+
+  /** Rewrites each sealed segment whose file header is damaged. Its blocks must be verified. */
+  private void repairFileHeaders() throws IOException {
+    List<Long> segments = log.listSegmentFirstIndexes();
+    for (int i = 0; i < segments.size() - 1; i++) {
+      long firstHeight = segments.get(i);
+      if (log.hasIntactFileHeader(firstHeight)) {
+        continue;
+      }
+      try (var reader = new LogReader(FILE_SYSTEM, directory, firstHeight);
+          SegmentWriter writer = log.writeSealedSegment(firstHeight)) {
+        for (long height = firstHeight; height < segments.get(i + 1); height++) {
+          byte[] payload = reader.readNext();
+          if (payload == null) {
+            throw describeMissingBlock(height, directory);
+          }
+          writer.append(payload);
+        }
+        writer.finish();
       }
     }
   }
