@@ -160,3 +160,4 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | `restore` refuses a later member's old backup, or one that is being updated, with a false cause | Fixed | [bug-restore-lacks-updates-of-old-backup](bug-restore-lacks-updates-of-old-backup.md), [bug-restore-overlaps-backup](bug-restore-overlaps-backup.md) |
 | `holdings` and `collateral` have another row order at another peer | No bug, by reading: below a peer's scan the order is by key, and a cursor keeps its order after a failover | `PageSourceTest.cursorContinuesAtAPeerWhoseIndexIsLater` |
 | `audit --write-summary` exits with 0 for a damaged peer | No wrong verdict: on real processes, the audit that read the summary failed and named the block | docs/audit.md |
+| `backup` keeps a damaged header of a sealed segment | Fixed | [bug-backup-keeps-damaged-segment-header](bug-backup-keeps-damaged-segment-header.md) |

@@ -22,6 +22,8 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
   delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
 - By reading: `backup` refuses a ready peer that lacks references, for example while it rebuilds a damaged run, and calls it "not ready".
 - Seen: a deleted archive is not fetched again, since it looks like an offline one. A start with an empty `data/` fetched all blocks.
+- Seen once: a flipped version bit in a backup's last segment, or a damaged `backup-complete-1`, fails `backup` and `restore` without a usable remedy.
+- By reading: the audit calls the intact `genesis.approval` of a later member's backup damaged if that has no `updates.bin`.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
