@@ -24,7 +24,7 @@
 
 **Cost.** Before an installation by a running peer, one request for updates, and one call per retained height below the window. Not measured.
 
-**Limits.** A head whose block is offline at the organization's ready peers is not compared. Eviction remains a heuristic, since headers
+**Limits.** A head whose block is offline at the organization's ready peers [needs other members](bug-offline-block-hides-fork-from-snapshot.md). Eviction remains a heuristic, since headers
 with a gap between them do not show whether they link. A restart still forgets the heads. A head of an unknown configuration cannot be verified.
 
 **Tests,** each seen failing: `SnapshotForkTest` (except its offline case, which guards the rejected design),

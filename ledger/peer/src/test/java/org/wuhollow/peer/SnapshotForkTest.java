@@ -17,6 +17,8 @@ import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** The leaf is at height 0, and can reach the other peers' height only through a snapshot. */
 class SnapshotForkTest extends PeerNetworkTestBase {
@@ -36,6 +38,25 @@ class SnapshotForkTest extends PeerNetworkTestBase {
   @ParameterizedTest
   @ValueSource(ints = {30, SNAPSHOT_HEIGHT - 5, SNAPSHOT_HEIGHT + 1})
   void snapshotThatContradictsAnEarlierHeadHaltsThePeer(int headHeight) throws Exception {
+    assertHeadOfOtherChainHaltsLeaf(headHeight);
+  }
+
+  @Test
+  void headOfABlockThatOnlyOtherMembersHaveOnlineHaltsThePeer() throws Exception {
+    deleteFirstSegment(List.of(relay));
+
+    assertHeadOfOtherChainHaltsLeaf(1);
+  }
+
+  @Test
+  @ExpectedFailure("a snapshot is not compared with a head whose block too few members have online")
+  void contradictingHeadOfABlockThatIsOfflineEverywhereHaltsThePeer() throws Exception {
+    deleteFirstSegment(List.copyOf(runningPeers.keySet()));
+
+    assertHeadOfOtherChainHaltsLeaf(1);
+  }
+
+  private void assertHeadOfOtherChainHaltsLeaf(int headHeight) throws Exception {
     startLeafAndShowHead(createBlockOfOtherChain(headHeight));
 
     waitUntil(
@@ -66,13 +87,7 @@ class SnapshotForkTest extends PeerNetworkTestBase {
   /** Any member can show an old head. */
   @Test
   void headOfABlockThatIsOfflineEverywhereDoesNotPreventTheSnapshot() throws Exception {
-    for (var peer : List.copyOf(runningPeers.keySet())) {
-      waitUntilArchived(peer);
-      stopPeer(peer);
-      Files.delete(listSegments(getArchiveDirectory(peer)).getFirst());
-      startPeer(peer);
-    }
-    commitBlocks(0);
+    deleteFirstSegment(List.copyOf(runningPeers.keySet()));
 
     startLeafAndShowHead(chain.getBlock(1));
 
@@ -98,6 +113,16 @@ class SnapshotForkTest extends PeerNetworkTestBase {
     chain.getGenesis().getPeers(3).forEach(this::stopPeer);
 
     assertThatThrownBy(this::fetchSnapshotAsAdmin).isInstanceOf(IOException.class);
+  }
+
+  private void deleteFirstSegment(List<NodeDefinition> peers) throws Exception {
+    for (NodeDefinition peer : peers) {
+      waitUntilArchived(peer);
+      stopPeer(peer);
+      Files.delete(listSegments(getArchiveDirectory(peer)).getFirst());
+      startPeer(peer);
+    }
+    commitBlocks(0);
   }
 
   private long fetchSnapshotAsAdmin() throws Exception {

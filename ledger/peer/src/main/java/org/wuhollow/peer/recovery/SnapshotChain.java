@@ -1,12 +1,14 @@
 package org.wuhollow.peer.recovery;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.sync.ForkDetector;
 import org.wuhollow.protocol.LedgerDescription;
@@ -14,7 +16,8 @@ import org.wuhollow.protocol.NodeDefinition;
 
 /**
  * The block hashes of a staged snapshot's chain. Below its window they come from a ready peer of
- * the own organization, which has signed the snapshot, so that no other member can cause a halt.
+ * the own organization, which has signed the snapshot. If none has the block online, they come from
+ * so many other members that one is correct, so that no single member can cause a halt.
  */
 final class SnapshotChain implements ForkDetector.SnapshotHashes {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -27,6 +30,8 @@ final class SnapshotChain implements ForkDetector.SnapshotHashes {
   private final Map<Long, Optional<Hash>> hashByHeight = new HashMap<>();
   private final Map<NodeDefinition, LedgerDescription> readyLedgers = new HashMap<>();
   private Set<NodeDefinition> lastSources = Set.of();
+  private @Nullable Map<NodeDefinition, LedgerDescription> foreignLedgers;
+  private long foreignDeadlineNanos;
 
   SnapshotChain(
       long snapshotHeight,
@@ -60,9 +65,8 @@ final class SnapshotChain implements ForkDetector.SnapshotHashes {
           .removeIf(ledger -> !ledger.getIsReady() || ledger.getHeight() < snapshotHeight);
     }
     List<NodeDefinition> holders = SnapshotHeights.listHolders(readyLedgers, height);
-    // Any member can show an old head, so an offline block must not prevent the installation.
     if (holders.isEmpty() && !readyLedgers.isEmpty()) {
-      return Optional.empty();
+      return fetchHashOfOtherMembers(height);
     }
     Optional<Hash> hash = fetchAgreedHash(holders, height, TIMEOUT);
     if (hash.isEmpty()) {
@@ -70,6 +74,28 @@ final class SnapshotChain implements ForkDetector.SnapshotHashes {
           "no ready peer of this organization supplies the hash of block " + height);
     }
     return hash;
+  }
+
+  /**
+   * Returns no hash without agreement, or {@link #TIMEOUT} after the first call. Any member can
+   * show an old head and withhold its block, which must not prevent the installation.
+   */
+  private Optional<Hash> fetchHashOfOtherMembers(long height) throws InterruptedException {
+    List<NodeDefinition> peers = new ArrayList<>(survey.listCandidates());
+    peers.removeIf(peer -> peer.getOrganizationId() == survey.getOwnOrganizationId());
+    if (foreignLedgers == null) {
+      foreignLedgers = survey.describeLedgers(peers, 0);
+      foreignDeadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    }
+    // A peer that has missed the survey's short timeout may still hold the block.
+    peers.removeAll(
+        SnapshotHeights.listPeers(
+            foreignLedgers,
+            ledger -> height < ledger.getFirstHeight() || height > ledger.getHeight()));
+    Duration timeout = Duration.ofNanos(foreignDeadlineNanos - System.nanoTime());
+    return timeout.isPositive() && survey.createBlockRule().includesTrustedPeer(peers)
+        ? fetchAgreedHash(peers, height, timeout)
+        : Optional.empty();
   }
 
   /** Asks the sources of the last hash first, so that a paused peer delays only one height. */

@@ -94,6 +94,48 @@ class SnapshotChainTest {
     assertThat(failedCallCount.get()).isBetween(1, 20);
   }
 
+  @Test
+  void twoOtherMembersSupplyTheHashOfAnOfflineBlockDespiteALiar() throws Exception {
+    startSiblingWithoutOldBlocks();
+    startLyingMember();
+    startPeer(genesis.getPeers(3).getLast(), 1, SnapshotChainTest::sendHash);
+    startPeer(genesis.getPeers(4).getLast(), 1, SnapshotChainTest::sendHash);
+
+    assertThat(snapshotChain.findHash(1)).contains(createHash(1));
+    assertThat(snapshotChain.findHash(2)).contains(createHash(2));
+  }
+
+  @Test
+  void oneOtherMemberCannotSupplyAHash() throws Exception {
+    startSiblingWithoutOldBlocks();
+    startLyingMember();
+
+    assertThat(snapshotChain.findHash(1)).isEmpty();
+  }
+
+  @Test
+  void memberThatWithholdsItsHashesCostsOneTimeoutInTotal() throws Exception {
+    var withheldCallCount = new AtomicInteger();
+    startSiblingWithoutOldBlocks();
+    startPeer(genesis.getPeers(2).getLast(), 1, (_, _) -> withheldCallCount.incrementAndGet());
+    startPeer(genesis.getPeers(3).getLast(), 1, SnapshotChainTest::sendHash);
+
+    for (long height = 1; height <= 10; height++) {
+      assertThat(snapshotChain.findHash(height)).isEmpty();
+      assertThat(withheldCallCount.get()).isLessThanOrEqualTo(3);
+    }
+  }
+
+  private void startSiblingWithoutOldBlocks() throws Exception {
+    startPeer(genesis.getPeers(1).getLast(), SNAPSHOT_HEIGHT, SnapshotChainTest::sendHash);
+  }
+
+  private void startLyingMember() throws Exception {
+    for (NodeDefinition peer : genesis.getPeers(2)) {
+      startPeer(peer, 1, (height, responses) -> sendHash(height + 1, responses));
+    }
+  }
+
   private static Hash createHash(long height) {
     return new Hash(height, 2, 3, 4);
   }
