@@ -125,6 +125,8 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | A transaction fails for 10 s after a peer's kill | One possible cause is fixed | [bug-operation-waits-for-one-witness](bug-operation-waits-for-one-witness.md) |
 | A start deletes a reference run with a damaged page | Fixed | [bug-damaged-reference-run-is-deleted](bug-damaged-reference-run-is-deleted.md) |
 | A snapshot ignores a halt or an earlier head; evicted heads; heads of a later configuration | Fixed | [bug-snapshot-skips-shown-heads](bug-snapshot-skips-shown-heads.md) |
+| A paused sibling stalls the snapshot check | Fixed | [bug-paused-sibling-stalls-snapshot-check](bug-paused-sibling-stalls-snapshot-check.md) |
+| An offline block hides a fork from the snapshot check | Fixed if enough other members have the block online; otherwise open, with an expected-to-fail test | [bug-offline-block-hides-fork-from-snapshot](bug-offline-block-hides-fork-from-snapshot.md) |
 | An idle peer keeps a damaged state table; a damaged segment header stays | Fixed | [bug-damage-outlasts-the-fault-test](bug-damage-outlasts-the-fault-test.md) |
 | One member can forge the snapshot of `fetch-snapshot` | Fixed | [bug-admin-counts-as-snapshot-signer](bug-admin-counts-as-snapshot-signer.md) |
 | A reference run with a damaged header needs its blocks | Open, with an expected-to-fail test; no fix was built | [bug-damaged-reference-run-is-deleted](bug-damaged-reference-run-is-deleted.md) |

@@ -17,7 +17,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
 - Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
   No crash was seen: the JVM's limit is the heap's size, and a failed allocation of the transport [closes one connection](bug-direct-memory-hang.md).
-- A snapshot is [not compared](bug-snapshot-skips-shown-heads.md) with a head whose block is offline in the own organization.
+- The snapshot check makes [one call per pending height](bug-paused-sibling-stalls-snapshot-check.md), with the ledger closed. Its duration with many heads is not measured.
 - `absent_blocks` may show falsely at a lagging peer whose delegate and probe targets lag too, which needs more than 64 peers. Without a
   delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
 - By reading: `backup` refuses a ready peer that lacks references, for example while it rebuilds a damaged run, and calls it "not ready".
