@@ -794,6 +794,19 @@ for (const [label, name] of [
   });
 }
 
+test("the stock at a height lists no site that was registered later", async () => {
+  const height = await registerSite("earlier");
+  await registerSite("later");
+  const page = await openConsole("warehouse1", "Stock");
+  const sites = page.locator(".card", { has: page.getByRole("heading", { name: "Sites" }) });
+  await sites.getByRole("cell", { name: "later" }).waitFor();
+  await applyFilters(page, { height });
+  await sites.getByText("Clear Height").waitFor();
+  assert.equal(await sites.getByRole("cell", { name: "later" }).count(), 0);
+  await applyFilters(page, { height: "" });
+  await sites.getByRole("cell", { name: "later" }).waitFor();
+});
+
 test("a form keeps and offers a member that has lost its role", async () => {
   await issueReceipts([77001]);
   const page = await signIn("trader1");

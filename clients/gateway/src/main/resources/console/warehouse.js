@@ -5,6 +5,7 @@ import {
   createActions,
   createCard,
   createHeader,
+  createNotice,
   createPagedTable,
   createStack,
 } from "./widgets.js";
@@ -40,7 +41,7 @@ export async function renderStock(context) {
     site: undefined,
     time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone,
   };
-  const warehouse = getFilters(context, filters).warehouse ?? session.organization;
+  const { warehouse = session.organization, height } = getFilters(context, filters);
   const isOwn = warehouse === session.organization;
   /** @type {PositionColumn[]} */
   const positionColumns = [
@@ -97,7 +98,10 @@ export async function renderStock(context) {
     ),
     createCard(
       "Sites",
-      await createPagedTable(siteColumns, loadSites, "The warehouse has no sites."),
+      // `list_sites` is a query, which reads only the latest state.
+      height
+        ? createNotice("Only the current sites can be listed. Clear Height to see them.")
+        : await createPagedTable(siteColumns, loadSites, "The warehouse has no sites."),
     ),
   ];
 }
