@@ -555,6 +555,7 @@ async function applyChange(page: Page, button: string, member: string, approvers
 }
 
 test("a member names its successor, and the others suspend, reinstate and expel it", async () => {
+  await runOperation(banker, "Open an account", { owner: "shipper2", account: "frozen" });
   const signInAdmin = (name: keyof typeof gateways) => signIn(name, gateways[name].governanceToken);
   const others = await Promise.all((["warehouse1", "trader1", "bank1"] as const).map(signInAdmin));
   const [failed, successor] = [await signInAdmin("shipper2"), await signInAdmin("bank2")];
@@ -581,6 +582,20 @@ test("a member names its successor, and the others suspend, reinstate and expel 
   assert.equal(await findMemberRow(banker, "shipper2").count(), 0);
   await Promise.all([...others, successor].map((page) => page.close()));
   await runOperation(banker, "Open an account", { owner: "trader2", account: "later" });
+});
+
+test("a filter selects the expelled member, and a form does not offer it", async () => {
+  const page = await signIn("bank1");
+  await openPage(page, "Accounts");
+  await findRow(page, "later").waitFor();
+  assert.equal(await page.locator(".filters [name=owner] [value=shipper2]").count(), 1);
+  await applyFilters(page, { owner: "shipper2" });
+  await findRow(page, "later").waitFor({ state: "hidden" });
+  await findRow(page, "frozen").waitFor();
+  await clickButton(page, "Open an account");
+  await page.locator("dialog [name=owner]").waitFor();
+  assert.equal(await page.locator("dialog [value=shipper2]").count(), 0);
+  await page.close();
 });
 
 test("an outage neither prevents signing in nor signs anyone out", async () => {

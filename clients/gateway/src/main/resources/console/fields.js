@@ -13,7 +13,7 @@ const prefillsByInput = new WeakMap();
 export function createField({ name, schema, isRequired, value }, session, isFilter) {
   const role = schema["x-member"];
   const options =
-    schema.enum?.map(createOption) ?? (role && createMemberOptions(session, role, value));
+    schema.enum?.map(createOption) ?? (role && createMemberOptions(session, role, value, isFilter));
   const attributes = { name, required: isRequired };
   const type = schema.format === "date-time" ? "datetime-local" : (schema.format ?? "text");
   const control = options
@@ -39,11 +39,17 @@ function createOption(value) {
 
 /**
  * Records outlast roles and memberships, so the other members and `value` can be selected too.
+ * Only reads accept a former member.
  * @param {Schemas["Session"]} session @param {string} role @param {string | undefined} value
+ * @param {boolean} isFilter
  */
-function createMemberOptions(session, role, value) {
+function createMemberOptions(session, role, value, isFilter) {
   const names = listMembers(session, role) ?? [];
-  const allNames = new Set([...session.members.map(({ name }) => name), ...(value ? [value] : [])]);
+  const allNames = new Set([
+    ...session.members.map(({ name }) => name),
+    ...(isFilter ? session.former_members : []),
+    ...(value ? [value] : []),
+  ]);
   const otherOptions = [...allNames].filter((name) => !names.includes(name)).map(createOption);
   return [
     ...names.map(createOption),

@@ -212,6 +212,7 @@ async function pollSession(session, view) {
       location.reload();
     }
     session.members = current.members;
+    session.former_members = current.former_members;
     view.updateState(
       current.height,
       current.connected ? undefined : `No peer of ${session.organization} is ready.`,

@@ -25,12 +25,15 @@ import org.wuhollow.protocol.Organization;
 
 /** The caller, the nodes and the load. */
 final class NetworkRoutes {
+  private record FormerMembers(long configurationNumber, List<String> names) {}
+
   private final LedgerClient client;
   private final LedgerReader reader;
   private final EnrollmentChecker enrollments;
   private final MetricsWindow metrics;
   private final HealthMonitor health;
   private final NetworkSampler sampler;
+  private volatile FormerMembers formerMembers = new FormerMembers(0, List.of());
 
   /** A probe calls every node of every member. */
   private final ConcurrencyLimit probeLimit =
@@ -71,7 +74,19 @@ final class NetworkRoutes {
       ObjectNode item = members.addObject().put("id", member.getId()).put("name", member.getName());
       member.getRolesList().forEach(item.putArray("roles")::add);
     }
+    listFormerMembers(configuration).forEach(json.putArray("former_members")::add);
     return json;
+  }
+
+  /** Caches the result, since each name takes a parse of all updates. */
+  private List<String> listFormerMembers(NetworkConfiguration configuration) {
+    FormerMembers cached = formerMembers;
+    if (cached.configurationNumber() == configuration.getNumber()) {
+      return cached.names();
+    }
+    List<String> names = configuration.listFormerOrganizationNames();
+    formerMembers = new FormerMembers(configuration.getNumber(), names);
+    return names;
   }
 
   ObjectNode getNetwork(Request request, Caller caller) {

@@ -379,7 +379,7 @@ components:
     Session:
       type: object
       required: [organization, identity, read_only, expires, roles, roles_known, members, genesis_hash,
-        height, connected, may_approve]
+        height, connected, may_approve, former_members]
       properties:
         height: {$ref: "#/components/schemas/Height"}
         connected: {type: boolean, description: A peer of the organization is reachable and current.}
@@ -397,6 +397,10 @@ components:
             type: object
             required: [id, name, roles]
             properties: {id: {type: integer}, name: {type: string}, roles: {type: array, items: {type: string}}}
+        former_members:
+          type: array
+          description: The name of each removed member, or its ID if a later member has taken the name.
+          items: {type: string}
     Governance:
       type: object
       required: [configuration_number, governance_policy, members]

@@ -188,6 +188,16 @@ public final class NetworkConfiguration {
     return streamAllOrganizations().map(Organization::getName).distinct().toList();
   }
 
+  /** Returns {@link #getLastOrganizationName} of each former member. */
+  public List<String> listFormerOrganizationNames() {
+    return streamAllOrganizations()
+        .map(Organization::getId)
+        .distinct()
+        .filter(id -> findOrganization(id) == null)
+        .map(this::getLastOrganizationName)
+        .toList();
+  }
+
   /**
    * Like {@link #getOrganizationName}, but parses the earlier updates to name a former member.
    * Returns the decimal ID if a later member has taken the name.
