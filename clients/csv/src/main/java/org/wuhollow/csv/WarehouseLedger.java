@@ -53,12 +53,17 @@ public final class WarehouseLedger {
     this.warehouseName = client.getConfiguration().getOrganizationName(client.getOrganizationId());
   }
 
+  /**
+   * Reads at the height of the highest own peer. A client's heights never fall, so later
+   * comparisons do not read a peer that had missed an earlier ticket either.
+   */
   public Warehouse fetchWarehouse() {
+    long minHeight = reader.fetchHighestHeight();
     Map<String, String> unitsBySite = new HashMap<>();
     Map<String, String> arguments = new HashMap<>(Map.of("warehouse", warehouseName));
     String nextSite;
     do {
-      JsonNode page = parseJson(runQuery("list_sites", arguments, 0));
+      JsonNode page = parseJson(runQuery("list_sites", arguments, minHeight));
       page.path("sites")
           .forEach(site -> unitsBySite.put(site.path("site").asText(), site.path("unit").asText()));
       nextSite = page.path("next_site").asText();

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -33,7 +34,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.cli.command.BundledDefinitions;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.EventFilter;
@@ -53,6 +56,8 @@ import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.csv.ImportKind;
+import org.wuhollow.csv.WarehouseLedger;
 import org.wuhollow.gateway.api.TransactionDocuments;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.node.ClusterDirectory;
@@ -65,6 +70,7 @@ import org.wuhollow.protocol.AttestationRequest;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.InspectionServiceGrpc;
@@ -240,6 +246,9 @@ final class ScriptedNodeReaderTest {
                   .describeContent(content)
                   .toString())
           .contains("\"owner\":\"" + leaverId + "\"");
+      assertThat(withoutLeaver.listFormerOrganizationNames()).containsExactly("shipper1");
+      assertThat(withNamesake.listFormerOrganizationNames())
+          .containsExactly(Integer.toString(leaverId));
     }
   }
 
@@ -357,6 +366,50 @@ final class ScriptedNodeReaderTest {
           cluster.getOrganizationPath("bank1").resolve("keys/admin.key"),
           StandardCopyOption.REPLACE_EXISTING);
       assertThat(stream.pollEvent(TestCluster.TIMEOUT)).isPresent();
+    }
+  }
+
+  @Test
+  void deniedStreamTakesNoBlockFromALaggingPeer() throws Exception {
+    ReaderCredential otherCredential =
+        cluster.loadOrganization("trader1").signAdminCredential(reader.getGenesisHash());
+    startNode(
+        "bank1-peer1",
+        () ->
+            ServerInterceptors.intercept(
+                createHeadService(encodeHeader(2)), createCredentialCheck(otherCredential)));
+    assertThat(reader.fetchHeight()).isEqualTo(2);
+
+    try (EventStream stream = reader.openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
+      pollUntil(
+          () ->
+              stream.pollEvent(Duration.ZERO).isEmpty()
+                  && stream.findFailure().orElse("").contains("PERMISSION_DENIED"));
+      startNode("bank1-peer2", createBlockService(List.of(createBlock(1))));
+
+      assertThatThrownBy(() -> stream.pollEvent(TestCluster.TIMEOUT))
+          .isInstanceOfSatisfying(
+              LedgerException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAUTHORIZED));
+    }
+  }
+
+  @Test
+  void importStartsAtTheHighestOwnPeer() throws Exception {
+    startNode("bank1-peer1", createHeadService(encodeHeader(1)), createWarehouseService(1));
+    startNode("bank1-peer2", createHeadService(encodeHeader(2)), createWarehouseService(2));
+    // A first connection can take longer than a head request's timeout.
+    pollUntil(() -> reader.fetchHighestHeight() == 2);
+    ClientIdentity admin = ClientIdentity.load(cluster.loadOrganization("bank1"), "admin");
+
+    // Each client starts at a random peer.
+    for (int clientIndex = 0; clientIndex < 8; clientIndex++) {
+      try (LedgerClient client = LedgerClient.open(cluster.getOrganizationPath("bank1"))) {
+        var ledger =
+            new WarehouseLedger(client, reader, admin, ImportKind.TICKETS, TestCluster.TIMEOUT);
+        assertThat(ledger.fetchWarehouse().unitsBySite()).containsOnlyKeys("site2");
+        assertThat(client.getHeight()).isEqualTo(2);
+      }
     }
   }
 
@@ -553,16 +606,38 @@ final class ScriptedNodeReaderTest {
     };
   }
 
+  /** Answers each query with one site, whose name ends in {@code height}. */
+  private static BindableService createWarehouseService(long height) {
+    var sites = ByteString.copyFromUtf8("{\"sites\":[{\"site\":\"site" + height + "\"}]}");
+    return createSessionService(
+        (request, response) -> {
+          response.setHeight(height);
+          if (request.getMinHeight() > height) {
+            response.getFailureBuilder().setCode(Failure.Code.BEHIND);
+          } else if (request.hasQuery()) {
+            response.getQueryBuilder().addOutcomesBuilder().setValue(sites);
+          }
+        });
+  }
+
   private BindableService createSessionService() {
+    return createSessionService(
+        (request, response) -> {
+          isConfigurationRequested = request.hasConfiguration();
+          response.getStatusBuilder().addStatusesBuilder().setIsSearchComplete(isSearchComplete);
+        });
+  }
+
+  private static BindableService createSessionService(
+      BiConsumer<SessionRequest, SessionResponse.Builder> handler) {
     return new SessionServiceGrpc.SessionServiceImplBase() {
       @Override
       public StreamObserver<SessionRequest> openSession(StreamObserver<SessionResponse> responses) {
         return new StreamObserver<>() {
           @Override
           public void onNext(SessionRequest request) {
-            isConfigurationRequested = request.hasConfiguration();
             var response = SessionResponse.newBuilder().setRequestId(request.getRequestId());
-            response.getStatusBuilder().addStatusesBuilder().setIsSearchComplete(isSearchComplete);
+            handler.accept(request, response);
             responses.onNext(response.build());
           }
 

@@ -44,6 +44,9 @@ public final class EventStream implements AutoCloseable {
   private @Nullable BlockSubscription subscription;
   private boolean isClosed;
 
+  /** Whether any peer has denied the identity since the last block. */
+  private boolean wasDenied;
+
   private int denialCount;
   private long firstDenialNanos;
 
@@ -134,6 +137,11 @@ public final class EventStream implements AutoCloseable {
               "sent block " + header.height() + ", not " + receivedCursor.getNextHeight()));
       return false;
     }
+    if (wasDenied && !caller.isPeerUpToDate(peer, header.height())) {
+      // It can have missed the revocation for which another peer denied the identity.
+      handleEnd(peer, Status.UNAVAILABLE.withDescription("it is behind a peer that denied access"));
+      return false;
+    }
     NetworkConfiguration configuration;
     try {
       configuration = caller.getBlockConfiguration(header);
@@ -171,6 +179,7 @@ public final class EventStream implements AutoCloseable {
     if (events.isEmpty()) {
       receivedCursor = EventCursor.atEndOfBlock(header.height());
     }
+    wasDenied = false;
     denialCount = 0;
     failureCount = 0;
     idleStartNanos = System.nanoTime();
@@ -187,6 +196,7 @@ public final class EventStream implements AutoCloseable {
             + Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
     int peerCount = caller.listPeers(caller.getOrganizationId()).size();
     if (status.getCode() == Status.Code.PERMISSION_DENIED) {
+      wasDenied = true;
       caller.reloadCredential();
     }
     caller.refreshInBackground();

@@ -219,6 +219,14 @@ public final class LedgerReader implements AutoCloseable {
     return fetchHeight(DEFAULT_TIMEOUT);
   }
 
+  /**
+   * Returns the highest height of this organization's peers that answer within 3 s, or the client's
+   * height if that is higher.
+   */
+  public long fetchHighestHeight() {
+    return caller.fetchHighestHeight();
+  }
+
   private long fetchHeight(Duration callTimeout) {
     long minHeight = client.getHeight();
     return caller.callOwnPeer(
