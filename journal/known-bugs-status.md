@@ -156,6 +156,12 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | A peer that missed an enrollment ends event streams | Fixed | [bug-lagging-peer-ends-event-stream](bug-lagging-peer-ends-event-stream.md) |
 | A restarted quorum halts after one orderer missed a change of its own peers | Fixed. Open if two of its orderers did, and [at a second restart](bug-missed-epoch-is-confirmed-only-in-memory.md) after a removal. | `RestartScenarioTest` (EF), [bug-holder-missed-own-peer-change](bug-holder-missed-own-peer-change.md) |
 | A lagging own peer fails `proof export` | Fixed | [bug-lagging-relay-fails-proof-export](bug-lagging-relay-fails-proof-export.md) |
+| Stock lists the current sites at an earlier height | Fixed | [bug-console-sites-ignore-height](bug-console-sites-ignore-height.md) |
+| The console's filters omit former members | Fixed | [bug-console-filters-omit-former-members](bug-console-filters-omit-former-members.md) |
+| A denied stream continues at a lagging peer | Fixed | [bug-denied-stream-reads-lagging-peer](bug-denied-stream-reads-lagging-peer.md) |
+| An import checks its rows against a lagging peer | Fixed | [bug-import-reads-lagging-peer](bug-import-reads-lagging-peer.md) |
+| `config submit` is slow with a cut-off own peer | Speed only: 20 s instead of 4 s in one pair of real runs, and the rotated key then worked. By reading, it polls the lagging peer until that is no longer ready. | `Member.fetchConfiguration` |
+| A stream with a revoked certificate never ends | As documented: in a real run it got no later event, and reported that it reconnects. By reading, the transport never answers `GetHead` with `PERMISSION_DENIED`. | docs/events.md |
 | A delta that fails only at validation is final, although its function would have caught `DeltaRejection` | No bug, by reading: `ContractContext.add` and docs/sdk.md state that outcome |  |
 | The upgrade steps from 0.1.0 omit a renewal | Fixed | [bug-upgrade-steps-omit-renewal](bug-upgrade-steps-omit-renewal.md) |
 | `doctor` checks an outdated configuration | Fixed | [bug-doctor-checks-outdated-configuration](bug-doctor-checks-outdated-configuration.md) |

@@ -27,8 +27,6 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
-- Seen twice: with one own peer cut off, `config submit` of the own key rotation took 14 s or more, and then succeeded.
-- The console's filters cannot select a former member, and Sites on the Stock page ignores the filter `height`.
-- After a current peer's denial, the SDK's stream of a revoked identity can still get old blocks from a peer that has missed the revocation.
+- A ready peer that has missed a revocation [serves its older blocks](bug-denied-stream-reads-lagging-peer.md) to a client that asks it first.
 - Seen twice, without a control: with one own peer paused, a query of an installed contract with a timeout of 3 s ended as 503. The SDK waits about that long before it asks the other peer.
 - By reading: after two calls of `requireBlockTime`, a rejection can quote another deadline than the one that fails first at its block time.
