@@ -10,6 +10,9 @@
 (`TrustRule.includesTrustedPeer`). One member thus cannot cause a halt. It cannot block the peer either: all these calls share one
 deadline of 30 s, and without agreement the installation continues.
 
+The first version asked only two peers of each member. A tester showed on real processes that it missed a fork if only the
+third had the block online. It now asks all peers (`SnapshotChainTest.anyPeerOfAnotherMemberCanSupplyTheHash`).
+
 **Cost.** In that case, a survey of up to 4 s, and up to 32 s of calls, with the ledger closed.
 
 **Still open.** The head is dropped if too few members supply its block's hash before the deadline. Members that are on the head's

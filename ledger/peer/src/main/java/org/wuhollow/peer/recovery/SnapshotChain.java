@@ -81,7 +81,7 @@ final class SnapshotChain implements ForkDetector.SnapshotHashes {
    * show an old head and withhold its block, which must not prevent the installation.
    */
   private Optional<Hash> fetchHashOfOtherMembers(long height) throws InterruptedException {
-    List<NodeDefinition> peers = new ArrayList<>(survey.listCandidates());
+    List<NodeDefinition> peers = new ArrayList<>(survey.listAllPeers());
     peers.removeIf(peer -> peer.getOrganizationId() == survey.getOwnOrganizationId());
     if (foreignLedgers == null) {
       foreignLedgers = survey.describeLedgers(peers, 0);

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.ClusterDirectory;
@@ -103,6 +105,16 @@ class SnapshotChainTest {
 
     assertThat(snapshotChain.findHash(1)).contains(createHash(1));
     assertThat(snapshotChain.findHash(2)).contains(createHash(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anyPeerOfAnotherMemberCanSupplyTheHash(int peerIndex) throws Exception {
+    startSiblingWithoutOldBlocks();
+    startPeer(genesis.getPeers(3).get(peerIndex), 1, SnapshotChainTest::sendHash);
+    startPeer(genesis.getPeers(4).get(peerIndex), 1, SnapshotChainTest::sendHash);
+
+    assertThat(snapshotChain.findHash(1)).contains(createHash(1));
   }
 
   @Test
