@@ -119,7 +119,7 @@ class HistoricalStateTest {
 
   /** A request may end without an answer only after its budget of real time. */
   private void assertRowsDespiteStalls(TestLedger ledger, long height, List<String> expected) {
-    while (true) {
+    for (int attempt = 0; ; attempt++) {
       long startNanos = System.nanoTime();
       try {
         assertRows(ledger, height, expected);
@@ -128,6 +128,7 @@ class HistoricalStateTest {
         assertThat(System.nanoTime() - startNanos)
             .as(e.getMessage())
             .isGreaterThan(HistoricalState.MAX_ROLLBACK_NANOS);
+        assertThat(attempt).as(e.getMessage()).isLessThan(5);
       }
     }
   }

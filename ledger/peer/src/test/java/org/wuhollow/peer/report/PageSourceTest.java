@@ -221,9 +221,7 @@ class PageSourceTest {
   /** Repeats {@code handler} while the index is built, and returns the next page's cursor. */
   private @Nullable PageCursor readPage(PageCursor cursor, Consumer<PageSource> handler) {
     PageSource source = null;
-    int earlyRefusalCount = 0;
-    while (true) {
-      long startNanos = System.nanoTime();
+    for (int attempt = 0; ; attempt++) {
       PageSource.Reduction interrupted = source == null ? null : source.getReduction();
       try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot();
           var initialValues =
@@ -243,10 +241,7 @@ class PageSourceTest {
         handler.accept(source);
         return source.getNextCursor();
       } catch (IndexNotReadyException e) {
-        // How many requests exceed their budget of real time depends on the machine's load.
-        if (System.nanoTime() - startNanos <= HistoricalState.MAX_ROLLBACK_NANOS) {
-          assertThat(earlyRefusalCount++).as(e.getMessage()).isLessThan(5);
-        }
+        assertThat(attempt).as(e.getMessage()).isLessThan(5);
       }
     }
   }
