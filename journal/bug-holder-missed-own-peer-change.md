@@ -1,4 +1,4 @@
-# A quorum of intact disks halted after one orderer missed a change of its own peers
+# A quorum of intact disks halts after one orderer missed a change of its own peers
 
 **Found by** a tester, which is a model, on real processes under both plugins.
 
@@ -8,24 +8,24 @@ but the others waited with `orderers` until the absent orderer returned or the o
 **Cause.** H confirmed its copies of their markers only if a read quorum of its own peers had markers, for each epoch since its start state.
 A new peer has none, which made this a regression of [the confirmation by epoch](bug-ended-epoch-confirms-stored-markers.md). A removed peer never answers, which is older.
 
-**Fix.** H also confirms them, for the current epoch alone, if all of these hold:
+**Tried, and undone.** H also confirmed them for the current epoch, if all of these held:
 
 - The rule by which it [accepts its own disk](bug-missed-peer-replacement.md) shows that it has not voted since the change.
 - A read quorum of its current own peers has answered, none with a later marker.
 - A read quorum of foreign peers covers its start state, and no own peer refutes it.
 
-The response has that epoch in the new field `missed_epoch`. Nothing is stored, and no file format changes.
+The tester's cases then resumed. A second tester found that the wait returned at the next restart, and if two orderers had each missed
+a change. Storing the confirmation fixed the first of these for an addition.
+
+A third tester then showed a fork under `raft`, in 2 of 2 runs on real processes. H misses the addition; H and another orderer are backed up;
+both vote while their marker peers are down; both are restored, and every node with the new blocks stays down. Without the fix, the other orderer
+waits. In 1,440 simulated schedules, an old disk was accepted in 42 with the fix and in 18 without. All 42 need a restored holder and a vote
+whose marker no peer has, which rejoin.md lists as a limit, and the same fork needs no fix if the update changes no peer.
+
+That tester advised keeping the fix for those reasons. It was undone all the same: the wait ends when one more orderer starts, while a fork
+loses confirmed blocks. By the tester's argument, the reachable disks are the same in the intact and the restored case, so no rule can resume in only the first.
 
 **Rejected, by reading.** Raising `confirmed_epoch_count` would also confirm the earlier epoch, whose last `bft` marker only the removed peer may hold.
-The foreign peers alone would miss a vote whose marker only the own peers or the orderers hold.
 
-**Cost.** The limit in rejoin.md on suspended markers and restored holders now applies across such an update as across any other. Before, this case waited.
-No model covers the rule.
-
-**Open.** In a simulation, five of seven `bft` orderers still wait if two of them each missed the addition of an own peer. The first condition needs the other's confirmed marker.
-Without that condition, `holderThatWasRestoredAcrossTheAdditionOfItsPeerAbstains` accepted an old disk. No other rule was tried.
-`RestartScenarioTest.restartedQuorumResumesAlthoughTwoOrderersEachMissedTheAdditionOfAnOwnPeer` is expected to fail.
-
-**Tests.** `RestartScenarioTest.restartedQuorumResumesAlthoughOneOrdererMissedTheReplacementOfItsPeers` and `RestoreAcrossUpdateTest.holderThat*`.
-The two that expect an abstention fail without the first and the third condition, respectively.
-On real processes, the tester's addition and removal passed under both plugins, and orderers restored across the addition still waited, in one run each.
+**Tests.** `RestoreAcrossUpdateTest.holderThatWasRestoredToBeforeAMissedAdditionOfItsPeerAbstains` fails with the undone fix.
+Three tests `RestartScenarioTest.restartedQuorumResumesAlthough*` show the wait, and are expected to fail.

@@ -154,7 +154,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | The grace period of `raft` survives idle time | Speed only, by reading: it delays the replacement of a slow leader by at most 128 s, and not that of a dead one | docs/raft.md |
 | A rival's flood of rejected calls cut a holder's rate from 28 to 6 a second | Speed only. That run was not repeated; in three like it with an installed contract, no change of the key was refused. | [bug-scanning-rejection-gets-no-turn](bug-scanning-rejection-gets-no-turn.md) |
 | A peer that missed an enrollment ends event streams | Fixed | [bug-lagging-peer-ends-event-stream](bug-lagging-peer-ends-event-stream.md) |
-| A restarted quorum halts after one orderer missed a change of its own peers | Fixed. Open if two of its orderers did, and [at a second restart](bug-missed-epoch-is-confirmed-only-in-memory.md) after a removal. | `RestartScenarioTest` (EF), [bug-holder-missed-own-peer-change](bug-holder-missed-own-peer-change.md) |
+| A restarted quorum halts after one orderer missed a change of its own peers | Open. A fix allowed a fork and was undone. | `RestartScenarioTest` (EF), [bug-holder-missed-own-peer-change](bug-holder-missed-own-peer-change.md) |
 | A lagging own peer fails `proof export` | Fixed | [bug-lagging-relay-fails-proof-export](bug-lagging-relay-fails-proof-export.md) |
 | Stock lists the current sites at an earlier height | Fixed | [bug-console-sites-ignore-height](bug-console-sites-ignore-height.md) |
 | The console's filters omit former members | Fixed | [bug-console-filters-omit-former-members](bug-console-filters-omit-former-members.md) |

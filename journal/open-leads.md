@@ -8,7 +8,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
   [likely cause](bug-raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
 - After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bug-orderer-trusts-too-few-signers.md).
 - The fixes against forged headers ran with lying orderers only in simulations.
-- A restarted bare quorum may [still wait](bug-holder-missed-own-peer-change.md) if only an intermediate
+- A restarted bare quorum may [also wait](bug-holder-missed-own-peer-change.md) if only an intermediate
   missed epoch had other foreign peers, or if a marker's owner is down throughout its holder's catch-up.
 - A provisional write confirms a marker only in memory, and an answer with `confirmed_epoch_count` 0 is not renewed after the first write to that holder.
 - `rejoin-epochs.pml` omits the case in which all orderers but not all peers answer, and [more](bug-marker-from-ended-epoch.md).

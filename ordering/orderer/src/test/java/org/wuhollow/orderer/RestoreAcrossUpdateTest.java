@@ -107,23 +107,25 @@ class RestoreAcrossUpdateTest {
     assertThat(isVoterDiskCurrent()).isTrue();
   }
 
+  /** No peer has a marker of the votes after the backups. */
   @Test
-  void holderThatMissedTheAdditionOfItsPeerConfirmsADiskOnceItsOwnPeersAnswer() {
-    addHolderPeerDuringItsOutage();
-    restoreBackups();
-    isConnected = link -> !link.equals(new Link(HOLDER_ID, HOLDER_PEER_ID));
+  void holderThatWasRestoredToBeforeAMissedAdditionOfItsPeerAbstains() {
+    addHolderPeerDuringItsOutage(SECOND_EPOCH_START);
+    isConnected = _ -> false;
+    startOrderer(HOLDER_ID, FIRST_EPOCH_VOTE);
+    waitForSecondEpoch(HOLDER_ID);
+    castVote(HOLDER_ID, SECOND_EPOCH_START);
+    voteAndRestoreBackups();
 
     startOrderer(HOLDER_ID, FIRST_EPOCH_VOTE);
-    startOrderer(VOTER_ID, SECOND_EPOCH_VOTE);
+    startOrderer(VOTER_ID, SECOND_EPOCH_START);
 
     assertThat(isVoterDiskCurrent()).isFalse();
-    isConnected = _ -> true;
-    assertThat(isVoterDiskCurrent()).isTrue();
   }
 
   @Test
   void holderThatMissedTheAdditionOfItsPeerAbstainsIfItsDiskIsOlderThanItsLastVote() {
-    addHolderPeerDuringItsOutage();
+    addHolderPeerDuringItsOutage(SECOND_EPOCH_VOTE);
     restoreBackups();
 
     startOrderer(HOLDER_ID, VoteMarkers.create(0, 1, 0, 0));
@@ -150,26 +152,13 @@ class RestoreAcrossUpdateTest {
     assertThat(isVoterDiskCurrent()).isFalse();
   }
 
-  @Test
-  void missedEpochConfirmsAMarkerInNoOtherEpoch() {
-    OptionalMarker.Builder answer =
-        OptionalMarker.newBuilder().setMarker(FIRST_EPOCH_VOTE).setIsUnconfirmed(true);
-    assertThat(VoteMarkers.isConfirmed(answer.build(), 0)).isFalse();
-
-    answer.setMissedEpoch(2);
-
-    assertThat(List.of(0L, 1L, 2L, 3L))
-        .filteredOn(epoch -> VoteMarkers.isConfirmed(answer.build(), epoch))
-        .containsExactly(2L);
-  }
-
   /** The backups are the current disks. */
-  private void addHolderPeerDuringItsOutage() {
+  private void addHolderPeerDuringItsOutage(VoteMarker voterState) {
     takeBackup(HOLDER_ID);
     cluster.crash(HOLDER_ID);
     orderUpdate(List.of(TestNetworks.createNode(200, HOLDER_ID)));
     waitForSecondEpoch(VOTER_ID);
-    castVote(VOTER_ID, SECOND_EPOCH_VOTE);
+    castVote(VOTER_ID, voterState);
     takeBackup(VOTER_ID);
   }
 

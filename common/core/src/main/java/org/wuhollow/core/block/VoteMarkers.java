@@ -53,9 +53,7 @@ public final class VoteMarkers {
   /** Returns whether {@code stored} covers all that its holder acknowledged up to {@code epoch}. */
   public static boolean isConfirmed(OptionalMarker stored, long epoch) {
     return stored.hasMarker()
-        && (!stored.getIsUnconfirmed()
-            || epoch < stored.getConfirmedEpochCount()
-            || (stored.hasMissedEpoch() && epoch == stored.getMissedEpoch()))
+        && (!stored.getIsUnconfirmed() || epoch < stored.getConfirmedEpochCount())
         && (!stored.getMarker().getIsProvisional() || stored.getMarker().getEpoch() >= epoch);
   }
 

@@ -353,26 +353,9 @@ class RestartScenarioTest extends ScriptedScenario {
     orderBlocks(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restartedQuorumResumesAlthoughOneOrdererMissedTheReplacementOfItsPeers(
-      boolean areRemovedPeersStopped) {
-    resumeQuorumAfterAMissedReplacementOfPeers(areRemovedPeersStopped);
-  }
-
   @Test
-  @ExpectedFailure("after an orderer missed the removal of an own peer, a second bare quorum waits")
-  void anotherQuorumResumesAfterAnOrdererMissedTheRemovalOfItsPeers() {
-    resumeQuorumAfterAMissedReplacementOfPeers(/* areRemovedPeersStopped= */ true);
-    events.runFor(6_000);
-    stopOrderers(selectMachines(1, 2, 3));
-
-    startOrderers(1, 3, 4);
-
-    orderBlocks(1);
-  }
-
-  private void resumeQuorumAfterAMissedReplacementOfPeers(boolean areRemovedPeersStopped) {
+  @ExpectedFailure("a bare quorum waits if one of its orderers missed the removal of an own peer")
+  void restartedQuorumResumesAlthoughOneOrdererMissedTheReplacementOfItsPeers() {
     startNetwork(4, Topology.Change.REPLACE_PEERS);
     stopOrderers(selectMachines(1));
     events.runFor(3_000);
@@ -382,9 +365,7 @@ class RestartScenarioTest extends ScriptedScenario {
     events.runFor(6_000);
     assertThat(selectMachines(2, 3, 4)).allMatch(machine -> machine.getEpoch() == 1);
     stopOrderers(selectMachines(2, 3, 4));
-    if (areRemovedPeersStopped) {
-      stopOwnPeers(1);
-    }
+    stopOwnPeers(1);
 
     startOrderers(1, 2, 3);
 
@@ -392,6 +373,7 @@ class RestartScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  @ExpectedFailure("a bare quorum waits if one of its orderers missed the addition of an own peer")
   void restartedQuorumResumesAlthoughTwoOrderersMissedTheAdditionOfAPeer() {
     restartQuorumAfterTwoOrderersMissedAddedPeers(List.of(3));
 
@@ -402,19 +384,6 @@ class RestartScenarioTest extends ScriptedScenario {
   @ExpectedFailure("a bare quorum waits if two of its orderers missed a change of their own peers")
   void restartedQuorumResumesAlthoughTwoOrderersEachMissedTheAdditionOfAnOwnPeer() {
     restartQuorumAfterTwoOrderersMissedAddedPeers(List.of(3, 6));
-
-    orderBlocks(1);
-  }
-
-  /** Orderer 5 is down throughout the catch-up of orderer 3, which holds its marker. */
-  @Test
-  void anotherQuorumResumesAfterAnOrdererMissedTheAdditionOfAnOwnPeer() {
-    restartQuorumAfterTwoOrderersMissedAddedPeers(List.of(3));
-    orderBlocks(1);
-    events.runFor(6_000);
-    stopOrderers(selectMachines(1, 2, 3, 4, 6));
-
-    startOrderers(1, 2, 3, 5, 6);
 
     orderBlocks(1);
   }

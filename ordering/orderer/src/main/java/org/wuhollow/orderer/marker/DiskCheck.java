@@ -22,18 +22,6 @@ record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalM
     return !isRefutedByOwnPeer() && change.isMissed(this::getAnswer);
   }
 
-  /** Returns whether a read quorum of own peers has answered, with or without a marker. */
-  boolean haveOwnPeersAnswered() {
-    return quorums.ownPeers().hasReadQuorum(answers::containsKey);
-  }
-
-  /** Like {@link #coversPeerMarkers}, but needs no answer of an own peer. */
-  boolean coversForeignMarkers() {
-    return !quorums.foreignPeers().peerIds().isEmpty()
-        && !isRefutedByOwnPeer()
-        && quorums.foreignPeers().hasReadQuorum(this::coversMarker);
-  }
-
   boolean coversPeerMarkers() {
     return quorums.hasHolders()
         && !isRefutedByOwnPeer()

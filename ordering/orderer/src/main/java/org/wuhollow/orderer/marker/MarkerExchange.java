@@ -1,10 +1,7 @@
 package org.wuhollow.orderer.marker;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.VoteMarkers;
@@ -26,9 +23,6 @@ public final class MarkerExchange {
   private final MarkerAuthenticator authenticator;
   private final MarkerReader reader;
   private final MarkerRegistry registry;
-
-  /** A cache, since each search can read all configurations. */
-  private final Map<Long, OwnPeerChange> ownPeerChangesByEpoch = new HashMap<>();
 
   /** The state of the first plugin of this process. */
   private @Nullable VoteMarker startState;
@@ -87,25 +81,7 @@ public final class MarkerExchange {
               earlier.getEpoch() > state.getEpoch()
                   ? countConfirmedEpochs(state)
                   : Math.min(countConfirmedEpochs(earlier), countConfirmedEpochs(state)));
-      registry.confirmMarkersInMissedEpoch(
-          configurations.getCurrent().getNumber(),
-          earlier ->
-              hasMissedOwnPeerChange()
-                  && passesCheck(earlier, DiskCheck::coversForeignMarkers)
-                  && passesCheck(state, DiskCheck::coversForeignMarkers));
     }
-  }
-
-  /**
-   * Returns whether the holders show that no earlier process voted in the current epoch, although
-   * new own peers have no marker and removed ones need not answer.
-   */
-  private boolean hasMissedOwnPeerChange() {
-    OwnPeerChange change = findOwnPeerChange();
-    return change.epoch() > 0
-        && passesCheck(
-            VoteMarkers.create(configurations.getCurrent().getNumber(), 0, 0, 0),
-            check -> check.hasMissedChange(change) && check.haveOwnPeersAnswered());
   }
 
   /**
@@ -117,16 +93,10 @@ public final class MarkerExchange {
       return 0;
     }
     long epoch = state.getEpoch() + 1;
-    while (epoch <= catchUpEpoch && hasNoEarlierVote(epoch)) {
+    while (epoch <= catchUpEpoch && coversPeerMarkers(VoteMarkers.create(epoch, 0, 0, 0))) {
       epoch++;
     }
     return epoch > catchUpEpoch ? MarkerRegistry.ALL_EPOCHS : epoch;
-  }
-
-  /** Returns whether the holders show that no earlier process voted in {@code epoch}. */
-  private boolean hasNoEarlierVote(long epoch) {
-    return coversPeerMarkers(VoteMarkers.create(epoch, 0, 0, 0))
-        || (epoch == configurations.getCurrent().getNumber() && hasMissedOwnPeerChange());
   }
 
   /**
@@ -150,13 +120,8 @@ public final class MarkerExchange {
     return configurations.getCurrentNode(nodeId).getOrganizationId();
   }
 
-  OwnPeerChange findOwnPeerChange() {
-    NetworkConfiguration current = configurations.getCurrent();
-    return ownPeerChangesByEpoch.computeIfAbsent(
-        current.getNumber(),
-        _ ->
-            OwnPeerChange.findLastChange(
-                configurations, selfId, MarkerQuorums.of(current, selfId)));
+  OwnPeerChange findOwnPeerChange(MarkerQuorums quorums) {
+    return OwnPeerChange.findLastChange(configurations, selfId, quorums);
   }
 
   MarkerReader getReader() {
@@ -171,13 +136,8 @@ public final class MarkerExchange {
   }
 
   private boolean coversPeerMarkers(VoteMarker state) {
-    return passesCheck(state, DiskCheck::coversPeerMarkers);
-  }
-
-  /** Compares {@code state} with the markers at the holders of its epoch. */
-  private boolean passesCheck(VoteMarker state, Predicate<DiskCheck> condition) {
     NetworkConfiguration configuration = configurations.findConfiguration(state.getEpoch());
     return configuration != null
-        && condition.test(reader.checkDisk(MarkerQuorums.of(configuration, selfId), state));
+        && reader.checkDisk(MarkerQuorums.of(configuration, selfId), state).coversPeerMarkers();
   }
 }

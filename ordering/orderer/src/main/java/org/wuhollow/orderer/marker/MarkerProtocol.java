@@ -31,7 +31,7 @@ public final class MarkerProtocol implements DiskAttestor {
                     request,
                     response -> context.getScheduler().execute(() -> callback.accept(response)));
     quorums = MarkerQuorums.of(context.getConfiguration(), context.getSelfId());
-    ownPeerChange = exchange.findOwnPeerChange();
+    ownPeerChange = exchange.findOwnPeerChange(quorums);
     gate =
         new VoteGate(
             context,

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.VoteMarkers;
@@ -41,9 +40,6 @@ final class MarkerRegistry {
 
   /** Has a key for each orderer whose marker is not confirmed for all epochs. */
   private final Map<Integer, Long> confirmedEpochCounts = new HashMap<>();
-
-  /** One further epoch in which an unconfirmed marker counts, by orderer. It is not stored. */
-  private final Map<Integer, Long> missedEpochs = new HashMap<>();
 
   private final Map<Integer, VoteMarker> durableMarkers = new HashMap<>();
   private final Set<WaitingRequest> waitingRequests = new LinkedHashSet<>();
@@ -90,16 +86,6 @@ final class MarkerRegistry {
       } else if (epochCount > startState.getEpoch()) {
         putEntry(
             new Entry(entry.ordererId(), entry.marker(), VoteMarkers.create(epochCount, 0, 0, 0)));
-      }
-    }
-  }
-
-  /** Confirms, for {@code epoch} alone, each marker whose start state passes {@code isAccepted}. */
-  void confirmMarkersInMissedEpoch(long epoch, Predicate<VoteMarker> isAccepted) {
-    for (Entry entry : listUnconfirmedEntries()) {
-      VoteMarker startState = entry.startState();
-      if (startState != null && isAccepted.test(startState)) {
-        missedEpochs.put(entry.ordererId(), epoch);
       }
     }
   }
@@ -206,10 +192,6 @@ final class MarkerRegistry {
         SuspensionResponse.newBuilder().setNonce(nonce).setToken(token);
     if (marker != null) {
       response.setResponse(marker);
-      Long missedEpoch = missedEpochs.get(ordererId);
-      if (missedEpoch != null && marker.getIsUnconfirmed()) {
-        response.getResponseBuilder().setMissedEpoch(missedEpoch);
-      }
     }
     environment
         .sender()
