@@ -11,6 +11,7 @@ Models ran these on one busy machine of 32 cores. Each row holds for its commit 
 | fd187692 | That checker with 30 checks and more kinds of fault: four runs, 35,000 transactions | Two passed. In two, valid admin tokens got 403 for seconds after a key rotation. |
 | fd187692 | Upgrades with installed contracts, full disks and an absent archive; the demo from the archive | Passed, except for three bugs with old backups |
 | 7d32df56 | Upgrades of networks of 0.1.0 and 0.2.0 by the changelog | Passed |
+| 6a0727a1 | The checker with 11 more checks, among them policies, revocations and imports, and with partitions and wrong clocks: five runs | Four passed. One with two lying orderers failed through two errors of the checker. |
 
 ## Replaced checks
 

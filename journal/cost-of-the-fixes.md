@@ -68,5 +68,22 @@ The same method, with three runs each:
 
 The host was contended in the first run of 0.2.0. In the last pair, with equal waits, the idle p50 is 2 to 3 ms higher and a peer takes 3 µs more.
 
+The last changes on the main path are in 3022c84c. The same method, with three runs each:
+
+| Case | Figure | 0.2.0, 0e797012 | 3022c84c |
+|---|---|---|---|
+| 10 tx/s, `bft` | p50, ms | 40; 33; 27 | 40; 35; 39 |
+| | p99, ms | 352; 73; 60 | 210; 89; 78 |
+| 10 tx/s, `raft` | p50, ms | 41; 34; 27 | 38; 32; 35 |
+| | p99, ms | 140; 63; 59 | 85; 60; 59 |
+| About 62,000 tx/s, `bft` | Committed tx/s | 54,269; 62,010; 62,010 | 54,311; 62,010; 62,010 |
+| | p99 of admitted operations, ms | 1,183; 254; 173 | 779; 273; 513 |
+| | Peer CPU, µs per transaction | 35; 25; 22 | 36; 27; 32 |
+| All | Wall time with starts and audits, s | 99; 93; 93 | 112; 111; 112 |
+| | Wait of the virtual cores, s | 99; 6; 1 | 13; 4; 5 |
+
+In the second pair, with similar waits, the idle p50 of `bft` is 3 ms higher and a peer takes 2 µs more. In the worst pair, these are 11 ms and 10 µs.
+Both commits refused 12% of the operations in the first pair. The longer wall time was not examined; the audit now compares more.
+
 Not measured: the gateway, reports, installed contracts, rejections, a single orderer, and separate machines.
 Each `bug-*.md` states what its fix costs in availability, formats and protocols.

@@ -169,3 +169,4 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | `holdings` and `collateral` have another row order at another peer | No bug, by reading: below a peer's scan the order is by key, and a cursor keeps its order after a failover | `PageSourceTest.cursorContinuesAtAPeerWhoseIndexIsLater` |
 | `audit --write-summary` exits with 0 for a damaged peer | No wrong verdict: on real processes, the audit that read the summary failed and named the block | docs/audit.md |
 | `backup` keeps a damaged header of a sealed segment | Fixed | [bug-backup-keeps-damaged-segment-header](bug-backup-keeps-damaged-segment-header.md) |
+| A peer that has missed a revocation serves its older blocks | Impossible to fix while a peer answers reads without a quorum. It has no block from after the revocation. | [bug-denied-stream-reads-lagging-peer](bug-denied-stream-reads-lagging-peer.md) |

@@ -24,9 +24,10 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen: a deleted archive is not fetched again, since it looks like an offline one. A start with an empty `data/` fetched all blocks.
 - Seen once: a flipped version bit in a backup's last segment, or a damaged `backup-complete-1`, fails `backup` and `restore` without a usable remedy.
 - By reading: the audit calls the intact `genesis.approval` of a later member's backup damaged if that has no `updates.bin`.
+- Seen: a failed restore of a damaged old backup leaves an `updates.bin` with only the earlier updates, which the next restore keeps. The peer still became ready.
+- By reading: `restore` fails on a file system without locks, and a ready own peer that is cut off gives `doctor` an outdated configuration.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
-- A ready peer that has missed a revocation [serves its older blocks](bug-denied-stream-reads-lagging-peer.md) to a client that asks it first.
 - Seen twice, without a control: with one own peer paused, a query of an installed contract with a timeout of 3 s ended as 503. The SDK waits about that long before it asks the other peer.
 - By reading: after two calls of `requireBlockTime`, a rejection can quote another deadline than the one that fails first at its block time.
