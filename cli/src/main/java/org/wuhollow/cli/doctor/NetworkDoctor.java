@@ -142,7 +142,7 @@ public final class NetworkDoctor {
       text =
           "is open, but the TLS handshake failed (%s); another program has the port, or the node refuses this certificate";
     }
-    String cause = FailureText.listCauses(failure).toList().getLast().getMessage();
+    String cause = FailureText.describeFailure(FailureText.listCauses(failure).toList().getLast());
     return new Finding(
         Severity.ERROR,
         node.getName(),

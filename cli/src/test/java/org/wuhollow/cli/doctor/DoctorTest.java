@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +79,18 @@ final class DoctorTest {
         .filteredOn(finding -> finding.check().equals("settings"))
         .map(Finding::severity)
         .containsExactly(Severity.WARNING);
+  }
+
+  @Test
+  void pausedNodeIsReportedWithACause() throws IOException {
+    try (var _ = new ServerSocket(node.loadSettings().listenPort())) {
+      assertThat(
+              NetworkDoctor.checkNetwork(
+                  node.path(), List.of(), node.getCredentialFile(), Duration.ofSeconds(10)))
+          .filteredOn(finding -> finding.subject().equals("trader1-peer1"))
+          .isNotEmpty()
+          .noneMatch(finding -> finding.message().contains("(null)"));
+    }
   }
 
   @Test
