@@ -26,6 +26,8 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - By reading: the audit calls the intact `genesis.approval` of a later member's backup damaged if that has no `updates.bin`.
 - Seen: a failed restore of a damaged old backup leaves an `updates.bin` with only the earlier updates, which the next restore keeps. The peer still became ready.
 - By reading: `restore` fails on a file system without locks, and a ready own peer that is cut off gives `doctor` an outdated configuration.
+- Seen once in four rounds, and its log is lost: a peer whose snapshot contradicted a head was neither ready nor halted after 120 s, and then gave no status.
+- By reading: in the check of a snapshot, one height that needs a paused member uses the whole deadline, and two members that still run on a discarded chain could halt a healthy peer.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
