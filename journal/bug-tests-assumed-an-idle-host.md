@@ -5,10 +5,10 @@
 | Test | Cause | Fails with | Fix |
 |---|---|---|---|
 | `OrdererFaultTest.peerThatKnowsOfGivenUpBlocksHaltsAtTheirReplacement` | It assumed one block per operation. A slow client resubmits, so the discarded chain can be two blocks longer than the new one, and the peer never compares its known head | Four more blocks before the loss: no halt in 4 minutes | It commits up to the peer's `known_height`. With no resubmission, that is two operations, as before |
-| `HistoricalStateTest.readsIntegersAndRangesAtEveryHeightAsTheyWereThen` | A request is refused after 500 ms of real time, and the test did not repeat it | Stalls of 510 ms at the budget's check | It repeats a refused request up to five times, and asserts that the budget had passed |
+| `HistoricalStateTest.readsIntegersAndRangesAtEveryHeightAsTheyWereThen` | A request is refused after 500 ms of real time, and the test did not repeat it | Stalls of 510 ms at the budget's check | None. Repeating a refused request was undone, since a reviewing model found that less strict |
 | `PageSourceTest` | It allowed five refusals, also those after a budget of real time | Budgets divided by 33: 4 of 4 runs | None. Counting only the refusals within 500 ms was undone, since a reviewing model showed that it would hide a reduction that loses its progress |
 
-The first two passed with the same injection after their fixes; the limit of five repeats was added after that run. The product's behavior is unchanged.
+The first passes with the same injection after its fix. The product's behavior is unchanged.
 
 **Without result.** Tests of 18 classes with real threads ran 3 to 60 times, in up to seven JVMs on three cores, and none failed.
 The other report tests passed with budgets of 15 ms instead of 500 ms. Stalls at the rollback's check did not fail

@@ -63,7 +63,7 @@ final class HistoricalState implements StateReader {
       List<String> changedKeys) {}
 
   private static final int MAX_BLOCK_READS = 2_000;
-  static final long MAX_ROLLBACK_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MAX_ROLLBACK_NANOS = Duration.ofMillis(500).toNanos();
 
   private final LedgerSnapshot snapshot;
   private final ContractDefinition contract;

@@ -81,8 +81,7 @@ class HistoricalStateTest {
                 .addDelta("open/absent", 1);
         assertThat(ledger.commit(invalid)).containsOnly(ValidityFlag.DELTA_NOT_INTEGER);
         // Later rounds find the rollbacks of this one in the cache.
-        expectedByHeight.forEach(
-            (height, expected) -> assertRowsDespiteStalls(ledger, height, expected));
+        expectedByHeight.forEach((height, expected) -> assertRows(ledger, height, expected));
       }
     }
   }
@@ -114,22 +113,6 @@ class HistoricalStateTest {
       StateReader.Row row = readState(ledger, height, state -> state.get(KEY.getBytes(UTF_8)));
 
       assertThat(row).isNotNull();
-    }
-  }
-
-  /** A request may end without an answer only after its budget of real time. */
-  private void assertRowsDespiteStalls(TestLedger ledger, long height, List<String> expected) {
-    for (int attempt = 0; ; attempt++) {
-      long startNanos = System.nanoTime();
-      try {
-        assertRows(ledger, height, expected);
-        return;
-      } catch (IndexNotReadyException e) {
-        assertThat(System.nanoTime() - startNanos)
-            .as(e.getMessage())
-            .isGreaterThan(HistoricalState.MAX_ROLLBACK_NANOS);
-        assertThat(attempt).as(e.getMessage()).isLessThan(5);
-      }
     }
   }
 
