@@ -12,6 +12,9 @@ Models ran these on one busy machine of 32 cores. Each row holds for its commit 
 | fd187692 | Upgrades with installed contracts, full disks and an absent archive; the demo from the archive | Passed, except for three bugs with old backups |
 | 7d32df56 | Upgrades of networks of 0.1.0 and 0.2.0 by the changelog | Passed |
 | 6a0727a1 | The checker with 11 more checks, among them policies, revocations and imports, and with partitions and wrong clocks: five runs | Four passed. One with two lying orderers failed through two errors of the checker. |
+| 3022c84c | The 114 scripts | 113 passed, as did the replacement of the other. Two scripts for the detection of a fork no longer cause one, and so show little. |
+| e904bb37 | The checker's 41 checks: four runs, and two repeats | No lost data and no wrong answer. A `raft` run and a `bft` run with two liars passed. Two runs aborted at a load average of 229, where an update took 145 s. Repeated once with less load, one passed; the other failed one check, which took an import's timeouts for a rejection. |
+| e904bb37 | Upgrades of networks and backups of 0.1.0 and 0.2.0; the README's commands; the demo from the archive | Passed. The upgrade steps for loans, credits and pledges were not run. |
 
 ## Replaced checks
 

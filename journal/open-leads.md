@@ -6,6 +6,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 ## Ordering
 - Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
   [likely cause](bug-raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
+- Seen once, at a load average of 229: `bft` reached view 86 in five minutes. Its timeout for a silent leader has no backoff.
 - After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bug-orderer-trusts-too-few-signers.md).
 - The fixes against forged headers ran with lying orderers only in simulations.
 - A restarted bare quorum may [also wait](bug-holder-missed-own-peer-change.md) if only an intermediate
@@ -33,3 +34,4 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 ## Clients and contracts
 - Seen twice, without a control: with one own peer paused, a query of an installed contract with a timeout of 3 s ended as 503. The SDK waits about that long before it asks the other peer.
 - By reading: after two calls of `requireBlockTime`, a rejection can quote another deadline than the one that fails first at its block time.
+- Seen: an import whose look-ups time out exits with 1, as docs/csv.md states, although docs/cli.md lists timeouts under 3.
