@@ -109,4 +109,4 @@ A third reading followed the paths to readiness, and found none that ends below 
 
 `SynchronizerTest.peerIsNotReadyBelowABlockThatTheQuorumHasOnlyAccepted` scripts the third and fourth, and passed without a change.
 `rejoin-bft.pml` and `rejoin-raft.pml` cover what a complete rejoin means. Release 0.2.0 had a second way to a lower height, which is
-[fixed](bug-ready-below-confirmed-height.md).
+[fixed](bugs/ready-below-confirmed-height.md).

@@ -17,7 +17,7 @@ three times for each commit, alternately. Each cluster has 4 organizations with 
 
 No cost shows on these paths. Nor is this evidence of a gain: the host was more contended in two runs of 0.2.0.
 
-The later fixes add a second fsync to [each sync of a log](bug-damage-passes-as-torn-tail.md). The same method, with four runs each:
+The later fixes add a second fsync to [each sync of a log](bugs/damage-passes-as-torn-tail.md). The same method, with four runs each:
 
 | Case | Figure | 0.2.0, 0e797012 | e4965260 |
 |---|---|---|---|
@@ -33,8 +33,8 @@ The later fixes add a second fsync to [each sync of a log](bug-damage-passes-as-
 The idle p50 is higher in every pair: by 1 to 3 ms in two, and by 11 ms in the third. In the last run the host
 withheld the cores for 770 s, so that run says little about the code.
 
-A `bft` header then got [a quorum of signatures](bug-liars-of-a-later-set-sign-headers.md), and every peer
-[monitors the invariants](bug-forged-shortfall-shows-late.md). The same method, with four runs each:
+A `bft` header then got [a quorum of signatures](bugs/liars-of-a-later-set-sign-headers.md), and every peer
+[monitors the invariants](bugs/forged-shortfall-shows-late.md). The same method, with four runs each:
 
 | Case | Figure | 0.2.0, 0e797012 | 7d32df56 |
 |---|---|---|---|
@@ -51,7 +51,7 @@ A `bft` header then got [a quorum of signatures](bug-liars-of-a-later-set-sign-h
 In every pair, the idle p50 is higher, by 4 to 9 ms under `bft` and 2 to 6 ms under `raft`, and a peer takes 2 to 6 µs
 more per transaction. Each commit refused operations in one run. The changes were not measured one by one.
 
-The transport then changed [its allocator](bug-stalled-event-loops-exceed-the-budget.md), and `settle_trade` began to name its goods.
+The transport then changed [its allocator](bugs/stalled-event-loops-exceed-the-budget.md), and `settle_trade` began to name its goods.
 The same method, with three runs each:
 
 | Case | Figure | 0.2.0, 0e797012 | b1bc57aa |

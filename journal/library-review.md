@@ -65,7 +65,7 @@ One run each, on a loaded machine.
 | Failed creation of a segment | Reported with the next entry. | None. Tested. |
 | Sizes | A value has at most 1 MiB, within the entry and buffer limits that we set. | None. |
 
-Ratis ignores a failed truncation; see [bug-raft-failed-truncation.md](bug-raft-failed-truncation.md).
+Ratis ignores a failed truncation; see [bugs/raft-failed-truncation.md](bugs/raft-failed-truncation.md).
 
 ### A damaged `raft-meta`
 

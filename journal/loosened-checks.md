@@ -16,5 +16,5 @@ A second reviewer (a model) compared the fault tests and models with release 0.2
 |---|---|---|
 | A chaos run's first read finds each block at some peer. It had gained retries. | Nothing | Restored, beside the wait for every peer |
 | `restart-markers.pml` with 3 recorders and 4 readers | Nothing | Restored |
-| `RestartTest` with one vouch instead of two | Ordering does not resume. | Not restored: the cost of [bug-lying-marker-holders](bug-lying-marker-holders.md). The old counts allow a fork in the model. |
-| `WarmUpTest` with a single orderer and no running peer | The orderer waits for its marker peers, and creates no cache. | Not restored: the cost of [bug-restored-orderers-fork](bug-restored-orderers-fork.md). `OrdererNodeTest`, `OversizedFetchResponseTest` and `MembershipPartitionTest` also start marker peers now. |
+| `RestartTest` with one vouch instead of two | Ordering does not resume. | Not restored: the cost of [bug-lying-marker-holders](bugs/lying-marker-holders.md). The old counts allow a fork in the model. |
+| `WarmUpTest` with a single orderer and no running peer | The orderer waits for its marker peers, and creates no cache. | Not restored: the cost of [bug-restored-orderers-fork](bugs/restored-orderers-fork.md). `OrdererNodeTest`, `OversizedFetchResponseTest` and `MembershipPartitionTest` also start marker peers now. |

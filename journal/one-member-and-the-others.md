@@ -2,7 +2,7 @@
 
 A developer (a model) checked each remainder of [flooding lanes](flooding-lanes.md), [member budgets](member-budgets.md) and
 [endorsement cost](endorsement-cost.md) for a way to stop another member. That found
-[one](bug-large-transactions-evade-the-throttle.md). The rows below are arguments from the code, without new runs.
+[one](bugs/large-transactions-evade-the-throttle.md). The rows below are arguments from the code, without new runs.
 
 | Remainder | Verdict |
 |---|---|

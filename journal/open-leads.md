@@ -5,20 +5,20 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 
 ## Ordering
 - Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
-  [likely cause](bug-raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
+  [likely cause](bugs/raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
 - Seen once, at a load average of 229: `bft` reached view 86 in five minutes. Its timeout for a silent leader has no backoff.
-- After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bug-orderer-trusts-too-few-signers.md).
+- After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bugs/orderer-trusts-too-few-signers.md).
 - The fixes against forged headers ran with lying orderers only in simulations.
-- A restarted bare quorum may [also wait](bug-holder-missed-own-peer-change.md) if only an intermediate
+- A restarted bare quorum may [also wait](bugs/holder-missed-own-peer-change.md) if only an intermediate
   missed epoch had other foreign peers, or if a marker's owner is down throughout its holder's catch-up.
 - A provisional write confirms a marker only in memory, and an answer with `confirmed_epoch_count` 0 is not renewed after the first write to that holder.
-- `rejoin-epochs.pml` omits the case in which all orderers but not all peers answer, and [more](bug-marker-from-ended-epoch.md).
+- `rejoin-epochs.pml` omits the case in which all orderers but not all peers answer, and [more](bugs/marker-from-ended-epoch.md).
 
 ## Peers and tools
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
 - Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
-  No crash was seen: the JVM's limit is the heap's size, and a failed allocation of the transport [closes one connection](bug-direct-memory-hang.md).
-- The snapshot check makes [one call per pending height](bug-paused-sibling-stalls-snapshot-check.md), with the ledger closed. Its duration with many heads is not measured.
+  No crash was seen: the JVM's limit is the heap's size, and a failed allocation of the transport [closes one connection](bugs/direct-memory-hang.md).
+- The snapshot check makes [one call per pending height](bugs/paused-sibling-stalls-snapshot-check.md), with the ledger closed. Its duration with many heads is not measured.
 - `absent_blocks` may show falsely at a lagging peer whose delegate and probe targets lag too, which needs more than 64 peers. Without a
   delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
 - By reading: `backup` refuses a ready peer that lacks references, for example while it rebuilds a damaged run, and calls it "not ready".

@@ -25,4 +25,4 @@ its record being durable. Truncation has to remove the entries first, and sync t
 `FileChannel` was not usable: interrupting one reader closes the channel for the writer too. An
 `AsynchronousFileChannel` on the calling thread has positional access and ignores interrupts.
 
-The offset file is now synced too: see [bug-damage-passes-as-torn-tail](bug-damage-passes-as-torn-tail.md).
+The offset file is now synced too: see [bug-damage-passes-as-torn-tail](bugs/damage-passes-as-torn-tail.md).

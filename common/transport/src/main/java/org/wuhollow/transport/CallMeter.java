@@ -15,7 +15,7 @@ final class CallMeter extends ServerStreamTracer {
   /** A buffered fragment of any size keeps its whole decrypted TLS record in direct memory. */
   static final int TLS_RECORD_BYTES = 16 << 10;
 
-  /** Measured; see journal/bug-direct-memory-in-a-small-heap.md. */
+  /** Measured; see journal/bugs/direct-memory-in-a-small-heap.md. */
   private static final int BUFFER_BYTES_PER_BYTE = 2;
 
   private Budget.@Nullable Lease memory;
