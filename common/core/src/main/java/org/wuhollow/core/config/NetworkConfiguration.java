@@ -26,7 +26,7 @@ import org.wuhollow.protocol.SignedConfigurationUpdate;
 /** A validated configuration of one network, indexed for look-up. Immutable. */
 public final class NetworkConfiguration {
   public static final int GENESIS_FORMAT_VERSION = 1;
-  public static final int RULES_VERSION = 3;
+  public static final int RULES_VERSION = 4;
   public static final int MAX_ORDERERS = 64;
   public static final String RAFT = "raft";
   public static final String BFT = "bft";
