@@ -1,6 +1,7 @@
 package org.wuhollow.grain;
 
 import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.GrainKeys;
 
 /** Opens cash accounts, and records the money that enters and leaves a bank. */
@@ -25,10 +26,12 @@ final class CashOperations {
     int bankId = request.requireRole(Roles.BANK);
     request
         .state()
-        .addCash(
-            bankId,
-            arguments.getOrganizationId("owner"),
-            arguments.getIdentifier("account"),
+        .depositCash(
+            new Account(
+                bankId,
+                arguments.getOrganizationId("owner"),
+                arguments.getCurrency(),
+                arguments.getIdentifier("account")),
             arguments.getMoney("amount", 1));
   }
 
@@ -37,10 +40,12 @@ final class CashOperations {
     int ownerId = request.requireOwnerRole();
     request
         .state()
-        .subtractCash(
-            arguments.getOrganizationId("bank"),
-            ownerId,
-            arguments.getIdentifier("account"),
+        .withdrawCash(
+            new Account(
+                arguments.getOrganizationId("bank"),
+                ownerId,
+                arguments.getCurrency(),
+                arguments.getIdentifier("account")),
             arguments.getMoney("amount", 1));
   }
 }

@@ -3,6 +3,7 @@ package org.wuhollow.grain;
 import java.util.List;
 import java.util.function.Function;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.ConsentStatus;
 import org.wuhollow.grain.model.Correction;
@@ -107,7 +108,11 @@ final class CorrectionOperations {
     int ownerId = request.requireOwnerRole();
     int bankId = request.arguments().getOrganizationId("bank");
     Reversal reversal = closeReversal(request, bankId, ownerId, ConsentStatus.APPROVED);
-    request.state().subtractCash(bankId, ownerId, reversal.account(), reversal.amount());
+    request
+        .state()
+        .withdrawCash(
+            new Account(bankId, ownerId, reversal.amount().currency(), reversal.account()),
+            reversal.amount());
   }
 
   static void cancelReversal(Request request) {

@@ -12,6 +12,7 @@ import org.wuhollow.contract.DeltaRejection;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.StateEntry;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
@@ -235,13 +236,29 @@ final class GrainState implements OrganizationNames {
     }
   }
 
-  void addCash(int bankId, int ownerId, String account, Money amount) {
-    String key = GrainKeys.buildAccountKey(bankId, ownerId, amount.currency(), account);
+  /** Moves cash between two accounts of one bank and currency. */
+  void transferCash(Account debited, Account credited, Money amount) {
+    withdrawCash(debited, amount);
+    depositCash(credited, amount);
+  }
+
+  /** Records cash that enters the ledger. */
+  void depositCash(Account credited, Money amount) {
+    addCash(credited, amount);
+  }
+
+  /** Records cash that leaves the ledger. */
+  void withdrawCash(Account debited, Money amount) {
+    addCash(debited, new Money(amount.currency(), -amount.minorUnits()));
+  }
+
+  private void addCash(Account account, Money amount) {
     try {
-      context.add(key, amount.minorUnits(), 0, Long.MAX_VALUE);
+      context.add(account.buildKey(), amount.minorUnits(), 0, Long.MAX_VALUE);
     } catch (DeltaRejection rejection) {
       Long balance = rejection.getValueForMessage();
-      String description = describeAccount(bankId, ownerId, amount.currency(), account);
+      String description =
+          describeAccount(account.bankId(), account.ownerId(), account.currency(), account.name());
       if (balance == null) {
         throw new ContractRejection(description + " does not exist");
       }
@@ -253,10 +270,6 @@ final class GrainState implements OrganizationNames {
               + ", which cannot change by "
               + amount);
     }
-  }
-
-  void subtractCash(int bankId, int ownerId, String account, Money amount) {
-    addCash(bankId, ownerId, account, new Money(amount.currency(), -amount.minorUnits()));
   }
 
   /** Records no read: accounts are never deleted, and a read would conflict with every payment. */

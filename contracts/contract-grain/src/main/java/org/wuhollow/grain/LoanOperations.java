@@ -1,12 +1,8 @@
 package org.wuhollow.grain;
 
-import java.util.HexFormat;
 import java.util.List;
-import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
-import org.wuhollow.contract.DeltaRejection;
-import org.wuhollow.contract.IntegerValues;
-import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.LoanTerms;
@@ -19,7 +15,6 @@ import org.wuhollow.grain.model.TermsStatus;
  * the terms, so that the bank can neither repeat nor block one by rewriting its status record.
  */
 final class LoanOperations {
-  private static final int OVERFLOW_ACCOUNT_ID_BYTES = 8;
 
   /**
    * Limits repayments and amendments after the grace period, since each invalidates an enforcement.
@@ -106,8 +101,11 @@ final class LoanOperations {
         new LoanCollateral(state, id)
             .replaceReceipts(terms, List.of(), terms.collateral())
             .toOpen(loan.bankAccount()));
-    state.subtractCash(id.bankId(), id.bankId(), loan.bankAccount(), terms.principal());
-    state.addCash(id.bankId(), id.borrowerId(), terms.account(), terms.principal());
+    String currency = terms.principal().currency();
+    state.transferCash(
+        new Account(id.bankId(), id.bankId(), currency, loan.bankAccount()),
+        new Account(id.bankId(), id.borrowerId(), currency, terms.account()),
+        terms.principal());
   }
 
   static void repayLoan(Request request) {
@@ -162,8 +160,10 @@ final class LoanOperations {
   private static void payLoan(
       Request request, LoanId id, LoanTerms terms, String account, Money amount) {
     GrainState state = request.state();
-    state.subtractCash(id.bankId(), id.borrowerId(), account, amount);
-    creditBank(request, id.bankId(), terms.servicing().bankAccount(), amount);
+    state.transferCash(
+        new Account(id.bankId(), id.borrowerId(), amount.currency(), account),
+        new Account(id.bankId(), id.bankId(), amount.currency(), terms.servicing().bankAccount()),
+        amount);
     putTerms(request, id, terms.withRepayment(amount.minorUnits()));
     if (amount.equals(terms.computeOutstanding())) {
       var collateral = new LoanCollateral(state, id);
@@ -286,30 +286,6 @@ final class LoanOperations {
     }
     terms.collateral().forEach(collateral::getPledgedReceipt);
     return terms;
-  }
-
-  /**
-   * Opens another account if this one is full or gone, so that the bank cannot block a repayment.
-   */
-  private static void creditBank(Request request, int bankId, String account, Money amount) {
-    ContractContext context = request.context();
-    try {
-      context.add(
-          GrainKeys.buildAccountKey(bankId, bankId, amount.currency(), account),
-          amount.minorUnits(),
-          0,
-          Long.MAX_VALUE);
-    } catch (DeltaRejection _) {
-      String newAccount =
-          "repayment-"
-              + HexFormat.of().formatHex(context.getTransactionId(), 0, OVERFLOW_ACCOUNT_ID_BYTES);
-      request
-          .state()
-          .createRecord(
-              GrainKeys.buildAccountKey(bankId, bankId, amount.currency(), newAccount),
-              IntegerValues.encode(amount.minorUnits()),
-              () -> request.state().describeAccount(bankId, bankId, amount.currency(), newAccount));
-    }
   }
 
   private static ContractRejection rejectUsedRequest(GrainState state, LoanId id, LoanTerms terms) {

@@ -3,6 +3,7 @@ package org.wuhollow.grain;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.SnapshotKeys;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Money;
@@ -42,13 +43,18 @@ final class Payments {
     } else {
       requireUniqueAccountName(request, buyerId, account, offer);
     }
-    state.subtractCash(buyerBankId, buyerId, account, offer.price());
+    String currency = offer.price().currency();
+    var payer = new Account(buyerBankId, buyerId, currency, account);
     if (buyerBankId != offer.bankId()) {
       Correspondent correspondent = getCorrespondent(state, buyerBankId, offer);
-      state.addCash(buyerBankId, buyerBankId, correspondent.bankAccount(), offer.price());
-      state.subtractCash(offer.bankId(), buyerBankId, correspondent.account(), offer.price());
+      state.transferCash(
+          payer,
+          new Account(buyerBankId, buyerBankId, currency, correspondent.bankAccount()),
+          offer.price());
+      payer = new Account(offer.bankId(), buyerBankId, currency, correspondent.account());
     }
-    state.addCash(offer.bankId(), sellerId, offer.account(), offer.price());
+    state.transferCash(
+        payer, new Account(offer.bankId(), sellerId, currency, offer.account()), offer.price());
   }
 
   /** The seller chooses the offer's bank, which must not choose among the buyer's accounts. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.GrainKeys;
@@ -234,13 +235,7 @@ final class PresentationOperations {
       requireUniqueName(request, id, "refuse, so that the beneficiary can present again");
     }
     boolean isPaidByBank = request.arguments().isPresent("bank_account");
-    if (isPaidByBank) {
-      state.subtractCash(
-          id.bankId(),
-          id.bankId(),
-          request.arguments().getIdentifier("bank_account"),
-          terms.amount());
-    } else {
+    if (!isPaidByBank) {
       // The applicant did not endorse the presentation, so its peers cannot know that it was
       // timely.
       long deadlineMs =
@@ -253,10 +248,21 @@ final class PresentationOperations {
         throw new ContractRejection(
             id.describeMissingConfirmation(state) + "; until then, honor it from a bank_account");
       }
-      state.subtractCash(id.bankId(), id.applicantId(), terms.account(), terms.amount());
       request.context().put(id.buildTermsKey(), terms.withStatus(TermsStatus.PAID).encode());
     }
-    state.addCash(id.bankId(), id.beneficiaryId(), presentation.account(), terms.amount());
-    return isPaidByBank ? id.bankId() : id.applicantId();
+    String currency = terms.amount().currency();
+    Account payer =
+        isPaidByBank
+            ? new Account(
+                id.bankId(),
+                id.bankId(),
+                currency,
+                request.arguments().getIdentifier("bank_account"))
+            : new Account(id.bankId(), id.applicantId(), currency, terms.account());
+    state.transferCash(
+        payer,
+        new Account(id.bankId(), id.beneficiaryId(), currency, presentation.account()),
+        terms.amount());
+    return payer.ownerId();
   }
 }
