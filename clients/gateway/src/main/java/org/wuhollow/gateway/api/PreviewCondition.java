@@ -10,6 +10,7 @@ import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.Operation;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.TimeBounds;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
@@ -81,7 +82,8 @@ final class PreviewCondition implements AttemptListener {
             result.returnValue(),
             result.kind(),
             TimeBounds.UNBOUNDED,
-            result.membersVersion()));
+            result.membersVersion(),
+            ResultSecrets.NONE));
   }
 
   /** Omits absent keys, which can derive from the ID. One that appears later adds a read. */
@@ -112,7 +114,8 @@ final class PreviewCondition implements AttemptListener {
             ByteString.copyFromUtf8(call.toString()),
             result.kind(),
             TimeBounds.UNBOUNDED,
-            result.membersVersion()));
+            result.membersVersion(),
+            ResultSecrets.NONE));
   }
 
   private static String hashResult(TransactionResult result) {

@@ -59,6 +59,9 @@ public final class NetworkConfiguration {
   private final Map<String, ContractDefinition> contractsByName = new HashMap<>();
   private final @Nullable GuardRules[] guardRules = new GuardRules[CONTRACT_ID_COUNT];
 
+  /** By organization ID. Null until its first use, which parses all updates. */
+  private volatile @Nullable Map<Integer, List<ByteString>> lastEncryptionKeys;
+
   private NetworkConfiguration(
       Genesis genesis,
       ByteString genesisBytes,
@@ -216,6 +219,26 @@ public final class NetworkConfiguration {
         organizations.stream()
             .anyMatch(other -> other.getId() > id && other.getName().equals(name));
     return isTaken ? Integer.toString(id) : name;
+  }
+
+  /** Returns the public encryption keys of a present or former member, by key number. */
+  public List<ByteString> getEncryptionKeys(int organizationId) {
+    Organization member = findOrganization(organizationId);
+    if (member != null) {
+      return member.getEncryptionKeysList();
+    }
+    Map<Integer, List<ByteString>> keys = lastEncryptionKeys;
+    if (keys == null) {
+      keys =
+          streamAllOrganizations()
+              .collect(
+                  Collectors.toMap(
+                      Organization::getId,
+                      Organization::getEncryptionKeysList,
+                      (earlier, later) -> later));
+      lastEncryptionKeys = keys;
+    }
+    return keys.getOrDefault(organizationId, List.of());
   }
 
   /** Returns every definition of a present or former peer or orderer. */

@@ -22,7 +22,9 @@ public enum HashDomain {
   SESSION_SUBSET(0x13),
   DELEGATED_LEAF(0x14),
   REQUEST(0x15),
-  REFERENCE(0x16);
+  REFERENCE(0x16),
+  COMMITMENT(0x22),
+  SECRET_BODY(0x23);
 
   final byte code;
 

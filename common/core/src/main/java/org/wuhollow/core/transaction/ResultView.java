@@ -6,6 +6,7 @@ import static org.wuhollow.core.transaction.TransactionResult.NOT_AFTER_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NOT_BEFORE_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NO_TRAILER;
 import static org.wuhollow.core.transaction.TransactionResult.REJECTION_TRAILER;
+import static org.wuhollow.core.transaction.TransactionResult.SECRETS_BIT;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class ResultView {
 
   private ResultKind kind = ResultKind.EXECUTION;
   private TimeBounds timeBounds = TimeBounds.UNBOUNDED;
+  private ResultSecrets secrets = ResultSecrets.NONE;
 
   /** Null under rules version 1, which has no pointers. */
   private @Nullable ProposalFields argumentSource;
@@ -94,6 +96,10 @@ public final class ResultView {
     return timeBounds;
   }
 
+  public ResultSecrets secrets() {
+    return secrets;
+  }
+
   public int keyCount() {
     return keyCount;
   }
@@ -129,20 +135,28 @@ public final class ResultView {
     for (long i = 2L * eventCount + 1; i > 0; i--) {
       reader.skipRaw(reader.readInt());
     }
+    int optionBits =
+        (rulesVersion < 3 ? 0 : MEMBERS_VERSION_BIT)
+            | (rulesVersion < ResultSecrets.MIN_RULES_VERSION ? 0 : SECRETS_BIT);
     int trailer =
         rulesVersion == 1 || reader.getRemaining() == 0
             ? NO_TRAILER
-            : reader.readInt(
-                "trailer", 1, CANCELLATION_TRAILER | (rulesVersion == 2 ? 0 : MEMBERS_VERSION_BIT));
-    kind = decodeKind(trailer & ~MEMBERS_VERSION_BIT);
+            : reader.readInt("trailer", 1, CANCELLATION_TRAILER | optionBits);
+    kind = decodeKind(trailer & ~optionBits);
     timeBounds = decodeTimeBounds(trailer, reader);
     membersVersion =
         (trailer & MEMBERS_VERSION_BIT) == 0
             ? 0
             : reader.readInt("members_version", 1, Integer.MAX_VALUE);
+    secrets =
+        (trailer & SECRETS_BIT) == 0
+            ? ResultSecrets.NONE
+            : ResultSecrets.decode(reader, proposal, this);
     reader.requireEnd();
     if (kind != ResultKind.EXECUTION
-        && (eventCount > 0 || !isRecordWellFormed(proposal, rulesVersion))) {
+        && (eventCount > 0
+            || !secrets.payments().isEmpty()
+            || !isRecordWellFormed(proposal, rulesVersion))) {
       throw new MalformedDataException(
           "a result of kind " + kind + " has effects or does not fit its proposal");
     }
@@ -176,7 +190,8 @@ public final class ResultView {
         reader.readBytes(),
         kind,
         timeBounds,
-        membersVersion);
+        membersVersion,
+        secrets);
   }
 
   private void readKeys(ByteReader reader, int rulesVersion) {

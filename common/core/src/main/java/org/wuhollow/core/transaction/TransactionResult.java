@@ -24,15 +24,17 @@ public record TransactionResult(
     ByteString returnValue,
     ResultKind kind,
     TimeBounds timeBounds,
-    long membersVersion) {
+    long membersVersion,
+    ResultSecrets secrets) {
   static final int NO_TRAILER = 0;
   static final int NOT_BEFORE_BIT = 1;
   static final int NOT_AFTER_BIT = 2;
   static final int REJECTION_TRAILER = 4;
   static final int CANCELLATION_TRAILER = 8;
   static final int MEMBERS_VERSION_BIT = 16;
+  static final int SECRETS_BIT = 32;
 
-  /** Creates a result for the members of the genesis. */
+  /** Creates a result without secrets, for the members of the genesis. */
   public TransactionResult(
       int contractVersion,
       long identityVersion,
@@ -53,7 +55,8 @@ public record TransactionResult(
         returnValue,
         kind,
         timeBounds,
-        0);
+        0,
+        ResultSecrets.NONE);
   }
 
   /** Creates an execution without time bounds. */
@@ -120,7 +123,23 @@ public record TransactionResult(
             returnValue,
             kind,
             timeBounds,
-            version);
+            version,
+            secrets);
+  }
+
+  public TransactionResult withSecrets(ResultSecrets newSecrets) {
+    return new TransactionResult(
+        contractVersion,
+        identityVersion,
+        requiredOrganizations,
+        keys,
+        ranges,
+        events,
+        returnValue,
+        kind,
+        timeBounds,
+        membersVersion,
+        newSecrets);
   }
 
   /** Encodes every value in full. */
@@ -146,6 +165,7 @@ public record TransactionResult(
           case REFERENCE_CANCELLATION -> CANCELLATION_TRAILER;
         };
     trailer |= membersVersion == 0 ? 0 : MEMBERS_VERSION_BIT;
+    trailer |= secrets.isEmpty() ? 0 : SECRETS_BIT;
     if (trailer != NO_TRAILER) {
       writer.writeByte(trailer);
     }
@@ -157,6 +177,9 @@ public record TransactionResult(
     }
     if (membersVersion != 0) {
       writer.writeUvarint(membersVersion);
+    }
+    if (!secrets.isEmpty()) {
+      secrets.encode(writer);
     }
     return writer.toByteString();
   }

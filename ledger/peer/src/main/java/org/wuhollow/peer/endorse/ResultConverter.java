@@ -18,6 +18,7 @@ import org.wuhollow.core.transaction.RangeHasher;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ReadBounds;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TimeBounds;
 import org.wuhollow.core.transaction.TransactionResult;
@@ -68,7 +69,8 @@ final class ResultConverter {
         unsafeWrap(simulation.returnValue()),
         ResultKind.EXECUTION,
         convertTimeBounds(simulation),
-        configuration.getMembersVersion());
+        configuration.getMembersVersion(),
+        ResultSecrets.NONE);
   }
 
   /** Leaves out the keys that are neither read nor changed. */

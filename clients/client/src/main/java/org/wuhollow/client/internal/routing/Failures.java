@@ -11,7 +11,7 @@ public final class Failures {
 
   public static ErrorCode toErrorCode(Failure failure) {
     return switch (failure.getCode()) {
-      case REJECTED -> ErrorCode.REJECTED;
+      case FUNDS_UNAVAILABLE, REJECTED -> ErrorCode.REJECTED;
       case INVALID_REQUEST -> ErrorCode.INVALID_REQUEST;
       case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;
       case CONTRACT_FAILED -> ErrorCode.CONTRACT_FAILED;

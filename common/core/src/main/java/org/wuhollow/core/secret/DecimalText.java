@@ -1,0 +1,44 @@
+package org.wuhollow.core.secret;
+
+import com.google.protobuf.ByteString;
+import java.math.BigDecimal;
+
+/**
+ * The canonical text of an amount, which has no sign and no redundant zero or point. A client
+ * commits to it without knowing the scale, and a reader derives it from the units.
+ */
+final class DecimalText {
+  private static final int MAX_DECIMAL_BYTES = 64;
+
+  private DecimalText() {}
+
+  /** Returns any text other than a plain decimal unchanged. */
+  static ByteString canonicalizeText(ByteString text) {
+    int end = text.size();
+    if (end == 0 || end > MAX_DECIMAL_BYTES) {
+      return text;
+    }
+    int pointIndex = end;
+    for (int i = 0; i < end; i++) {
+      byte character = text.byteAt(i);
+      if (character == '.' && pointIndex == end && i > 0 && i < end - 1) {
+        pointIndex = i;
+      } else if (character < '0' || character > '9') {
+        return text;
+      }
+    }
+    int start = 0;
+    while (start < pointIndex - 1 && text.byteAt(start) == '0') {
+      start++;
+    }
+    while (end > pointIndex && (end - 1 == pointIndex || text.byteAt(end - 1) == '0')) {
+      end--;
+    }
+    return text.substring(start, end);
+  }
+
+  static ByteString formatUnits(long units, int scale) {
+    return canonicalizeText(
+        ByteString.copyFromUtf8(BigDecimal.valueOf(units, scale).toPlainString()));
+  }
+}

@@ -1,0 +1,64 @@
+package org.wuhollow.core.transaction;
+
+import java.util.List;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
+
+/**
+ * One amount that leaves some accounts and enters others.
+ *
+ * @param valueIndex the amount's index in {@link ResultSecrets#values}, or {@link #PUBLIC}
+ * @param publicUnits the amount if it is public, and otherwise 0
+ */
+public record Payment(int valueIndex, long publicUnits, List<Leg> legs) {
+  public static final int PUBLIC = -1;
+
+  /**
+   * One account of a payment.
+   *
+   * @param keyIndex an index of the key table: that of the account's {@linkplain AccountKeys debit
+   *     key} for a debit, and of its own key for a credit
+   */
+  public record Leg(int keyIndex, boolean isDebit) {}
+
+  public boolean isPublic() {
+    return valueIndex == PUBLIC;
+  }
+
+  static Payment decode(ByteReader reader, List<ResultSecrets.Value> values, ResultView result) {
+    int valueIndex = reader.readInt("value_index + 1", 0, values.size()) - 1;
+    if (valueIndex != PUBLIC && !values.get(valueIndex).secret().header().isAmount()) {
+      throw new MalformedDataException("value " + valueIndex + " of a payment is no amount");
+    }
+    long publicUnits = valueIndex == PUBLIC ? reader.readUvarint() : 0;
+    List<Leg> legs = reader.readList(input -> decodeLeg(input, result));
+    if (legs.isEmpty()) {
+      throw new MalformedDataException("a payment has no legs");
+    }
+    return new Payment(valueIndex, publicUnits, legs);
+  }
+
+  /** A leg's key must change, because only a change needs the endorsements of its guards. */
+  private static Leg decodeLeg(ByteReader reader, ResultView result) {
+    int code = reader.readInt("leg", 0, 2 * result.keyCount() - 1);
+    var leg = new Leg(code / 2, code % 2 == 1);
+    KeyView key = result.getKey(leg.keyIndex());
+    boolean isDebitKey =
+        AccountKeys.isDebitKey(result.bytes(), key.getKeyOffset(), key.getKeyLength());
+    if (isDebitKey != leg.isDebit() || !key.isChanged() || key.isDeleted()) {
+      throw new MalformedDataException(
+          "key " + leg.keyIndex() + " does not fit its leg of a payment");
+    }
+    return leg;
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeUvarint(valueIndex + 1L);
+    if (isPublic()) {
+      writer.writeUvarint(publicUnits);
+    }
+    writer.writeList(
+        legs, (leg, output) -> output.writeUvarint(2L * leg.keyIndex() + (leg.isDebit() ? 1 : 0)));
+  }
+}
