@@ -359,7 +359,7 @@ public final class GrainContract implements Contract, KeyPredictor {
               "destination_site"));
 
   private static final ContractDescriptor DESCRIPTOR =
-      new ContractDescriptor(NAME, 3, "AnyOf(3)", GUARD_RULES, FUNCTIONS);
+      new ContractDescriptor(NAME, 4, "AnyOf(3)", GUARD_RULES, FUNCTIONS);
 
   @Override
   public ContractDescriptor getDescriptor() {

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.testing.ContractHarness;
@@ -24,7 +25,7 @@ abstract class GrainTestBase {
   static final String GOODS = " quantity=280000 site=ames commodity=corn grade=2 unit=lb";
   static final String RECEIPT_KEY = GrainKeys.buildReceiptKey(1, 1);
 
-  final ContractHarness harness = new ContractHarness(new GrainContract());
+  final ContractHarness harness = new ContractHarness(createContract());
   final Caller elevator = harness.addOrganization("elevator", Roles.WAREHOUSE);
   final Caller seller = harness.addOrganization("seller", Roles.TRADER);
   final Caller buyer = harness.addOrganization("buyer", Roles.TRADER);
@@ -34,6 +35,10 @@ abstract class GrainTestBase {
   final Caller barge = harness.addOrganization("barge", Roles.SHIPPER);
 
   final MemoryReportSource reportSource = new MemoryReportSource(harness);
+
+  Contract createContract() {
+    return new GrainContract();
+  }
 
   @BeforeEach
   void createOpeningState() {

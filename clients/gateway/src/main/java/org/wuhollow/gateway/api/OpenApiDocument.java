@@ -9,6 +9,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Response;
@@ -30,10 +33,13 @@ final class OpenApiDocument {
   }
 
   static ObjectNode buildDocument(List<ContractDefinition> contracts) {
-    ObjectNode document = loadResource("/org/wuhollow/gateway/api/openapi.yaml");
+    ObjectNode document =
+        loadResource(OpenApiDocument.class, "/org/wuhollow/gateway/api/openapi.yaml");
     for (ContractDefinition contract : contracts) {
       ObjectNode annotations =
-          loadResource("/META-INF/wuhollow/api/" + contract.getName() + ".yaml");
+          loadResource(
+              findAnnotationSource(contract),
+              "/META-INF/wuhollow/api/" + contract.getName() + ".yaml");
       new ContractOperations(contract, annotations).addOperations(document);
     }
     for (JsonNode path : document.path("paths")) {
@@ -47,9 +53,19 @@ final class OpenApiDocument {
     return document;
   }
 
+  /** Returns a class whose loader has the annotations of the contract's version in force. */
+  private static Class<?> findAnnotationSource(ContractDefinition definition) {
+    for (Contract contract : ServiceLoader.load(Contract.class)) {
+      if (contract.getDescriptor().name().equals(definition.getName())) {
+        return ContractVersions.selectVersion(contract, definition.getVersion()).getClass();
+      }
+    }
+    return OpenApiDocument.class;
+  }
+
   /** Returns an empty object if the resource does not exist. */
-  private static ObjectNode loadResource(String name) {
-    try (InputStream input = OpenApiDocument.class.getResourceAsStream(name)) {
+  private static ObjectNode loadResource(Class<?> source, String name) {
+    try (InputStream input = source.getResourceAsStream(name)) {
       return input == null ? Json.createObject() : YAML.readValue(input, ObjectNode.class);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + name, e);

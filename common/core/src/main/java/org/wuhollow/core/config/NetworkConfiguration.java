@@ -27,6 +27,10 @@ import org.wuhollow.protocol.SignedConfigurationUpdate;
 public final class NetworkConfiguration {
   public static final int GENESIS_FORMAT_VERSION = 1;
   public static final int RULES_VERSION = 4;
+
+  /** That of the previous release. Blocks of earlier versions are validated, but not endorsed. */
+  public static final int PREVIOUS_RULES_VERSION = 3;
+
   public static final int MAX_ORDERERS = 64;
   public static final String RAFT = "raft";
   public static final String BFT = "bft";
@@ -323,6 +327,10 @@ public final class NetworkConfiguration {
     return getMessage().getRulesVersion();
   }
 
+  public boolean hasFeature(RulesFeature feature) {
+    return feature.isActiveUnder(getRulesVersion());
+  }
+
   public Genesis getGenesis() {
     return genesis;
   }
@@ -496,7 +504,9 @@ public final class NetworkConfiguration {
 
   /** Returns how many signatures a valid header has at least: f + 1 before rules version 3. */
   public int getMinHeaderSignatureCount() {
-    return message.getRulesVersion() >= 3 ? getHeaderQuorum() : getHeaderSignatureThreshold();
+    return hasFeature(RulesFeature.QUORUM_HEADERS)
+        ? getHeaderQuorum()
+        : getHeaderSignatureThreshold();
   }
 
   /** Returns the least number of orderers that includes a truthful one. */

@@ -11,14 +11,13 @@ import org.wuhollow.protocol.Suspension;
 
 /** The suspended members of one configuration. */
 final class Suspensions {
-  private static final int MIN_RULES_VERSION = 2;
 
   private final OrganizationSet suspendedIds;
   private final OrganizationSet blockedIds;
 
   Suspensions(Configuration configuration) {
     List<Suspension> entries =
-        configuration.getRulesVersion() < MIN_RULES_VERSION
+        !RulesFeature.SUSPENSIONS.isActiveUnder(configuration.getRulesVersion())
             ? List.of()
             : configuration.getSuspensionsList();
     Set<Integer> memberIds =

@@ -1,5 +1,7 @@
 package org.wuhollow.peer.contract;
 
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +10,7 @@ import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.KeyPredictor;
 import org.wuhollow.contract.spi.OrganizationDirectory;
@@ -16,10 +19,20 @@ import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.protocol.ContractDefinition;
 
-/** Runs the contracts that ship with the peer, inside its process. */
+/** Runs the contracts that ship with the peer, in the version in force, inside its process. */
 public final class BundledContracts implements ContractRuntime {
-  private final Map<String, ContractDescriptor> descriptorsByName = new HashMap<>();
-  private final Map<String, KeyPredictor> predictorsByName = new HashMap<>();
+
+  /** One version of a contract, which may build its descriptor anew for each call. */
+  private record Code(ContractDescriptor descriptor, @Nullable KeyPredictor predictor) {
+    Code(Contract contract) {
+      this(contract.getDescriptor(), contract instanceof KeyPredictor own ? own : null);
+    }
+  }
+
+  /** {@code previous} is loaded at its first use. */
+  private record Versions(Code current, Supplier<Code> previous) {}
+
+  private final Map<String, Versions> versionsByName = new HashMap<>();
 
   /** Adds the identity contract to {@code contracts}. */
   public BundledContracts(Iterable<Contract> contracts) {
@@ -39,12 +52,23 @@ public final class BundledContracts implements ContractRuntime {
       int functionId,
       List<? extends @Nullable String> arguments,
       OrganizationDirectory organizations) {
-    KeyPredictor predictor = predictorsByName.get(definition.getName());
+    Code code = findCode(definition);
+    KeyPredictor predictor = code == null ? null : code.predictor();
     return predictor == null
         ? null
         : predictor.predictKey(
             new Arguments(resolveFunction(definition, functionId).parameterNames(), arguments),
             organizations);
+  }
+
+  private @Nullable Code findCode(ContractDefinition definition) {
+    Versions versions = versionsByName.get(definition.getName());
+    if (versions == null) {
+      return null;
+    }
+    return definition.getVersion() < versions.current().descriptor().version()
+        ? versions.previous().get()
+        : versions.current();
   }
 
   private ContractFunction resolveFunction(ContractDefinition definition, int functionId) {
@@ -54,7 +78,8 @@ public final class BundledContracts implements ContractRuntime {
               + definition.getName()
               + " is installed, so its calls need a request of their own");
     }
-    ContractDescriptor descriptor = descriptorsByName.get(definition.getName());
+    Code code = findCode(definition);
+    ContractDescriptor descriptor = code == null ? null : code.descriptor();
     if (descriptor == null
         || descriptor.version() < definition.getVersion()
         || functionId >= descriptor.functions().size()) {
@@ -80,10 +105,13 @@ public final class BundledContracts implements ContractRuntime {
   }
 
   private void addContract(Contract contract) {
-    ContractDescriptor descriptor = contract.getDescriptor();
-    descriptorsByName.put(descriptor.name(), descriptor);
-    if (contract instanceof KeyPredictor predictor) {
-      predictorsByName.put(descriptor.name(), predictor);
-    }
+    var current = new Code(contract);
+    int previousVersion = current.descriptor().version() - 1;
+    versionsByName.put(
+        current.descriptor().name(),
+        new Versions(
+            current,
+            Suppliers.memoize(
+                () -> new Code(ContractVersions.selectVersion(contract, previousVersion)))));
   }
 }

@@ -75,13 +75,13 @@ public final class Endorser {
   public Decisions executeProposals(
       LedgerSnapshot snapshot, Requester requester, EndorseRequest request, long deadlineNanos) {
     int rulesVersion = snapshot.getConfiguration().getMessage().getRulesVersion();
-    if (rulesVersion != NetworkConfiguration.RULES_VERSION) {
+    if (rulesVersion < NetworkConfiguration.PREVIOUS_RULES_VERSION) {
       throw new RequestFailure(
           Failure.Code.UNAVAILABLE,
           "the network has rules_version "
               + rulesVersion
-              + ", and this release endorses only under "
-              + NetworkConfiguration.RULES_VERSION
+              + ", and this release endorses only from version "
+              + NetworkConfiguration.PREVIOUS_RULES_VERSION
               + "; the members must approve the upgrade (see CHANGELOG.md)");
     }
     return new Execution(snapshot, requester, request).decideProposals(deadlineNanos);

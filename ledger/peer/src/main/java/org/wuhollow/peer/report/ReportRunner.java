@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +28,7 @@ import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.report.Report;
 import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.Simulation;
@@ -125,7 +127,7 @@ final class ReportRunner implements AutoCloseable {
             .orElse(new Organization(organizationId, "", Set.of()));
     ContractDefinition definition = resolveDefinition(snapshot, call);
     Contract contract = resolveContract(snapshot, definition);
-    ContractIndexes indexes = getIndexes(definition, contract);
+    ContractIndexes indexes = getIndexes(definition);
     var target =
         new InterruptedReports.Target(
             call, cursor.height(), request.getCursor(), request.getRowLimit());
@@ -178,10 +180,9 @@ final class ReportRunner implements AutoCloseable {
     if (monitoredConfigurationNumber != configuration.getNumber()) {
       monitoredConfigurationNumber = configuration.getNumber();
       for (ContractDefinition definition : configuration.getContracts()) {
-        findContract(configuration, definition.getId())
+        findCurrentContract(configuration, definition.getId())
             .filter(contract -> !contract.getIndexer().getInvariantKeyPrefixes().isEmpty())
-            .ifPresent(
-                contract -> monitors.add(getIndexes(definition, contract).getInvariantMonitor()));
+            .ifPresent(_ -> monitors.add(getIndexes(definition).getInvariantMonitor()));
       }
     }
     boolean hasMoreBlocks = false;
@@ -196,7 +197,12 @@ final class ReportRunner implements AutoCloseable {
     monitors.forEach(InvariantMonitor::storeHeights);
   }
 
-  private ContractIndexes getIndexes(ContractDefinition definition, Contract contract) {
+  /**
+   * This release's indexer also serves the previous version's reports. Otherwise all peers would
+   * rebuild their indexes at the same time, at the activation.
+   */
+  private ContractIndexes getIndexes(ContractDefinition definition) {
+    Contract contract = Objects.requireNonNull(contractsByName.get(definition.getName()));
     return indexesByContractId.computeIfAbsent(
         definition.getId(),
         id ->
@@ -360,11 +366,26 @@ final class ReportRunner implements AutoCloseable {
   }
 
   /**
+   * Returns the version in force of a bundled contract, so that peers of two releases attest equal
+   * answers. An installed JAR numbers its versions independently, so the rules version decides.
+   */
+  Optional<Contract> findContract(NetworkConfiguration configuration, int contractId) {
+    ContractDefinition definition = configuration.findContract(contractId);
+    int version =
+        definition == null || configuration.getRulesVersion() < NetworkConfiguration.RULES_VERSION
+            ? 0
+            : definition.getVersion();
+    return findCurrentContract(configuration, contractId)
+        .map(contract -> ContractVersions.selectVersion(contract, version));
+  }
+
+  /**
    * Returns the bundled contract of which {@code contractId} is any version, an installed one
    * included. Its first definition decides, because a later JAR and a later release can append
    * different functions.
    */
-  Optional<Contract> findContract(NetworkConfiguration configuration, int contractId) {
+  private Optional<Contract> findCurrentContract(
+      NetworkConfiguration configuration, int contractId) {
     return Stream.concat(
             Stream.of(configuration.getGenesis().getConfiguration()),
             configuration.listUpdates().stream()

@@ -1,0 +1,28 @@
+package org.wuhollow.core.config;
+
+/**
+ * What each rules version introduces. A node uses a feature only once the configuration has that
+ * version, since nodes of the previous release can be running until then. docs/upgrade.md lists
+ * those of the newest version.
+ */
+public enum RulesFeature {
+  SUSPENSIONS(2),
+
+  /** A header is valid only with the signatures of a quorum, not with f + 1. */
+  QUORUM_HEADERS(3);
+
+  private final int rulesVersion;
+
+  RulesFeature(int rulesVersion) {
+    this.rulesVersion = rulesVersion;
+  }
+
+  /** Returns the first version that has the feature. */
+  public int getRulesVersion() {
+    return rulesVersion;
+  }
+
+  public boolean isActiveUnder(int activeRulesVersion) {
+    return activeRulesVersion >= rulesVersion;
+  }
+}

@@ -1,0 +1,109 @@
+package org.wuhollow.grain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.contract.spi.ContractVersions;
+
+/** The previous release's JAR runs on this contract API, with this release's indexer. */
+class PreviousReleaseTest extends GrainTestBase {
+  private static final Contract CURRENT = new GrainContract();
+  private static final int PREVIOUS_VERSION = CURRENT.getDescriptor().version() - 1;
+  private static final Contract PREVIOUS =
+      ContractVersions.selectVersion(CURRENT, PREVIOUS_VERSION);
+
+  @Override
+  Contract createContract() {
+    return PREVIOUS;
+  }
+
+  @BeforeEach
+  void createRecords() {
+    issueReceipt(2, "corn", "5000bu");
+    issueReceipt(3, "wheat", "600");
+    invoke(
+        seller,
+        "request_loan bank=bank loan=L1 principal=100 account=main receipts=elevator/2 maturity=2030-06-01T00:00:00Z");
+    invoke(bank, "open_loan borrower=seller bank_account=main loan=L1");
+    invoke(seller, "offer_trade buyer=buyer price=10 bank=bank account=main" + RECEIPT);
+    invoke(
+        seller,
+        "ship_lot destination=port destination_site=gulf shipper=barge shipment=B1 warehouse=elevator serial=3");
+    invoke(barge, "accept_shipment shipment=B1");
+  }
+
+  @Test
+  void versionInForceSelectsTheContract() {
+    assertThat(PREVIOUS.getDescriptor().version()).isEqualTo(PREVIOUS_VERSION);
+    assertThat(ContractVersions.selectVersion(CURRENT, 1)).isSameAs(PREVIOUS);
+    assertThat(ContractVersions.selectVersion(CURRENT, PREVIOUS_VERSION + 1)).isSameAs(CURRENT);
+  }
+
+  @Test
+  void tenderAndReportsWork() {
+    assertThat(invoke(seller, "tender_repayment bank=bank loan=L1")).containsExactly("seller");
+    assertThat(runReport(seller, "accounts")).contains(formatFields("balance=100.00"));
+    assertThat(runReport(buyer, "offers")).contains(formatFields("price=10.00"));
+    assertThat(runReport(bank, "collateral")).contains(formatFields("serial=2"));
+  }
+
+  @Test
+  void currentVersionOnlyAppends() {
+    ContractDescriptor previous = PREVIOUS.getDescriptor();
+    ContractDescriptor current = CURRENT.getDescriptor();
+    assertThat(current.guardRules().subList(0, previous.guardRules().size()))
+        .isEqualTo(previous.guardRules());
+    for (int index = 0; index < previous.functions().size(); index++) {
+      ContractFunction expected = previous.functions().get(index);
+      ContractFunction actual = current.functions().get(index);
+      assertThat(actual.name()).isEqualTo(expected.name());
+      assertThat(actual.isQuery()).isEqualTo(expected.isQuery());
+      assertThat(actual.parameterNames())
+          .startsWith(expected.parameterNames().toArray(String[]::new));
+    }
+  }
+
+  @Test
+  void currentIndexerKeepsAllPostingsOfEarlierRecords() {
+    List<String> expected = listPostings(PREVIOUS.getIndexer());
+    assertThat(expected).isNotEmpty();
+    assertThat(listPostings(CURRENT.getIndexer())).containsAll(expected);
+  }
+
+  @Test
+  void currentFormatterDecodesAllEarlierRecords() {
+    assertThat(harness.listEntries())
+        .filteredOn(entry -> isDecodedBy(PREVIOUS, entry))
+        .isNotEmpty()
+        .allMatch(entry -> isDecodedBy(CURRENT, entry));
+  }
+
+  private static boolean isDecodedBy(Contract contract, StateEntry entry) {
+    return contract
+        .getRecordFormatter()
+        .formatValue(entry.key(), entry.value(), Integer::toString)
+        .isPresent();
+  }
+
+  private List<String> listPostings(Indexer indexer) {
+    List<String> postings = new ArrayList<>();
+    for (StateEntry entry : harness.listEntries()) {
+      String key = entry.key();
+      if (indexer.getTermKeyPrefixes().stream().anyMatch(key::startsWith)) {
+        indexer.addTerms(key, entry.value(), term -> postings.add(key + " " + term));
+      }
+      if (indexer.getInvariantKeyPrefixes().stream().anyMatch(key::startsWith)) {
+        indexer.addInvariants(entry, (name, amount) -> postings.add(key + " " + name + amount));
+      }
+    }
+    return postings;
+  }
+}
