@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
-      <artifactId>wuhollow-peer</artifactId>
+      <artifactId>wuhollow-peer-endorsement</artifactId>
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>

@@ -9,23 +9,21 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>wuhollow-peer</artifactId>
-  <description>Endorsement, validation, commit and queries</description>
+  <description>The peer process, which assembles the peer modules</description>
   <dependencies>
     <dependency>
-      <groupId>com.google.guava</groupId>
-      <artifactId>guava</artifactId>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-peer-reports</artifactId>
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
-      <artifactId>wuhollow-node</artifactId>
+      <artifactId>wuhollow-peer-sync</artifactId>
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
-      <artifactId>wuhollow-contract-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.wuhollow</groupId>
-      <artifactId>wuhollow-state-store</artifactId>
+      <artifactId>wuhollow-peer-commit</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>

@@ -52,6 +52,28 @@ class LayeringTest {
         .check(CLASSES);
   }
 
+  /** Maven orders the peer's modules. These are the boundaries that it would let code cross. */
+  @ParameterizedTest
+  @CsvSource({
+    "validate, commit",
+    "commit, snapshot",
+    "index, commit",
+    "contract, ledger",
+    "endorse, commit",
+    "endorse, session",
+    "report, session",
+    "sync, recovery"
+  })
+  void peerPackageDoesNotUse(String peerPackage, String forbiddenPackage) {
+    noClasses()
+        .that()
+        .resideInAPackage("org.wuhollow.peer." + peerPackage + "..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.wuhollow.peer." + forbiddenPackage + "..")
+        .check(CLASSES);
+  }
+
   @Test
   void packagesHaveNoCycles() {
     slices()
