@@ -47,7 +47,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
       return report.hasResponded() ? report.details().toString() : "does not respond";
     }
     return ((report.leader() ? "leader " : "")
-            + report.details().path("certificate_warning").asText())
+            + report.details().path("certificate_warning").asText()
+            + " "
+            + report.details().path("encryption_key_warning").asText())
         .strip();
   }
 }

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.governance.EncryptionKeys;
 import org.wuhollow.governance.KeyRotation;
 import org.wuhollow.governance.Member;
 import org.wuhollow.governance.NetworkInstaller;
@@ -139,6 +140,46 @@ final class MemberCommand {
     output.printResult(
         Map.of("renewed", files.stream().map(Path::toString).toList()),
         files.stream().map(file -> "Renewed " + file).collect(Collectors.joining("\n")));
+  }
+
+  @Command(
+      name = "backup-keys",
+      description =
+          "Copies the private encryption keys, without which the organization's amounts are lost.")
+  void backUpKeys(
+      @Mixin ClientOptions clientOptions,
+      @Option(
+              names = "--to",
+              required = true,
+              paramLabel = "B",
+              description = "Directory of the backup. Keys that it already holds stay.")
+          Path backup,
+      @Mixin Output output)
+      throws IOException {
+    printKeyEffects(output, new EncryptionKeys(clientOptions.loadMember()).backUpKeys(backup));
+  }
+
+  @Command(
+      name = "restore-keys",
+      description =
+          "Adds encryption keys to the organization's directory and to the peers in it. Needs no network and no restart.")
+  void restoreKeys(
+      @Mixin ClientOptions clientOptions,
+      @Option(
+              names = "--from",
+              required = true,
+              paramLabel = "B",
+              description = "A key backup, or the directory of one of its peers.")
+          Path backup,
+      @Mixin Output output)
+      throws IOException {
+    printKeyEffects(output, new EncryptionKeys(clientOptions.loadMember()).restoreKeys(backup));
+  }
+
+  private static void printKeyEffects(Output output, List<String> effects) throws IOException {
+    output.printResult(
+        Map.of("effects", effects),
+        effects.isEmpty() ? "All keys were already there" : String.join("\n", effects));
   }
 
   private static void printEffects(

@@ -34,6 +34,10 @@ final class ProposalOptions {
       description = "Add this change to the proposal in F, and discard its approvals.")
   private boolean isAmendment;
 
+  void printProgress(String text) {
+    output.printProgress(text);
+  }
+
   void proposeChange(Change change) throws IOException, InterruptedException {
     Member member = clientOptions.loadMember();
     if (!isAmendment && Files.exists(file)) {

@@ -18,6 +18,7 @@ import org.wuhollow.peer.contract.ContractProcess;
 import org.wuhollow.peer.contract.ContractStore;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.transport.EncryptionKeyFiles;
 import org.wuhollow.transport.TlsCredential;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -157,15 +158,31 @@ final class ProposeCommand {
               names = "--tls-root",
               description = "Add a TLS root. The old one stays until retire-tls-roots.")
           boolean isRootRotated,
+      @Option(
+              names = "--encryption",
+              description =
+                  "Add the first or a further encryption key. Earlier ones stay, for earlier values.")
+          boolean isEncryptionRotated,
       @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
-    if (!isAdminRotated && !isRecoveryRotated && !isRootRotated) {
-      throw new UsageException("rotate-keys needs --admin, --recovery or --tls-root");
+    if (!isAdminRotated && !isRecoveryRotated && !isRootRotated && !isEncryptionRotated) {
+      throw new UsageException("rotate-keys needs --admin, --recovery, --tls-root or --encryption");
     }
     options.proposeChange(
         (draft, proposer) -> {
           var rotation = new KeyRotation(proposer);
           Organization.Builder entry = draft.getOrganization(proposer.getName());
+          if (isEncryptionRotated) {
+            draft.requireEncryptionRules();
+            draft.addEncryptionKey(proposer.getName(), rotation.prepareEncryptionKey());
+            options.printProgress(
+                "Wrote a key to %s; before you submit, copy it to each peer on another host, and run 'wuhollow member backup-keys'"
+                    .formatted(
+                        proposer
+                            .organization()
+                            .getPath()
+                            .resolve(EncryptionKeyFiles.SUBDIRECTORY)));
+          }
           if (isAdminRotated) {
             entry.clearAdminKeys().addAdminKeys(rotation.prepareAdminKey());
           }

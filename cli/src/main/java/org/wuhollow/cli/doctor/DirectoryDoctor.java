@@ -11,12 +11,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.cli.doctor.Finding.Severity;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.node.EncryptionKeyStore;
 import org.wuhollow.node.FailureText;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeSettings;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.transport.EncryptionKeyFiles;
 import org.wuhollow.transport.TlsCredential;
 
 /** Checks files, whether or not their node runs. */
@@ -38,10 +41,40 @@ public final class DirectoryDoctor {
       findings.add(
           new Finding(Severity.OK, subject, "genesis", "network " + configuration.getNetworkId()));
       findings.add(runCheck(subject, "settings", () -> checkSettings(directory, configuration)));
+      NodeDefinition peer = findPeer(directory, configuration);
+      if (peer != null) {
+        findings.add(
+            runCheck(
+                subject,
+                "encryption",
+                () -> checkEncryptionKeys(directory, configuration, peer.getOrganizationId())));
+      }
     } catch (IOException e) {
       findings.add(new Finding(Severity.ERROR, subject, "genesis", FailureText.describeFailure(e)));
     }
     return findings;
+  }
+
+  private static @Nullable NodeDefinition findPeer(
+      NodeDirectory directory, NetworkConfiguration configuration) {
+    try {
+      return configuration.findPeer(directory.loadSettings().nodeId());
+    } catch (IOException | IllegalArgumentException e) {
+      // The check of the settings reports it.
+      return null;
+    }
+  }
+
+  private static Finding checkEncryptionKeys(
+      NodeDirectory directory, NetworkConfiguration configuration, int organizationId)
+      throws IOException {
+    String subject = directory.path().toString();
+    List<Integer> numbers =
+        EncryptionKeyFiles.listMissingKeyNumbers(directory.path(), configuration, organizationId);
+    return numbers.isEmpty()
+        ? new Finding(Severity.OK, subject, "encryption", "the peer has all listed keys")
+        : new Finding(
+            Severity.ERROR, subject, "encryption", EncryptionKeyStore.describeMissingKeys(numbers));
   }
 
   public static Finding checkCredential(String subject, Path file) {

@@ -9,7 +9,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.core.config.EncryptionRules;
 import org.wuhollow.core.config.PolicyText;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.peer.contract.ContractDefinitions;
 import org.wuhollow.protocol.Configuration;
@@ -41,8 +43,26 @@ public final class ConfigurationDraft {
 
   public void addOrganization(MemberBundle bundle) {
     int id = builder.getNextOrganizationId();
-    builder.addOrganizations(bundle.toOrganization(id)).setNextOrganizationId(id + 1);
+    builder.addOrganizations(createEntry(bundle, id)).setNextOrganizationId(id + 1);
     bundle.nodes().forEach(node -> addNode(bundle.name(), node));
+  }
+
+  private Organization createEntry(MemberBundle bundle, int id) {
+    Organization entry = bundle.toOrganization(id);
+    return EncryptionRules.areActive(builder)
+        ? entry
+        : entry.toBuilder().clearEncryptionKeys().build();
+  }
+
+  /** Lists the key under which values are encrypted for the organization from now on. */
+  public void addEncryptionKey(String name, ByteString publicKey) {
+    requireEncryptionRules();
+    getOrganization(name).addEncryptionKeys(publicKey);
+  }
+
+  /** Throws unless the draft can list encryption keys. */
+  public void requireEncryptionRules() {
+    requireRulesVersion(RulesFeature.SECRETS.getRulesVersion());
   }
 
   /** Also removes its nodes. */
@@ -90,11 +110,15 @@ public final class ConfigurationDraft {
     }
   }
 
-  /** Replaces all keys of the bundle's organization, and keeps its roles and nodes. */
+  /**
+   * Replaces the keys of the bundle's organization. It keeps its roles, its nodes, and its earlier
+   * encryption keys.
+   */
   public void replaceKeys(MemberBundle bundle) {
-    Organization replacement = bundle.toOrganization(0);
+    Organization replacement = createEntry(bundle, 0);
     getOrganization(bundle.name())
         .setRecoveryKey(replacement.getRecoveryKey())
+        .addAllEncryptionKeys(replacement.getEncryptionKeysList())
         .clearAdminKeys()
         .addAllAdminKeys(replacement.getAdminKeysList())
         .clearTlsRoots()

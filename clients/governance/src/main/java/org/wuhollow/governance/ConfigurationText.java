@@ -152,6 +152,11 @@ public final class ConfigurationText {
     organization
         .getRevokedTlsKeysList()
         .forEach(hash -> putValue(prefix + " tls_key " + formatBytes(hash), "revoked"));
+    for (int number = 0; number < organization.getEncryptionKeysCount(); number++) {
+      putValue(
+          prefix + " encryption_key " + number,
+          formatBytes(organization.getEncryptionKeys(number)));
+    }
     putValue(prefix + " recovery_key", formatBytes(organization.getRecoveryKey()));
     putValue(
         prefix + " tls_roots",
@@ -196,8 +201,24 @@ public final class ConfigurationText {
       FunctionDefinition function = contract.getFunctions(index);
       putValue(
           prefix + (function.getIsQuery() ? " query " : " function ") + function.getName(),
-          "ID " + index + ", parameters " + function.getParameterNamesList());
+          "ID "
+              + index
+              + ", parameters "
+              + function.getParameterNamesList()
+              + formatSecretParameters(function));
     }
+  }
+
+  private static String formatSecretParameters(FunctionDefinition function) {
+    List<String> names =
+        function.getSecretParametersList().stream()
+            .map(
+                index ->
+                    index >= 0 && index < function.getParameterNamesCount()
+                        ? function.getParameterNames(index)
+                        : "#" + index)
+            .toList();
+    return names.isEmpty() ? "" : ", secret " + names;
   }
 
   private String formatPolicy(Policy policy) {

@@ -17,6 +17,7 @@ import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.CertificateAuthority;
+import org.wuhollow.transport.EncryptionKeyFiles;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.PemFiles;
 import org.wuhollow.transport.PublicFiles;
@@ -46,6 +47,16 @@ public final class KeyRotation {
 
   public ByteString prepareRecoveryKey() throws IOException {
     return prepareSigningKey(OrganizationDirectory.RECOVERY_KEY_FILE);
+  }
+
+  /**
+   * Unlike the other keys, this one goes to the peers at once: they need it for the first block
+   * after the update that lists it.
+   */
+  public ByteString prepareEncryptionKey() throws IOException {
+    ByteString publicKey = EncryptionKeyFiles.generateKey(member.getPath());
+    new EncryptionKeys(member).distributeKeys(UpdatesFile.readConfiguration(member.getPath()));
+    return publicKey;
   }
 
   public ByteString prepareTlsRoot() throws IOException {

@@ -29,6 +29,7 @@ import org.wuhollow.protocol.Organization;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.CertificateAuthority;
+import org.wuhollow.transport.EncryptionKeyFiles;
 import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.SigningKeyFiles;
@@ -95,6 +96,7 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
 
   private MemberBundle createBundle(List<String> roles, List<NodeRequest> requests)
       throws IOException {
+    ByteString encryptionKey = EncryptionKeyFiles.generateKey(getPath());
     List<MemberBundle.Node> created = new ArrayList<>();
     for (NodeRequest request : requests) {
       created.add(createPendingNode(request));
@@ -105,6 +107,7 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
         roles,
         MemberBundle.formatKey(organization.loadAdminKey()),
         MemberBundle.formatKey(organization.loadRecoveryKey()),
+        ConfigurationText.formatBytes(encryptionKey),
         Base64.getEncoder()
             .encodeToString(organization.loadCertificateAuthority().root().encodeCertificate()),
         created);

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import org.wuhollow.transport.PublicFiles;
 /**
  * The public file in which an organization describes itself. Keys are hexadecimal.
  *
+ * @param encryptionKey empty in a bundle of format version 1
  * @param tlsRoot a DER certificate in Base64
  */
 public record MemberBundle(
@@ -34,9 +36,10 @@ public record MemberBundle(
     List<String> roles,
     String adminKey,
     String recoveryKey,
+    String encryptionKey,
     String tlsRoot,
     List<Node> nodes) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final String FILE_SUFFIX = ".member.json";
 
   /** A node that has no ID yet. */
@@ -65,8 +68,12 @@ public record MemberBundle(
   public static MemberBundle read(Path file) throws IOException {
     try {
       JsonNode document = JSON.readTree(Files.readAllBytes(file));
-      if (document.path("format_version").asInt() != FORMAT_VERSION) {
-        throw new IOException(file + " is not a member bundle of format_version " + FORMAT_VERSION);
+      int version = document.path("format_version").asInt();
+      if (version == 1) {
+        ((ObjectNode) document).put("encryption_key", "");
+      } else if (version != FORMAT_VERSION) {
+        throw new IOException(
+            file + " is not a member bundle of format_version 1 or " + FORMAT_VERSION);
       }
       MemberBundle bundle = JSON.treeToValue(document, MemberBundle.class);
       // Decodes every key, so that the error names this file.
@@ -91,6 +98,8 @@ public record MemberBundle(
         .addAllRoles(roles)
         .addAdminKeys(ByteString.fromHex(adminKey))
         .setRecoveryKey(ByteString.fromHex(recoveryKey))
+        .addAllEncryptionKeys(
+            encryptionKey.isEmpty() ? List.of() : List.of(ByteString.fromHex(encryptionKey)))
         .addTlsRoots(ByteString.copyFrom(Base64.getDecoder().decode(tlsRoot)))
         .build();
   }

@@ -175,10 +175,11 @@ public final class NetworkInstaller {
         effects.add("Created " + admitNode(node, definition, configuration));
       }
     }
+    effects.addAll(new EncryptionKeys(member).distributeKeys(configuration));
     return effects;
   }
 
-  private static @Nullable NodeDefinition findDefinition(
+  static @Nullable NodeDefinition findDefinition(
       NodeDirectory node, NetworkConfiguration configuration) throws IOException {
     NodeDefinition definition = configuration.findNode(node.path().getFileName().toString());
     // The signing key may have been moved to the node's host.

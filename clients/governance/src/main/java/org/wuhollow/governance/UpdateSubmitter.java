@@ -62,6 +62,7 @@ public final class UpdateSubmitter {
                 .formatted(member.getName()));
       }
       checkRunningOrderers(current, updated, PROBE_TIMEOUT);
+      EncryptionKeyProbe.checkPeers(member, current, updated);
     }
     long height = orderUpdate(update);
 
@@ -146,7 +147,7 @@ public final class UpdateSubmitter {
         || !next.getRevokedTlsKeysList().equals(current.getRevokedTlsKeysList());
   }
 
-  private static Organization getOwner(NetworkConfiguration configuration, NodeDefinition node) {
+  static Organization getOwner(NetworkConfiguration configuration, NodeDefinition node) {
     return Objects.requireNonNull(configuration.findOrganization(node.getOrganizationId()));
   }
 

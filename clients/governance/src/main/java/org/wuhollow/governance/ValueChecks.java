@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.wuhollow.core.config.EncryptionRules;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
@@ -24,6 +26,7 @@ final class ValueChecks {
 
   /** Checks only what differs from {@code current}, so that an old bad value blocks no update. */
   static void checkNewValues(Configuration current, Configuration next) {
+    checkIgnoredEncryption(current, next);
     List<NodeDefinition> nodes = new ArrayList<>(next.getOrderersList());
     nodes.addAll(next.getPeersList());
     nodes.removeAll(Set.copyOf(current.getOrderersList()));
@@ -54,6 +57,27 @@ final class ValueChecks {
       if (!member.getTlsRootsList().equals(old.getTlsRootsList()) || old.getId() == 0) {
         checkTlsRoots(member);
       }
+    }
+  }
+
+  /** Under earlier rules, an argument would be public although its parameter is shown as secret. */
+  private static void checkIgnoredEncryption(Configuration current, Configuration next) {
+    boolean hasNewValue =
+        next.getContractsList().stream()
+                .anyMatch(
+                    contract ->
+                        EncryptionRules.hasSecretParameters(contract)
+                            && !current.getContractsList().contains(contract))
+            || next.getOrganizationsList().stream()
+                .anyMatch(
+                    member ->
+                        member.getEncryptionKeysCount() > 0
+                            && !current.getOrganizationsList().contains(member));
+    if (hasNewValue && !EncryptionRules.areActive(next)) {
+      throw new IllegalArgumentException(
+          "encryption keys and secret parameters need rules version "
+              + RulesFeature.SECRETS.getRulesVersion()
+              + "; first approve 'wuhollow config propose upgrade'");
     }
   }
 

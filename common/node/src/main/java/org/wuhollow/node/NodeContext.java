@@ -31,6 +31,7 @@ import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.storage.DiskErrors;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
@@ -48,6 +49,7 @@ public final class NodeContext implements AutoCloseable {
   private final NodeSettings settings;
   private final NetworkConfiguration genesisConfiguration;
   private final SigningKey signingKey;
+  private final EncryptionKeyStore encryptionKeys;
   private final Clock clock;
   private final FileSystem fileSystem;
   private final FatalErrorHandler fatalErrorHandler;
@@ -74,6 +76,7 @@ public final class NodeContext implements AutoCloseable {
     this.settings = directory.loadSettings();
     this.genesisConfiguration = directory.loadGenesisConfiguration();
     this.signingKey = directory.loadSigningKey();
+    this.encryptionKeys = new EncryptionKeyStore(directory.path());
     this.configuration =
         new AtomicReference<>(directory.loadApprovedConfiguration(genesisConfiguration));
     // Native TLS callbacks retain the supplier for good, so it must not refer to this context.
@@ -113,6 +116,9 @@ public final class NodeContext implements AutoCloseable {
     LocalFileSystem.INSTANCE.createDirectories(directory.getDataDirectory());
     resources.push(registry::close);
     registerMetrics();
+    if (settings.role() == NodeRole.PEER) {
+      resources.push(encryptionKeys.startReloading());
+    }
     var certificateMonitor = new CertificateMonitor(transport);
     resources.push(certificateMonitor);
     certificateMonitor.start();
@@ -205,6 +211,15 @@ public final class NodeContext implements AutoCloseable {
 
   public SigningKey getSigningKey() {
     return signingKey;
+  }
+
+  /** Returns the keys of a peer's organization. The keyring follows the peer's key files. */
+  public Keyring getKeyring(int organizationId) {
+    return encryptionKeys.getKeyring(organizationId);
+  }
+
+  public EncryptionKeyStore getEncryptionKeys() {
+    return encryptionKeys;
   }
 
   public Clock getClock() {

@@ -38,6 +38,7 @@ import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.peer.report.AccessPolicy;
 import org.wuhollow.peer.report.InspectionService;
+import org.wuhollow.peer.report.SecretService;
 import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.snapshot.RecoveryService;
 import org.wuhollow.peer.sync.ForkDetector;
@@ -76,6 +77,10 @@ public final class PeerNode implements AutoCloseable {
     recoveryThread =
         Threads.createLoop("recovery", this::maintainLedger, context::reportFatalError);
     registerSizeGauges(environment);
+    Gauge.builder(
+            "wuhollow.encryption.missing.keys",
+            () -> EncryptionKeyStatus.of(context).missingKeyNumbers().size())
+        .register(context.getMeterRegistry());
     Gauge.builder("wuhollow.recovery.blocked", () -> recovery.getProgress().isBlocked() ? 1 : 0)
         .register(context.getMeterRegistry());
     ledger = openLedger(NodeStatus.UNKNOWN_HEIGHT, null);
@@ -226,12 +231,19 @@ public final class PeerNode implements AutoCloseable {
     resources.push(recoveryService);
     var markers = new MarkerService(context, self.getOrganizationId());
     resources.push(markers);
+    var secrets =
+        new SecretService(
+            context.getKeyring(self.getOrganizationId()),
+            ledger::getConfiguration,
+            context.getEncryptionKeys()::reloadKeys);
+    resources.push(secrets);
     List<BindableService> services =
         List.of(
             markers,
             synchronizer.getDeliveryService(),
             sessions,
             inspection,
+            secrets,
             recoveryService,
             references.getService());
     var policy = new AccessPolicy(self.getOrganizationId(), ledger);
@@ -249,6 +261,7 @@ public final class PeerNode implements AutoCloseable {
     return isServing
         && isInConfiguration(ledger.getConfiguration())
         && ledger.isReady()
+        && EncryptionKeyStatus.of(context).hasNewestKey()
         && missingReferenceHeights.get().isEmpty();
   }
 
@@ -269,6 +282,7 @@ public final class PeerNode implements AutoCloseable {
     details.put("first_height", ledger.getFirstHeight());
     details.put("missing_reference_heights", missingHeights);
     details.put("damaged_reference_heights", damagedReferenceHeights.get());
+    EncryptionKeyStatus.of(context).addDetails(details);
     details.put("received_height", sync.receivedHeight());
     details.put("known_height", sync.knownHeight());
     details.put("source_node_id", sync.sourceId());

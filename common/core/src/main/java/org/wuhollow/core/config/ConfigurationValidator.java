@@ -48,6 +48,7 @@ public final class ConfigurationValidator {
     validateLimits(configuration.getLimits());
     Policies.validate("governance_policy", configuration.getGovernancePolicy(), organizations, 1);
     validateSuspensions(configuration, organizations);
+    EncryptionRules.validate(configuration);
   }
 
   private static void validateSuspensions(

@@ -229,12 +229,14 @@ public final class NetworkConfiguration {
   public List<ByteString> getEncryptionKeys(int organizationId) {
     Organization member = findOrganization(organizationId);
     if (member != null) {
-      return member.getEncryptionKeysList();
+      return EncryptionRules.areActive(message) ? member.getEncryptionKeysList() : List.of();
     }
     Map<Integer, List<ByteString>> keys = lastEncryptionKeys;
     if (keys == null) {
       keys =
-          streamAllOrganizations()
+          streamAllConfigurations()
+              .filter(EncryptionRules::areActive)
+              .flatMap(configuration -> configuration.getOrganizationsList().stream())
               .collect(
                   Collectors.toMap(
                       Organization::getId,

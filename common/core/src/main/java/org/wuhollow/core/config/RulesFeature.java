@@ -9,7 +9,10 @@ public enum RulesFeature {
   SUSPENSIONS(2),
 
   /** A header is valid only with the signatures of a quorum, not with f + 1. */
-  QUORUM_HEADERS(3);
+  QUORUM_HEADERS(3),
+
+  /** Encryption keys and secret parameters in the configuration, and secrets in results. */
+  SECRETS(4);
 
   private final int rulesVersion;
 

@@ -128,6 +128,7 @@ public final class UpdateRules {
     checkGrowth(network, next);
     checkSuccessors(current, next);
     current.getContractsList().forEach(contract -> checkContract(contract, next));
+    EncryptionRules.checkTransition(current, next);
   }
 
   public static ConfigurationUpdate parseUpdate(ByteString updateBytes) {

@@ -8,7 +8,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.secret.EncryptionKey;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 
 class UpdateRulesTest {
@@ -188,6 +190,76 @@ class UpdateRulesTest {
   void refusesASuspensionThatMakesAPolicyUnsatisfiable() {
     next.setGovernancePolicy(Policies.requireAny(5)).addSuspensionsBuilder().setOrganizationId(5);
     assertRefused("cannot satisfy governance_policy", 101, 102, 103);
+  }
+
+  @Test
+  void encryptionKeysAreOnlyAppendedWithOwnersConsent() {
+    ByteString firstKey = addEncryptionKey(5);
+    assertRefused("changes member5", 101, 102, 103);
+    network = network.applyUpdate(signUpdate(101, 102, 105));
+    ByteString secondKey = addEncryptionKey(5);
+    assertThat(network.applyUpdate(signUpdate(101, 102, 105)).getEncryptionKeys(5))
+        .containsExactly(firstKey, secondKey);
+    next.getOrganizationsBuilder(4).clearEncryptionKeys();
+    assertRefused("member5 must keep its encryption keys", 101, 102, 105);
+    next.getOrganizationsBuilder(4).addEncryptionKeys(secondKey).addEncryptionKeys(firstKey);
+    assertRefused("member5 must keep its encryption keys", 101, 102, 105);
+  }
+
+  @Test
+  void refusesEncryptionKeyOfSmallOrderOrOfAnotherMember() {
+    next.getOrganizationsBuilder(0).addEncryptionKeys(ByteString.copyFrom(new byte[32]));
+    assertRefused("small order", 101, 102, 103);
+    next.getOrganizationsBuilder(0).setEncryptionKeys(0, addEncryptionKey(2));
+    assertRefused("appears twice", 101, 102, 103);
+  }
+
+  @Test
+  void secretParameterNeedsAKeyOfEachUnsuspendedMemberAndStaysSecret() {
+    FunctionDefinition.Builder function = addFunctionWithSecretParameter();
+    List.of(1, 2, 3, 4).forEach(this::addEncryptionKey);
+    assertRefused("[member5] have no encryption key", 101, 102, 103, 104);
+    next.addSuspensionsBuilder().setOrganizationId(5);
+    function.addSecretParameters(1);
+    assertRefused("ascending indexes", 101, 102, 103, 104);
+    function.clearSecretParameters().addSecretParameters(0);
+    network = network.applyUpdate(signUpdate(101, 102, 103, 104));
+    next.clearSuspensions();
+    assertRefused("[member5] have no encryption key", 101, 102, 103);
+    next.getContractsBuilder(1).setVersion(2);
+    function.clearSecretParameters();
+    assertRefused("must stay secret", 101, 102, 103);
+  }
+
+  @Test
+  void rulesVersion3IgnoresEncryptionKeysAndSecretParameters() {
+    next.setRulesVersion(3);
+    network =
+        NetworkConfiguration.fromGenesis(
+            network.getGenesis().toBuilder().setConfiguration(next).build().toByteString());
+    FunctionDefinition function = addFunctionWithSecretParameter().build();
+    next.getOrganizationsBuilder(0).addEncryptionKeys(ByteString.EMPTY);
+    NetworkConfiguration updated = network.applyUpdate(signUpdate(101, 102, 103));
+    assertThat(updated.getEncryptionKeys(1)).isEmpty();
+    assertThat(EncryptionRules.getSecretParameters(updated.getMessage(), function)).isEmpty();
+  }
+
+  private ByteString addEncryptionKey(int id) {
+    ByteString key = EncryptionKey.generate().getPublicKey();
+    next.getOrganizationsBuilder(id - 1).addEncryptionKeys(key);
+    return key;
+  }
+
+  private FunctionDefinition.Builder addFunctionWithSecretParameter() {
+    return next.addContractsBuilder()
+        .setId(1)
+        .setName("cash")
+        .setVersion(1)
+        .setPolicy(Policies.requireOrganization(1))
+        .addFunctionsBuilder()
+        .setName("pay")
+        .addParameterNames("amount")
+        .addSecretParameters(0);
   }
 
   private void suspendMember(int id) {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.core.config.ConfigurationDefaults;
+import org.wuhollow.core.config.EncryptionRules;
 import org.wuhollow.core.config.GenesisApprovals;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
@@ -29,6 +30,7 @@ import org.wuhollow.protocol.Organization;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.CertificateAuthority;
+import org.wuhollow.transport.EncryptionKeyFiles;
 import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.HostNames;
 import org.wuhollow.transport.OrganizationDirectory;
@@ -87,6 +89,12 @@ public final class NetworkGenerator {
             .setNextNodeId(nodeNames.size() + 1);
     for (int index = 0; index < specification.organizations.size(); index++) {
       configuration.addOrganizations(generateOrganization(index));
+    }
+    if (EncryptionRules.areActive(configuration)) {
+      for (Organization.Builder member : configuration.getOrganizationsBuilderList()) {
+        member.addEncryptionKeys(
+            EncryptionKeyFiles.generateKey(cluster.getOrganizationPath(member.getName())));
+      }
     }
     for (int index = 0; index < nodeNames.size(); index++) {
       if (index < specification.ordererCount) {
@@ -150,6 +158,11 @@ public final class NetworkGenerator {
         .issueNodeCredential(
             name, getPublicKey(signingKey), now, CertificateAuthority.DEFAULT_VALIDITY)
         .write(directory.getCredentialFile());
+    if (role == NodeRole.PEER) {
+      EncryptionKeyFiles.copyKeys(
+          cluster.getOrganizationPath(specification.organizations.get(organizationIndex).name()),
+          directory.path());
+    }
     Files.createDirectories(directory.getDataDirectory());
     Files.createDirectories(directory.getLogDirectory());
     directory.writeSettings(createSettings(index, role, address));

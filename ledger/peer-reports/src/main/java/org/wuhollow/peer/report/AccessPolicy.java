@@ -19,6 +19,7 @@ import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.InspectionServiceGrpc;
+import org.wuhollow.protocol.SecretServiceGrpc;
 import org.wuhollow.protocol.SessionServiceGrpc;
 import org.wuhollow.transport.Budget;
 import org.wuhollow.transport.CallerIdentity;
@@ -37,6 +38,7 @@ public final class AccessPolicy implements ServerInterceptor {
       Set.of(
           SessionServiceGrpc.getOpenSessionMethod().getFullMethodName(),
           DeliveryServiceGrpc.getGetHeadMethod().getFullMethodName(),
+          SecretServiceGrpc.getListEncryptionKeysMethod().getFullMethodName(),
           InspectionServiceGrpc.getListConfigurationUpdatesMethod().getFullMethodName());
 
   private final int organizationId;

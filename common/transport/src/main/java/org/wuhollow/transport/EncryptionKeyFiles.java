@@ -1,0 +1,90 @@
+package org.wuhollow.transport;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.secret.EncryptionKey;
+import org.wuhollow.core.secret.Keyring;
+
+/**
+ * Stores X25519 keys as PKCS #8 in PEM, below the directory of a member, a peer or a key backup.
+ * Each file is named for its public key, so copying an older directory over a newer one loses no
+ * key.
+ */
+public final class EncryptionKeyFiles {
+  public static final String SUBDIRECTORY = "keys/encryption";
+  private static final String SUFFIX = ".key";
+
+  private EncryptionKeyFiles() {}
+
+  /** Stores a new key, and returns its public key. */
+  public static ByteString generateKey(Path directory) throws IOException {
+    EncryptionKey key = EncryptionKey.generate();
+    writeKey(directory, key);
+    return key.getPublicKey();
+  }
+
+  /** Returns the keys in no particular order. Throws if a file is damaged. */
+  public static List<EncryptionKey> readKeys(Path directory) throws IOException {
+    List<EncryptionKey> keys = new ArrayList<>();
+    for (Path file : listFiles(directory)) {
+      keys.add(readKey(file));
+    }
+    return keys;
+  }
+
+  /** Adds the keys of {@code source} to {@code target}, and returns the new files. */
+  public static List<Path> copyKeys(Path source, Path target) throws IOException {
+    List<ByteString> presentKeys =
+        readKeys(target).stream().map(EncryptionKey::getPublicKey).toList();
+    List<Path> files = new ArrayList<>();
+    for (EncryptionKey key : readKeys(source)) {
+      if (!presentKeys.contains(key.getPublicKey())) {
+        files.add(writeKey(target, key));
+      }
+    }
+    return files;
+  }
+
+  /** Returns the numbers of the organization's listed keys that {@code directory} lacks. */
+  public static List<Integer> listMissingKeyNumbers(
+      Path directory, NetworkConfiguration configuration, int organizationId) throws IOException {
+    return new Keyring(organizationId, readKeys(directory)).listMissingKeyNumbers(configuration);
+  }
+
+  public static List<Path> listFiles(Path directory) throws IOException {
+    Path keyDirectory = directory.resolve(SUBDIRECTORY);
+    if (Files.notExists(keyDirectory)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(keyDirectory)) {
+      return files.filter(file -> file.toString().endsWith(SUFFIX)).sorted().toList();
+    }
+  }
+
+  public static EncryptionKey readKey(Path file) throws IOException {
+    byte[] encoded = PemFiles.readSections(file, PemFiles.PRIVATE_KEY).getFirst();
+    try {
+      return EncryptionKey.fromPkcs8(encoded);
+    } catch (MalformedDataException e) {
+      throw new IOException(file + " holds no X25519 private key: " + e.getMessage(), e);
+    }
+  }
+
+  private static Path writeKey(Path directory, EncryptionKey key) throws IOException {
+    Path file =
+        directory
+            .resolve(SUBDIRECTORY)
+            .resolve(HexFormat.of().formatHex(key.getPublicKey().toByteArray()) + SUFFIX);
+    PemFiles.writeSections(file, true, new PemObject(PemFiles.PRIVATE_KEY, key.toPkcs8()));
+    return file;
+  }
+}

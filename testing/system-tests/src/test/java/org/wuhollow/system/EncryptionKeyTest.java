@@ -1,0 +1,91 @@
+package org.wuhollow.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.cli.cluster.NodeReport;
+import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.transport.EncryptionKeyFiles;
+
+class EncryptionKeyTest {
+  private static final String REMOTE_PEER = "bank1-peer2";
+
+  @TempDir Path directory;
+
+  @Test
+  void rotatedKeyReachesEveryPeerBeforeItIsListedAndIsRestoredFromABackup() throws Exception {
+    try (var cluster = new TestCluster(directory.resolve("cluster"))) {
+      cluster.startCluster("--orgs", "3", "--peers-per-org", "2").assertSuccess();
+      Path member = cluster.getDirectory().getOrganizationPath("bank1");
+      Path peer = cluster.getDirectory().getNode(REMOTE_PEER).path();
+      String proposal = directory.resolve("rotation").toString();
+      String backup = directory.resolve("backup").toString();
+
+      // The organization's own directory has no nodes, as if they ran on other hosts.
+      CommandResult.runCommand(
+              List.of(
+                  "config",
+                  "propose",
+                  "rotate-keys",
+                  "--encryption",
+                  "--dir",
+                  member.toString(),
+                  "--out",
+                  proposal))
+          .assertSuccess();
+      cluster.runCommand("config sign --as bank1", proposal).assertSuccess();
+      cluster.runCommand("config sign --as trader1", proposal).assertSuccess();
+      EncryptionKeyFiles.copyKeys(member, cluster.getDirectory().getNode("bank1-peer1").path());
+      cluster
+          .runCommand("config submit --as trader1", proposal)
+          .assertFailure("[bank1-peer2] lack the private encryption key");
+      EncryptionKeyFiles.copyKeys(member, peer);
+      cluster.runCommand("config submit --as bank1", proposal).assertSuccess();
+      assertThat(EncryptionKeyFiles.listFiles(cluster.getDirectory().getNode("orderer1").path()))
+          .isEmpty();
+      cluster.runCommand("member backup-keys --as bank1 --to", backup).assertSuccess();
+      cluster
+          .runCommand("member restore-keys --as trader1 --from", backup)
+          .assertFailure("holds keys of bank1");
+
+      cluster
+          .getProcesses()
+          .waitUntilCaughtUp(cluster.getProcesses().listNodeNames(), TestCluster.TIMEOUT);
+      cluster.runCommand("cluster stop " + REMOTE_PEER).assertSuccess();
+      for (Path path : List.of(member, peer)) {
+        LocalFileSystem.INSTANCE.deleteRecursively(path.resolve(EncryptionKeyFiles.SUBDIRECTORY));
+      }
+      cluster.runCommand("cluster start " + REMOTE_PEER).assertSuccess();
+      NodeReport report = waitForMissingKeys(cluster, "[0,1]");
+      assertThat(report.state()).isEqualTo(NodeReport.State.RECOVERING);
+      assertThat(cluster.runCommand("doctor").output())
+          .contains("lacks its organization's private encryption keys [0, 1]");
+
+      cluster.runCommand("member restore-keys --as bank1 --from", backup).assertSuccess();
+      assertThat(waitForMissingKeys(cluster, "[]").pid()).isEqualTo(report.pid());
+      cluster.startCluster().assertSuccess();
+    }
+  }
+
+  private static NodeReport waitForMissingKeys(TestCluster cluster, String keyNumbers)
+      throws Exception {
+    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      for (NodeReport report : cluster.getProcesses().fetchStatus()) {
+        if (report.name().equals(REMOTE_PEER)
+            && report.details().path("missing_encryption_keys").toString().equals(keyNumbers)) {
+          return report;
+        }
+      }
+      Thread.sleep(200);
+    }
+    throw new AssertionError(
+        "missing_encryption_keys is not "
+            + keyNumbers
+            + ": "
+            + cluster.getProcesses().fetchStatus());
+  }
+}
