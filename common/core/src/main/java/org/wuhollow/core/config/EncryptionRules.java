@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.wuhollow.core.secret.EncryptionKey;
+import org.wuhollow.core.crypto.X25519Points;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ConfigurationOrBuilder;
 import org.wuhollow.protocol.ContractDefinition;
@@ -41,7 +41,7 @@ public final class EncryptionRules {
     for (Organization member : configuration.getOrganizationsList()) {
       for (ByteString key : member.getEncryptionKeysList()) {
         require(
-            EncryptionKey.isPublicKey(key),
+            X25519Points.isPublicKey(key),
             "an encryption key of %s is not an X25519 public key, or has a small order",
             member.getName());
         require(

@@ -43,13 +43,6 @@ public final class EncryptionKey {
     return fromSeed(bytes.substring(PKCS8_PREFIX.size()).toByteArray());
   }
 
-  /** Returns false for a wrong length, and for a point of small order, whose secrets are public. */
-  public static boolean isPublicKey(ByteString publicKey) {
-    return publicKey.size() == BYTES
-        && X25519.calculateAgreement(
-            new byte[BYTES], 0, publicKey.toByteArray(), 0, new byte[BYTES], 0);
-  }
-
   public byte[] toPkcs8() {
     return PKCS8_PREFIX.concat(ByteString.copyFrom(scalar)).toByteArray();
   }

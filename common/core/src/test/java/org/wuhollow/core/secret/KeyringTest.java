@@ -21,6 +21,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationFixture;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.X25519Points;
 import org.wuhollow.protocol.Genesis;
 
 class KeyringTest {
@@ -133,8 +134,8 @@ class KeyringTest {
 
   @Test
   void pointOfSmallOrderIsNoPublicKey() {
-    assertThat(EncryptionKey.isPublicKey(ByteString.copyFrom(new byte[32]))).isFalse();
-    assertThat(EncryptionKey.isPublicKey(EncryptionKey.generate().getPublicKey())).isTrue();
+    assertThat(X25519Points.isPublicKey(ByteString.copyFrom(new byte[32]))).isFalse();
+    assertThat(X25519Points.isPublicKey(EncryptionKey.generate().getPublicKey())).isTrue();
   }
 
   private static Optional<SecretValue> tryDecode(byte[] encoded) {
