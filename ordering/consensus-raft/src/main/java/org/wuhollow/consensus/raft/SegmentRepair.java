@@ -1,5 +1,11 @@
 package org.wuhollow.consensus.raft;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -24,7 +30,8 @@ import org.wuhollow.storage.FileSystem;
  */
 final class SegmentRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepair.class);
-  private static final Pattern SEGMENT_NAME =
+  private static final int CHECKSUM_BYTES = 4;
+private static final Pattern SEGMENT_NAME =
       Pattern.compile("log_(?:(\\d{1,18})-(\\d{1,18})|inprogress_(\\d{1,18}))");
 
   /** The last index of an open segment is {@link Long#MAX_VALUE}. */
@@ -117,37 +124,47 @@ final class SegmentRepair {
   private static OptionalLong findLastIntactIndex(FileSystem fileSystem, Segment segment)
       throws IOException {
     // Ratis reports a file that it cannot open or read as a short one, which is not damage.
-    try (FileHandle handle = fileSystem.openForReading(segment.file)) {
-      var _ = handle.readBytes(0, Math.toIntExact(handle.getSize()));
-    }
+var _ = readContent(fileSystem, segment);
     try {
       return OptionalLong.of(
-          segment.firstIndex + countEntries(segment, CorruptionPolicy.WARN_AND_RETURN) - 1);
+          segment.firstIndex + readEntries(segment, _ -> {}) - 1);
     } catch (IllegalStateException | IndexOutOfBoundsException | NegativeArraySizeException e) {
       LOGGER.warn("Cannot read {}: {}", segment.file, e.toString());
       return OptionalLong.empty();
     }
   }
 
-  /** Ratis cuts the open segment at a damaged entry, although later ones can be intact. */
+  /**
+   * Ratis cuts the open segment at a damaged entry, although later ones can be intact. It reports no
+   * error if a damaged length points past the end of the file, so this method compares what Ratis
+   * has read with the file: only the zero padding may follow the last intact entry.
+   */
   private static void saveCopyIfDamaged(
       FileSystem fileSystem, Segment segment, Path displacedDirectory) throws IOException {
-    try {
-      var _ = countEntries(segment, CorruptionPolicy.EXCEPTION);
-    } catch (IOException e) {
+    AtomicInteger intactBytes = new AtomicInteger(SegmentedRaftLogFormat.getHeaderLength());
+    int entryCount = readEntries(segment, entry -> intactBytes.addAndGet(CodedOutputStream.computeMessageSizeNoTag(entry) + CHECKSUM_BYTES));
+    byte[] content = readContent(fileSystem, segment);
+    if (IntStream.range(intactBytes.get(), content.length).anyMatch(index -> content[index] != 0)) {
       Path copy = DisplacedFiles.saveCopy(fileSystem, segment.file, displacedDirectory);
-      LOGGER.warn("{} is damaged ({}); {} keeps its content", segment.file, e.getMessage(), copy);
+      LOGGER.warn("{} is damaged after {} entries; {} keeps its content", segment.file, entryCount, copy);
     }
   }
 
-  private static int countEntries(Segment segment, CorruptionPolicy policy) throws IOException {
+  private static byte[] readContent(FileSystem fileSystem, Segment segment) throws IOException {
+    try (FileHandle handle = fileSystem.openForReading(segment.file)) {
+      return handle.readBytes(0, Math.toIntExact(handle.getSize()));
+    }
+  }
+
+  /** Returns the number of entries before the first damaged one. */
+  private static int readEntries(Segment segment, Consumer<LogEntryProto> onEntry) throws IOException {
     return LogSegment.readSegmentFile(
         segment.file.toFile(),
         LogSegmentPath.matchLogSegment(segment.file).getStartEnd(),
         SizeInBytes.valueOf(RatisSettings.MAX_ENTRY_BYTES),
-        policy,
+        CorruptionPolicy.WARN_AND_RETURN,
         null,
-        _ -> {});
+        onEntry);
   }
 
   /**

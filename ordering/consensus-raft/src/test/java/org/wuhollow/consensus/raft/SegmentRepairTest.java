@@ -1,5 +1,6 @@
 package org.wuhollow.consensus.raft;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -73,6 +74,28 @@ final class SegmentRepairTest {
 
     assertThat(displacedDirectory.resolve(NAMES.getLast() + ".displaced"))
         .hasBinaryContent(lastSegment);
+  }
+
+  @Test
+  void openSegmentIsCopiedAfterEveryBitFlipAndOnlyThen() throws IOException {
+    writeSegments();
+    Path file = directory.resolve(NAMES.getLast());
+    Path copy = displacedDirectory.resolve(NAMES.getLast() + ".displaced");
+    byte[] intact = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(intact, 1024));
+    repairLog(-1);
+    assertThat(copy).doesNotExist();
+
+    for (int bitIndex = 0; bitIndex < intact.length * Byte.SIZE; bitIndex++) {
+      byte[] damaged = intact.clone();
+      damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      Files.write(file, damaged);
+
+      repairLog(-1);
+
+      assertThat(copy).as("copy after a flip of bit %d", bitIndex).hasBinaryContent(damaged);
+      Files.delete(copy);
+    }
   }
 
   @Test
