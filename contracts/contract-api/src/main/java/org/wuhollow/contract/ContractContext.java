@@ -82,7 +82,7 @@ public interface ContractContext {
    * {@link Long#MAX_VALUE} leave a side open. Several calls intersect. Use it for every deadline,
    * after a check of {@link #getTimestampMs}: a caller can submit its endorsements later. A
    * rejection after the call is recorded only in a block whose time is, like the timestamp, before,
-   * within or after the bounds.
+   * within or after the bounds of each call.
    *
    * @throws IllegalArgumentException if no time satisfies all calls
    */

@@ -22,8 +22,8 @@ public record BlockTimeBounds(long notBeforeMs, long notAfterMs) {
     return timeMs > notAfterMs ? new BlockTimeBounds(notAfterMs + 1, Long.MAX_VALUE) : this;
   }
 
-  BlockTimeBounds intersect(long otherNotBeforeMs, long otherNotAfterMs) {
+  BlockTimeBounds intersect(BlockTimeBounds other) {
     return new BlockTimeBounds(
-        Math.max(notBeforeMs, otherNotBeforeMs), Math.min(notAfterMs, otherNotAfterMs));
+        Math.max(notBeforeMs, other.notBeforeMs), Math.min(notAfterMs, other.notAfterMs));
   }
 }

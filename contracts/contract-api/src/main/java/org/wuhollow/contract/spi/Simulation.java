@@ -52,6 +52,10 @@ public final class Simulation implements ContractContext {
   private @Nullable KeyState lastKeyState;
   private long rangeRowCount;
   private BlockTimeBounds timeBounds = BlockTimeBounds.UNBOUNDED;
+  
+  /** The block times that compare with every required bound as the timestamp does. */
+  private BlockTimeBounds rejectionTimeBounds = BlockTimeBounds.UNBOUNDED;
+
   private byte[] returnValue = new byte[0];
 
   private Simulation(ContractFunction function, Invocation invocation, StateReader state) {
@@ -282,10 +286,11 @@ public final class Simulation implements ContractContext {
   public void requireBlockTime(long notBeforeMs, long notAfterMs) {
     requireTransaction();
     long timestampMs = invocation.timestampMs();
-    timeBounds =
-        timeBounds.intersect(
-            notBeforeMs < timestampMs - IMPLIED_BOUND_DISTANCE_MS ? 0 : notBeforeMs,
-            notAfterMs > timestampMs + IMPLIED_BOUND_DISTANCE_MS ? Long.MAX_VALUE : notAfterMs);
+    long minTimeMs = notBeforeMs < timestampMs - IMPLIED_BOUND_DISTANCE_MS ? 0 : notBeforeMs;
+    long maxTimeMs = notAfterMs > timestampMs + IMPLIED_BOUND_DISTANCE_MS ? Long.MAX_VALUE : notAfterMs;
+    BlockTimeBounds bounds = new BlockTimeBounds(Math.max(0, minTimeMs), maxTimeMs);
+    timeBounds = timeBounds.intersect(bounds);
+    rejectionTimeBounds = rejectionTimeBounds.intersect(bounds.selectIntervalOf(timestampMs));
   }
 
   @Override
@@ -328,7 +333,7 @@ public final class Simulation implements ContractContext {
         List.of(),
         List.of(),
         new byte[0],
-        timeBounds.selectIntervalOf(invocation.timestampMs()));
+        rejectionTimeBounds);
   }
 
   private KeyState loadKeyState(String key) {

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.endorse;
 
+import org.wuhollow.core.transaction.TimeBounds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.peer.endorse.TestEndorser.createClaims;
 import static org.wuhollow.protocol.ValidityFlag.READ_CONFLICT;
@@ -111,6 +112,21 @@ class RejectionRecordTest {
                 endorseTimedRejection(0, 60_000, Long.MAX_VALUE),
                 endorseTimedRejection(60_001, 0, 60_000)))
         .containsExactly(REJECTED, ValidityFlag.OUTSIDE_TIME_BOUNDS);
+  }
+
+  @Test
+  void rejectionHoldsOnTheSideOfItsTimestampForEachRequiredBound() {
+    ProposalOutcome outcome =
+        executeRejection(
+            createTransaction().setTimestampMs(60_000),
+            false,
+            context -> {
+              context.requireBlockTime(0, 90_000);
+              context.requireBlockTime(0, 29_999);
+            });
+
+    assertThat(TransactionResult.decode(outcome.getResult()).timeBounds())
+        .isEqualTo(new TimeBounds(30_000, 90_000));
   }
 
   @Test
