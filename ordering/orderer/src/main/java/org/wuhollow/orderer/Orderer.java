@@ -134,7 +134,7 @@ public final class Orderer implements AutoCloseable {
     admission = new Admission(environment.selfId(), environment.metrics());
 
     clock = new NetworkClock(environment.selfId(), environment.scheduler());
-    statusExchange = new StatusExchange(environment, store, admission.getLedgerQuota());
+    statusExchange = new StatusExchange(environment, store, admission.getLedgerQuota(), clock);
     lostBatch = new LostBatchAgreement(environment.scheduler(), store, statusExchange);
     fetcher =
         new BlockFetcher(
@@ -240,9 +240,14 @@ public final class Orderer implements AutoCloseable {
     pruningTimer.scheduleWithin(PRUNING_INTERVAL_MS);
   }
 
-  /** Records the wall clock of the peer {@code peerId}. */
-  public void reportPeerClock(int peerId, long wallTimeMs) {
-    clock.recordClock(peerId, wallTimeMs);
+  /** See {@link NetworkClock#recordClock}. */
+  public void reportPeerClock(int peerId, long wallTimeMs, long echoedStampMs) {
+    clock.recordClock(peerId, wallTimeMs, echoedStampMs);
+  }
+
+  /** See {@link NetworkClock#readStampMs}. May be called from any thread. */
+  public long readClockStampMs() {
+    return clock.readStampMs();
   }
 
   /** Records what a peer found wasted in the blocks up to {@code height}. */
@@ -320,7 +325,6 @@ public final class Orderer implements AutoCloseable {
     }
     switch (message.getBodyCase()) {
       case CHAIN_STATUS -> {
-        clock.recordClock(senderId, message.getChainStatus().getWallTimeMs());
         statusExchange.acceptStatus(senderId, message.getChainStatus());
         fetcher.acceptStatus(senderId, message.getChainStatus());
         publishStatusIfRecovering();

@@ -1,5 +1,10 @@
 package org.wuhollow.orderer;
 
+import org.wuhollow.protocol.replication.OrdererMessage;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -51,7 +56,11 @@ class BlockTimeTest {
     SimulatedCluster cluster = new SimulatedCluster(plugin, 4, 1, limits -> limits).startAll();
     reportPeerClocks(cluster, 4, 0);
     setOrdererClocks(cluster, THIRTY_DAYS_MS);
-    cluster.orderBlocks(2, 1, 0);
+
+    cluster.submit(2, 1, 0);
+    cluster.events.runFor(2_000);
+    reportPeerClocks(cluster, 4, 0);
+    cluster.waitUntil(() -> !cluster.chain.isEmpty());
     assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
   }
 
@@ -103,6 +112,74 @@ class BlockTimeTest {
     assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"raft", "bft"})
+  void delayedStatusesOfOrderersDoNotBackdateABlock(String plugin) {
+    SimulatedCluster cluster = new SimulatedCluster(plugin, 4, 1, limits -> limits).startAll();
+    Map<List<Integer>, OrdererMessage> firstStatusByLink = new HashMap<>();
+    cluster.filter =
+        (senderId, recipientId, message) -> {
+          if (message.hasChainStatus()) {
+            firstStatusByLink.putIfAbsent(List.of(senderId, recipientId), message);
+          }
+          return !message.hasChainStatus();
+        };
+    cluster.events.runFor(90_000);
+    firstStatusByLink.forEach(
+        (link, status) -> cluster.orderers.get(link.getLast()).handleMessage(link.getFirst(), status));
+
+    cluster.orderBlocks(2, 1, 0);
+
+    assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"raft, true", "raft, false", "bft, true", "bft, false"})
+  void delayedReportsOfPeersDoNotBackdateABlock(String plugin, boolean hasEcho) {
+    SimulatedCluster cluster = new SimulatedCluster(plugin, 4, 1, limits -> limits).startAll();
+    long sendTimeMs = getTrueTimeMs(cluster);
+    for (Orderer orderer : cluster.orderers.values()) {
+      long stampMs = hasEcho ? orderer.readClockStampMs() : 0;
+      cluster.events.schedule(
+          20_000,
+          () -> IntStream.rangeClosed(101, 104).forEach(id -> orderer.reportPeerClock(id, sendTimeMs, stampMs)));
+    }
+    cluster.events.runFor(20_100);
+
+    cluster.orderBlocks(2, 1, 0);
+
+    assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
+  }
+
+  /** A suspension advances the wall clock, but not the monotonic one. */
+  @ParameterizedTest
+  @CsvSource({"raft, true", "raft, false", "bft, true", "bft, false"})
+  void reportsFromBeforeASuspensionDoNotBackdateABlock(String plugin, boolean arePeersRunning) {
+    SimulatedCluster cluster = new SimulatedCluster(plugin, 4, 1, limits -> limits).startAll();
+    long suspensionMs = 120_000;
+    reportPeerClocks(cluster, 4, 0);
+    setOrdererClocks(cluster, suspensionMs);
+    if (arePeersRunning) {
+      cluster.events.schedule(2_000, () -> reportPeerClocks(cluster, 4, suspensionMs));
+    }
+
+    cluster.orderBlocks(2, 1, 0);
+
+    assertThat(getErrorMs(cluster) - suspensionMs).isBetween(-MAX_ERROR_MS, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {240_000, -240_000})
+  void stepOfTheLeadersClockDoesNotMoveTheNextBlock(long stepMs) {
+    SimulatedCluster cluster = new SimulatedCluster("raft", 3, 1, limits -> limits).startAll();
+    cluster.events.runFor(2_000);
+    cluster.clockOffsetsMs.put(1, stepMs);
+
+cluster.orderBlocks(2, 1, 0);
+
+assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, MAX_ERROR_MS);
+  }
+
   private static void setOrdererClocks(SimulatedCluster cluster, long offsetMs) {
     cluster.orderers.keySet().forEach(id -> cluster.clockOffsetsMs.put(id, offsetMs));
     cluster.events.runFor(2_000);
@@ -112,7 +189,7 @@ class BlockTimeTest {
       SimulatedCluster cluster, int organizationCount, long offsetMs) {
     for (Orderer orderer : cluster.orderers.values()) {
       for (int id = 1; id <= organizationCount; id++) {
-        orderer.reportPeerClock(100 + id, getTrueTimeMs(cluster) + offsetMs);
+        orderer.reportPeerClock(100 + id, getTrueTimeMs(cluster) + offsetMs, orderer.readClockStampMs());
       }
     }
   }

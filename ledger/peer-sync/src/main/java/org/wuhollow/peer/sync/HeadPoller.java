@@ -1,5 +1,7 @@
 package org.wuhollow.peer.sync;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.security.SecureRandom;
 import java.util.HashSet;
@@ -22,6 +24,9 @@ final class HeadPoller {
   private final Runnable onLaterConfiguration;
   private final SecureRandom random = new SecureRandom();
   private final Set<Integer> pendingNodeIds = new HashSet<>();
+
+  /** Each orderer's last {@code clock_stamp_ms}, minus the scheduler's time at its arrival. */
+  private final Map<Integer, Long> stampOffsetsMs = new HashMap<>();
 
   /** {@code onLaterConfiguration} runs for each head that this peer cannot verify yet. */
   HeadPoller(
@@ -49,10 +54,11 @@ final class HeadPoller {
     }
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
-    HeadRequest request =
-        builder
+    Long stampOffsetMs = stampOffsetsMs.get(nodeId);
+HeadRequest request = builder
             .setNonce(ByteString.copyFrom(nonce))
-            .setWallTimeMs(scheduler.getWallTimeMs())
+            .setEchoedClockStampMs(stampOffsetMs == null ? 0 : stampOffsetMs + scheduler.getTimeMs())
+.setWallTimeMs(scheduler.getWallTimeMs())
             .build();
     var _ =
         client
@@ -71,7 +77,10 @@ final class HeadPoller {
   }
 
   private void verifyResponse(int nodeId, HeadResponse response, Consumer<Head> onHead) {
-    if (!response.hasHead()) {
+    if (response.getClockStampMs() != 0) {
+stampOffsetsMs.put(nodeId, response.getClockStampMs() - scheduler.getTimeMs());
+}
+if (!response.hasHead()) {
       onHead.accept(new Head(0, response));
       return;
     }

@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.assembly;
 
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ public final class PendingWork {
 
   private static final long FORWARDING_REPEAT_MS = 500;
   private static final long FORWARDING_CHECK_MS = 50;
+  private static final long CLOCK_RETRY_MS = 50;
   private static final long NEVER = Long.MAX_VALUE;
 
   /** The largest configuration update that fits into a value. */
@@ -339,6 +341,10 @@ public final class PendingWork {
     if (selected.isEmpty()) {
       return null;
     }
+    OptionalLong networkTimeMs = findNetworkTimeMs();
+    if (networkTimeMs.isEmpty()) {
+      return null;
+    }
     long nowMs = context.getTimeMs();
     if (nowMs < nextPartialBlockTimeMs) {
       announcementTimer.scheduleWithin(nextPartialBlockTimeMs - nowMs);
@@ -358,9 +364,18 @@ public final class PendingWork {
     }
     firstLaneIndex = (firstLaneIndex + 1) % context.getOrdererIds().size();
     if (BlockTime.isInValue(context.getConfiguration())) {
-      value.setTimeMs(context.getNetworkTimeMs());
+      value.setTimeMs(networkTimeMs.getAsLong());
     }
     return value.addAllCertificates(selected).build().toByteString();
+  }
+
+  /** While the time is uncertain, returns none and schedules another attempt of the plugin. */
+  OptionalLong findNetworkTimeMs() {
+    OptionalLong timeMs = context.findCertainNetworkTimeMs();
+    if (timeMs.isEmpty()) {
+      announcementTimer.scheduleWithin(CLOCK_RETRY_MS);
+    }
+    return timeMs;
   }
 
   /** Returns null if the epoch ends with one of the values or has ended. */

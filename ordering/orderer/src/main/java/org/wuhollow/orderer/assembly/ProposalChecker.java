@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.assembly;
 
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -65,8 +66,12 @@ public final class ProposalChecker {
   public ProposalVerdict checkProposal(ByteString bytes, List<ByteString> undecidedValues) {
     OrderingValue value = Encodings.parseCanonical(bytes, OrderingValue.parser());
     LaneCursors cursors = pendingWork.computeCursorsAfter(undecidedValues);
-    if (value == null || cursors == null || !hasAcceptableTime(value)) {
+    if (value == null || cursors == null) {
       return refuseProposal();
+    }
+    ProposalVerdict timeVerdict = checkTime(value);
+    if (timeVerdict != ProposalVerdict.ACCEPTED) {
+      return timeVerdict;
     }
     if (!value.getConfigurationUpdate().isEmpty()) {
       boolean isValid =
@@ -161,10 +166,17 @@ public final class ProposalChecker {
   }
 
   /** An update has no time, so governance works whatever the clocks show. */
-  private boolean hasAcceptableTime(OrderingValue value) {
-    return (BlockTime.isInValue(context.getConfiguration()) && value.getCertificatesCount() > 0)
-        ? BlockTime.isAcceptable(value.getTimeMs(), context.getNetworkTimeMs())
-        : value.getTimeMs() == 0;
+  private ProposalVerdict checkTime(OrderingValue value) {
+    if (!BlockTime.isInValue(context.getConfiguration()) || value.getCertificatesCount() == 0) {
+      return value.getTimeMs() == 0 ? ProposalVerdict.ACCEPTED : refuseProposal();
+    }
+    OptionalLong networkTimeMs = pendingWork.findNetworkTimeMs();
+    if (networkTimeMs.isEmpty()) {
+      return ProposalVerdict.DEFERRED;
+    }
+    return BlockTime.isAcceptable(value.getTimeMs(), networkTimeMs.getAsLong())
+        ? ProposalVerdict.ACCEPTED
+        : refuseProposal();
   }
 
   /** Every certificate must order a batch, so each decision makes a block and can be pruned. */

@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.catchup;
 
+import org.wuhollow.orderer.runtime.NetworkClock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class StatusExchange {
     boolean isDiskAccepted;
     long height;
     int lostBatchPhaseNumber;
+    long clockStampMs;
 
     /** The lowest height that it reported in answer to this start's nonce. */
     long answeredHeight = Long.MAX_VALUE;
@@ -47,7 +49,8 @@ public final class StatusExchange {
   private final OrdererEnvironment environment;
   private final BlockStore store;
   private final LedgerQuota quota;
-  private final long nonce;
+  private final NetworkClock clock;
+ private final long nonce;
   private final Map<Integer, Remote> remotes = new TreeMap<>();
   private long sentHeight = -1;
   private long sendTimeMs;
@@ -57,7 +60,8 @@ public final class StatusExchange {
   private boolean isDiskAccepted;
   private LostBatchPhase lostBatchPhase = LostBatchPhase.NONE;
 
-  public StatusExchange(OrdererEnvironment environment, BlockStore store, LedgerQuota quota) {
+  public StatusExchange(OrdererEnvironment environment, BlockStore store, LedgerQuota quota, NetworkClock clock) {
+ this.clock = clock;
     this.quota = quota;
     this.environment = environment;
     this.store = store;
@@ -71,7 +75,9 @@ public final class StatusExchange {
         store.getConfigurations().getCurrent(),
         environment.scheduler().getMonotonicTimeMs());
     Remote remote = remotes.computeIfAbsent(senderId, _ -> new Remote());
-    remote.isDiskAccepted = status.getIsDiskAccepted();
+    clock.recordClock(senderId, status.getWallTimeMs(), status.getEchoedClockStampMs());
+remote.clockStampMs = status.getClockStampMs();
+remote.isDiskAccepted = status.getIsDiskAccepted();
     remote.height = status.getHeight();
     remote.lostBatchPhaseNumber = status.getLostBatchPhaseValue();
     receiveTimeMs = environment.scheduler().getMonotonicTimeMs();
@@ -218,15 +224,20 @@ public final class StatusExchange {
   }
 
   private void sendStatus(int ordererId) {
+Remote remote = remotes.getOrDefault(ordererId, new Remote());
+// Before the wall clock is read, so that a pause in between overstates the report's age.
+long nowMs = environment.scheduler().getMonotonicTimeMs();
     ChainStatus.Builder status =
         ChainStatus.newBuilder()
             .setNonce(nonce)
-            .setEchoedNonce(remotes.getOrDefault(ordererId, new Remote()).nonce)
+            .setEchoedNonce(remote.nonce)
             .setHeight(store.getHeight())
             .setFirstHeight(store.getFirstHeight())
             .setIsDiskAccepted(isDiskAccepted)
             .setLostBatchPhase(lostBatchPhase)
-            .addAllAdmissionRates(quota.listRates(environment.scheduler().getMonotonicTimeMs()))
+            .addAllAdmissionRates(quota.listRates(nowMs))
+.setClockStampMs(clock.readStampMs())
+.setEchoedClockStampMs(remote.clockStampMs == 0 ? 0 : remote.clockStampMs + nowMs - remote.statusTimeMs)
             .setWallTimeMs(environment.scheduler().getWallTimeMs());
     environment
         .sender()

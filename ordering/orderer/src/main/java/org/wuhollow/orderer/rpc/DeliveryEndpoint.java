@@ -124,7 +124,7 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
               request.getSerializedSize(),
               () -> {
                 orderer.reportPeerHeight(caller.organizationId(), height);
-                orderer.reportPeerClock(caller.nodeId(), request.getWallTimeMs());
+                orderer.reportPeerClock(caller.nodeId(), request.getWallTimeMs(), request.getEchoedClockStampMs());
                 orderer.reportPeerWaste(
                     caller.organizationId(), height, wasteDecorator.apply(request.getWasteList()));
               });
@@ -155,7 +155,7 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
 
   /** Reads the head last, so that the other fields of {@code response} also hold for it. */
   private void sendHead(HeadResponse.Builder response, StreamObserver<HeadResponse> responses) {
-    response.setFirstHeight(source.getFirstHeight());
+    response.setFirstHeight(source.getFirstHeight()).setClockStampMs(orderer.readClockStampMs());
     SignedHeader head = source.getHeadHeader();
     responses.onNext((head == null ? response : response.setHead(head)).build());
     responses.onCompleted();

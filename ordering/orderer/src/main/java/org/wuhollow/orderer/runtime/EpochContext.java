@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.runtime;
 
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +79,11 @@ public final class EpochContext {
 
   public long getNetworkTimeMs() {
     return clock.getTimeMs(configuration);
+  }
+
+  /** See {@link NetworkClock#findCertainTimeMs}. */
+  public OptionalLong findCertainNetworkTimeMs() {
+    return clock.findCertainTimeMs(configuration);
   }
 
   public OrdererMetrics getMetrics() {
