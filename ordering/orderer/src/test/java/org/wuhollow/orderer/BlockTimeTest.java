@@ -1,18 +1,18 @@
 package org.wuhollow.orderer;
 
-import org.wuhollow.protocol.replication.OrdererMessage;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.orderer.chain.BlockTime;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
+import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.OrderingValue;
 
 class BlockTimeTest {
@@ -126,7 +126,8 @@ class BlockTimeTest {
         };
     cluster.events.runFor(90_000);
     firstStatusByLink.forEach(
-        (link, status) -> cluster.orderers.get(link.getLast()).handleMessage(link.getFirst(), status));
+        (link, status) ->
+            cluster.orderers.get(link.getLast()).handleMessage(link.getFirst(), status));
 
     cluster.orderBlocks(2, 1, 0);
 
@@ -142,7 +143,9 @@ class BlockTimeTest {
       long stampMs = hasEcho ? orderer.readClockStampMs() : 0;
       cluster.events.schedule(
           20_000,
-          () -> IntStream.rangeClosed(101, 104).forEach(id -> orderer.reportPeerClock(id, sendTimeMs, stampMs)));
+          () ->
+              IntStream.rangeClosed(101, 104)
+                  .forEach(id -> orderer.reportPeerClock(id, sendTimeMs, stampMs)));
     }
     cluster.events.runFor(20_100);
 
@@ -175,9 +178,9 @@ class BlockTimeTest {
     cluster.events.runFor(2_000);
     cluster.clockOffsetsMs.put(1, stepMs);
 
-cluster.orderBlocks(2, 1, 0);
+    cluster.orderBlocks(2, 1, 0);
 
-assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, MAX_ERROR_MS);
+    assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, MAX_ERROR_MS);
   }
 
   private static void setOrdererClocks(SimulatedCluster cluster, long offsetMs) {
@@ -189,7 +192,8 @@ assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, MAX_ERROR_MS);
       SimulatedCluster cluster, int organizationCount, long offsetMs) {
     for (Orderer orderer : cluster.orderers.values()) {
       for (int id = 1; id <= organizationCount; id++) {
-        orderer.reportPeerClock(100 + id, getTrueTimeMs(cluster) + offsetMs, orderer.readClockStampMs());
+        orderer.reportPeerClock(
+            100 + id, getTrueTimeMs(cluster) + offsetMs, orderer.readClockStampMs());
       }
     }
   }

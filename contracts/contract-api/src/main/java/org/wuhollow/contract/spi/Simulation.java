@@ -52,7 +52,7 @@ public final class Simulation implements ContractContext {
   private @Nullable KeyState lastKeyState;
   private long rangeRowCount;
   private BlockTimeBounds timeBounds = BlockTimeBounds.UNBOUNDED;
-  
+
   /** The block times that compare with every required bound as the timestamp does. */
   private BlockTimeBounds rejectionTimeBounds = BlockTimeBounds.UNBOUNDED;
 
@@ -287,7 +287,8 @@ public final class Simulation implements ContractContext {
     requireTransaction();
     long timestampMs = invocation.timestampMs();
     long minTimeMs = notBeforeMs < timestampMs - IMPLIED_BOUND_DISTANCE_MS ? 0 : notBeforeMs;
-    long maxTimeMs = notAfterMs > timestampMs + IMPLIED_BOUND_DISTANCE_MS ? Long.MAX_VALUE : notAfterMs;
+    long maxTimeMs =
+        notAfterMs > timestampMs + IMPLIED_BOUND_DISTANCE_MS ? Long.MAX_VALUE : notAfterMs;
     BlockTimeBounds bounds = new BlockTimeBounds(Math.max(0, minTimeMs), maxTimeMs);
     timeBounds = timeBounds.intersect(bounds);
     rejectionTimeBounds = rejectionTimeBounds.intersect(bounds.selectIntervalOf(timestampMs));

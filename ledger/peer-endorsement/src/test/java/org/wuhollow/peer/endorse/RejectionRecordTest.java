@@ -1,6 +1,5 @@
 package org.wuhollow.peer.endorse;
 
-import org.wuhollow.core.transaction.TimeBounds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.peer.endorse.TestEndorser.createClaims;
 import static org.wuhollow.protocol.ValidityFlag.READ_CONFLICT;
@@ -27,6 +26,7 @@ import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TimeBounds;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.endorse.TestEndorser.OwnRequester;
 import org.wuhollow.peer.fixture.TestChain;
@@ -116,16 +116,21 @@ class RejectionRecordTest {
 
   @Test
   void rejectionHoldsOnTheSideOfItsTimestampForEachRequiredBound() {
+    TestTransaction transaction = createTransaction().setTimestampMs(60_000);
     ProposalOutcome outcome =
         executeRejection(
-            createTransaction().setTimestampMs(60_000),
+            transaction,
             false,
             context -> {
               context.requireBlockTime(0, 90_000);
               context.requireBlockTime(0, 29_999);
             });
 
-    assertThat(TransactionResult.decode(outcome.getResult()).timeBounds())
+    assertThat(
+            TransactionResult.decode(
+                    Proposal.decode(TestEndorser.signProposal(chain, transaction).getProposal()),
+                    outcome.getResult())
+                .timeBounds())
         .isEqualTo(new TimeBounds(30_000, 90_000));
   }
 

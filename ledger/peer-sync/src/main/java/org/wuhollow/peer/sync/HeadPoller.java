@@ -1,10 +1,10 @@
 package org.wuhollow.peer.sync;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.wuhollow.peer.validate.ChainVerifier;
@@ -55,10 +55,12 @@ final class HeadPoller {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
     Long stampOffsetMs = stampOffsetsMs.get(nodeId);
-HeadRequest request = builder
+    HeadRequest request =
+        builder
             .setNonce(ByteString.copyFrom(nonce))
-            .setEchoedClockStampMs(stampOffsetMs == null ? 0 : stampOffsetMs + scheduler.getTimeMs())
-.setWallTimeMs(scheduler.getWallTimeMs())
+            .setEchoedClockStampMs(
+                stampOffsetMs == null ? 0 : stampOffsetMs + scheduler.getTimeMs())
+            .setWallTimeMs(scheduler.getWallTimeMs())
             .build();
     var _ =
         client
@@ -78,9 +80,9 @@ HeadRequest request = builder
 
   private void verifyResponse(int nodeId, HeadResponse response, Consumer<Head> onHead) {
     if (response.getClockStampMs() != 0) {
-stampOffsetsMs.put(nodeId, response.getClockStampMs() - scheduler.getTimeMs());
-}
-if (!response.hasHead()) {
+      stampOffsetsMs.put(nodeId, response.getClockStampMs() - scheduler.getTimeMs());
+    }
+    if (!response.hasHead()) {
       onHead.accept(new Head(0, response));
       return;
     }

@@ -1,22 +1,22 @@
 package org.wuhollow.consensus.raft;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import java.util.stream.IntStream;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +31,7 @@ import org.wuhollow.storage.FileSystem;
 final class SegmentRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepair.class);
   private static final int CHECKSUM_BYTES = 4;
-private static final Pattern SEGMENT_NAME =
+  private static final Pattern SEGMENT_NAME =
       Pattern.compile("log_(?:(\\d{1,18})-(\\d{1,18})|inprogress_(\\d{1,18}))");
 
   /** The last index of an open segment is {@link Long#MAX_VALUE}. */
@@ -124,10 +124,9 @@ private static final Pattern SEGMENT_NAME =
   private static OptionalLong findLastIntactIndex(FileSystem fileSystem, Segment segment)
       throws IOException {
     // Ratis reports a file that it cannot open or read as a short one, which is not damage.
-var _ = readContent(fileSystem, segment);
+    var _ = readContent(fileSystem, segment);
     try {
-      return OptionalLong.of(
-          segment.firstIndex + readEntries(segment, _ -> {}) - 1);
+      return OptionalLong.of(segment.firstIndex + readEntries(segment, _ -> {}) - 1);
     } catch (IllegalStateException | IndexOutOfBoundsException | NegativeArraySizeException e) {
       LOGGER.warn("Cannot read {}: {}", segment.file, e.toString());
       return OptionalLong.empty();
@@ -135,18 +134,24 @@ var _ = readContent(fileSystem, segment);
   }
 
   /**
-   * Ratis cuts the open segment at a damaged entry, although later ones can be intact. It reports no
-   * error if a damaged length points past the end of the file, so this method compares what Ratis
-   * has read with the file: only the zero padding may follow the last intact entry.
+   * Ratis cuts the open segment at a damaged entry, although later ones can be intact. It reports
+   * no error if a damaged length points past the end of the file, so this method compares what
+   * Ratis has read with the file: only the zero padding may follow the last intact entry.
    */
   private static void saveCopyIfDamaged(
       FileSystem fileSystem, Segment segment, Path displacedDirectory) throws IOException {
     AtomicInteger intactBytes = new AtomicInteger(SegmentedRaftLogFormat.getHeaderLength());
-    int entryCount = readEntries(segment, entry -> intactBytes.addAndGet(CodedOutputStream.computeMessageSizeNoTag(entry) + CHECKSUM_BYTES));
+    int entryCount =
+        readEntries(
+            segment,
+            entry ->
+                intactBytes.addAndGet(
+                    CodedOutputStream.computeMessageSizeNoTag(entry) + CHECKSUM_BYTES));
     byte[] content = readContent(fileSystem, segment);
     if (IntStream.range(intactBytes.get(), content.length).anyMatch(index -> content[index] != 0)) {
       Path copy = DisplacedFiles.saveCopy(fileSystem, segment.file, displacedDirectory);
-      LOGGER.warn("{} is damaged after {} entries; {} keeps its content", segment.file, entryCount, copy);
+      LOGGER.warn(
+          "{} is damaged after {} entries; {} keeps its content", segment.file, entryCount, copy);
     }
   }
 
@@ -157,7 +162,8 @@ var _ = readContent(fileSystem, segment);
   }
 
   /** Returns the number of entries before the first damaged one. */
-  private static int readEntries(Segment segment, Consumer<LogEntryProto> onEntry) throws IOException {
+  private static int readEntries(Segment segment, Consumer<LogEntryProto> onEntry)
+      throws IOException {
     return LogSegment.readSegmentFile(
         segment.file.toFile(),
         LogSegmentPath.matchLogSegment(segment.file).getStartEnd(),

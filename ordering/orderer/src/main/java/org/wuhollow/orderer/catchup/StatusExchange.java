@@ -1,6 +1,5 @@
 package org.wuhollow.orderer.catchup;
 
-import org.wuhollow.orderer.runtime.NetworkClock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.wuhollow.orderer.admission.LedgerQuota;
+import org.wuhollow.orderer.runtime.NetworkClock;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.protocol.NodeDefinition;
@@ -50,7 +50,7 @@ public final class StatusExchange {
   private final BlockStore store;
   private final LedgerQuota quota;
   private final NetworkClock clock;
- private final long nonce;
+  private final long nonce;
   private final Map<Integer, Remote> remotes = new TreeMap<>();
   private long sentHeight = -1;
   private long sendTimeMs;
@@ -60,8 +60,9 @@ public final class StatusExchange {
   private boolean isDiskAccepted;
   private LostBatchPhase lostBatchPhase = LostBatchPhase.NONE;
 
-  public StatusExchange(OrdererEnvironment environment, BlockStore store, LedgerQuota quota, NetworkClock clock) {
- this.clock = clock;
+  public StatusExchange(
+      OrdererEnvironment environment, BlockStore store, LedgerQuota quota, NetworkClock clock) {
+    this.clock = clock;
     this.quota = quota;
     this.environment = environment;
     this.store = store;
@@ -76,8 +77,8 @@ public final class StatusExchange {
         environment.scheduler().getMonotonicTimeMs());
     Remote remote = remotes.computeIfAbsent(senderId, _ -> new Remote());
     clock.recordClock(senderId, status.getWallTimeMs(), status.getEchoedClockStampMs());
-remote.clockStampMs = status.getClockStampMs();
-remote.isDiskAccepted = status.getIsDiskAccepted();
+    remote.clockStampMs = status.getClockStampMs();
+    remote.isDiskAccepted = status.getIsDiskAccepted();
     remote.height = status.getHeight();
     remote.lostBatchPhaseNumber = status.getLostBatchPhaseValue();
     receiveTimeMs = environment.scheduler().getMonotonicTimeMs();
@@ -224,9 +225,9 @@ remote.isDiskAccepted = status.getIsDiskAccepted();
   }
 
   private void sendStatus(int ordererId) {
-Remote remote = remotes.getOrDefault(ordererId, new Remote());
-// Before the wall clock is read, so that a pause in between overstates the report's age.
-long nowMs = environment.scheduler().getMonotonicTimeMs();
+    Remote remote = remotes.getOrDefault(ordererId, new Remote());
+    // Before the wall clock is read, so that a pause in between overstates the report's age.
+    long nowMs = environment.scheduler().getMonotonicTimeMs();
     ChainStatus.Builder status =
         ChainStatus.newBuilder()
             .setNonce(nonce)
@@ -236,8 +237,9 @@ long nowMs = environment.scheduler().getMonotonicTimeMs();
             .setIsDiskAccepted(isDiskAccepted)
             .setLostBatchPhase(lostBatchPhase)
             .addAllAdmissionRates(quota.listRates(nowMs))
-.setClockStampMs(clock.readStampMs())
-.setEchoedClockStampMs(remote.clockStampMs == 0 ? 0 : remote.clockStampMs + nowMs - remote.statusTimeMs)
+            .setClockStampMs(clock.readStampMs())
+            .setEchoedClockStampMs(
+                remote.clockStampMs == 0 ? 0 : remote.clockStampMs + nowMs - remote.statusTimeMs)
             .setWallTimeMs(environment.scheduler().getWallTimeMs());
     environment
         .sender()

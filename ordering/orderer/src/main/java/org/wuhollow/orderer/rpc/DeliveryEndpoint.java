@@ -124,7 +124,8 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
               request.getSerializedSize(),
               () -> {
                 orderer.reportPeerHeight(caller.organizationId(), height);
-                orderer.reportPeerClock(caller.nodeId(), request.getWallTimeMs(), request.getEchoedClockStampMs());
+                orderer.reportPeerClock(
+                    caller.nodeId(), request.getWallTimeMs(), request.getEchoedClockStampMs());
                 orderer.reportPeerWaste(
                     caller.organizationId(), height, wasteDecorator.apply(request.getWasteList()));
               });

@@ -1,10 +1,10 @@
 package org.wuhollow.orderer.runtime;
 
-import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SignatureDomain;

@@ -65,8 +65,8 @@ public final class NetworkClock {
   /**
    * Records the clock of an orderer or a peer.
    *
-   * @param echoedStampMs a result of {@link #readStampMs} plus the time for which that node has held
-   *     it, or 0 if the report can have any age
+   * @param echoedStampMs a result of {@link #readStampMs} plus the time for which that node has
+   *     held it, or 0 if the report can have any age
    */
   public void recordClock(int nodeId, long wallTimeMs, long echoedStampMs) {
     if (wallTimeMs > 0 && wallTimeMs < MAX_TIME_MS) {
@@ -74,7 +74,9 @@ public final class NetworkClock {
       samplesByNode.put(
           nodeId,
           new Sample(
-              wallTimeMs, isEchoValid ? echoedStampMs : -MAX_TIME_MS, scheduler.getMonotonicTimeMs()));
+              wallTimeMs,
+              isEchoValid ? echoedStampMs : -MAX_TIME_MS,
+              scheduler.getMonotonicTimeMs()));
     }
   }
 
