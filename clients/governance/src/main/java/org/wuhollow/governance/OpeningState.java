@@ -68,7 +68,7 @@ public final class OpeningState {
   private OpeningState(Configuration configuration) {
     this.configuration = configuration;
     for (Contract contract : ServiceLoader.load(Contract.class)) {
-      var harness = new ContractHarness(contract);
+      var harness = ContractHarness.createForOpeningState(contract);
       // The harness numbers organizations from 1 in this order, as a genesis does.
       for (Organization organization : configuration.getOrganizationsList()) {
         admins.put(

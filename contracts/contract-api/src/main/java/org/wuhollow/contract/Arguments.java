@@ -1,5 +1,6 @@
 package org.wuhollow.contract;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -18,9 +19,15 @@ public final class Arguments {
 
   private final List<String> parameterNames;
   private final List<? extends @Nullable String> values;
+ private final Set<String> secretNames;
 
   /** Takes {@code values} in parameter order. A null or a missing trailing value is omitted. */
   public Arguments(List<String> parameterNames, List<? extends @Nullable String> values) {
+    this(parameterNames, values, Set.of());
+  }
+
+  /** Of the arguments in {@code secretNames}, only the presence can be read. */
+  public Arguments(List<String> parameterNames, List<? extends @Nullable String> values, Set<String> secretNames) {
     if (values.size() > parameterNames.size()) {
       throw new ContractRejection(
           String.format(
@@ -31,10 +38,11 @@ public final class Arguments {
     }
     this.parameterNames = parameterNames;
     this.values = values;
+this.secretNames = secretNames;
   }
 
   public boolean isPresent(String name) {
-    return findValue(name) != null;
+    return findRawValue(name) != null;
   }
 
   public List<String> getParameterNames() {
@@ -46,6 +54,13 @@ public final class Arguments {
   }
 
   private @Nullable String findValue(String name) {
+    if (secretNames.contains(name)) {
+      throw new IllegalArgumentException("parameter " + name + " is secret; take it from getSecrets()");
+    }
+    return findRawValue(name);
+  }
+
+  private @Nullable String findRawValue(String name) {
     int index = findIndex(name);
     if (index < 0) {
       throw new IllegalArgumentException(name + " is not among the parameters " + parameterNames);
@@ -109,6 +124,19 @@ public final class Arguments {
       throw rejectNumber(name, scale, minimum, maximum);
     }
     return value;
+  }
+
+  /**
+   * Like {@link #getDecimal} without a maximum, but also rejects zeros beyond {@code scale}
+   * decimals, because "5.000" can mean five thousand.
+   */
+  public long getAmount(String name, int scale, long minimum) {
+    long units = getDecimal(name, scale, minimum, Long.MAX_VALUE);
+    String text = getText(name);
+    if (text.contains(".") && text.length() - text.indexOf('.') - 1 > scale) {
+      throw rejectNumber(name, scale, minimum, Long.MAX_VALUE);
+    }
+    return units;
   }
 
   /** Returns a time given as milliseconds since 1970, or in ISO 8601 with an offset. */

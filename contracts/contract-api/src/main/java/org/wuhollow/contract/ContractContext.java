@@ -16,6 +16,8 @@ public interface ContractContext {
 
   Arguments getArguments();
 
+  Secrets getSecrets();
+
   Optional<Organization> findOrganization(String name);
 
   Optional<Organization> findOrganization(int id);

@@ -9,9 +9,10 @@ import java.util.Set;
  *
  * @param parameterNames arguments are stored by index, so a new version may only append
  * @param isQuery true if the function only reads, and is answered by one peer
+ * @param secretParameterNames see {@link #withSecretParameters}
  */
 public record ContractFunction(
-    String name, List<String> parameterNames, boolean isQuery, Handler handler) {
+    String name, List<String> parameterNames, boolean isQuery, Handler handler, Set<String> secretParameterNames) {
   public static final int MAX_PARAMETER_COUNT = 64;
 
   /** The code of a function. */
@@ -34,8 +35,16 @@ public record ContractFunction(
               Locale.ROOT,
               "function %s must have at most %d distinct parameter names",
               name,
-              MAX_PARAMETER_COUNT));
+              MAX_PARAMETER_COUNT)); }
+    secretParameterNames = Set.copyOf(secretParameterNames);
+    if (!parameterNames.containsAll(secretParameterNames) || (isQuery && !secretParameterNames.isEmpty())) {
+      throw new IllegalArgumentException("the secret parameters of " + name + " must be parameters of a transaction");
     }
+  }
+
+  /** Creates a function without secret parameters. */
+  public ContractFunction(String name, List<String> parameterNames, boolean isQuery, Handler handler) {
+    this(name, parameterNames, isQuery, handler, Set.of());
   }
 
   public static ContractFunction ofTransaction(
@@ -44,6 +53,14 @@ public record ContractFunction(
   }
 
   public static ContractFunction ofQuery(String name, Handler handler, String... parameterNames) {
-    return new ContractFunction(name, List.of(parameterNames), true, handler);
+    return new ContractFunction(name, List.of(parameterNames), true, handler); }
+
+  /**
+   * Returns this transaction with parameters whose arguments no client sends in plain text to
+   * another member. The function takes them through {@link Secrets}. No later version can make them
+   * public again.
+   */
+  public ContractFunction withSecretParameters(String... names) {
+    return new ContractFunction(name, parameterNames, isQuery, handler, Set.of(names));
   }
 }

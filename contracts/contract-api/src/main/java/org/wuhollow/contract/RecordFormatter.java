@@ -28,6 +28,11 @@ public interface RecordFormatter {
     return Optional.empty();
   }
 
+  /** Returns the record as a JSON object, with the secrets that {@code reader} reveals. */
+  default Optional<String> formatValue(String key, byte[] value, OrganizationNames names, SecretReader reader) {
+    return formatValue(key, value, names);
+  }
+
   /**
    * Returns a JSON object that names the record, and has {@code delta} in the units of arguments.
    */

@@ -9,7 +9,7 @@ import org.wuhollow.contract.Organization;
 /**
  * The input of a simulation, apart from the state.
  *
- * @param arguments in parameter order; null omits one
+ * @param arguments in parameter order; null omits one. The text of a secret one is ignored.
  * @param maxRangeRows limit on the sum of the row limits of the invocation's scans
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -19,8 +19,13 @@ public record Invocation(
     long timestampMs,
     byte[] transactionId,
     OrganizationDirectory organizations,
-    int maxRangeRows) {
+    int maxRangeRows, SecretVault secrets) {
   /** The caller of an attested report, whose answer must not depend on who asked for it. */
   public static final Caller NO_CALLER =
       new Caller(new Organization(0, "", Set.of()), "", Set.of());
+
+  /** Creates an invocation without access to secrets. */
+  public Invocation(Caller caller, List<? extends @Nullable String> arguments, long timestampMs, byte[] transactionId, OrganizationDirectory organizations, int maxRangeRows) {
+    this(caller, arguments, timestampMs, transactionId, organizations, maxRangeRows, SecretVault.NONE);
+  }
 }

@@ -1,5 +1,7 @@
 package org.wuhollow.contract.spi;
 
+import org.wuhollow.contract.Secrets;
+import org.wuhollow.contract.spi.StateReader.Row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -50,6 +52,7 @@ public final class Simulation implements ContractContext {
   private final List<SimulationResult.KeyAccess> presenceConditions = new ArrayList<>();
   private final List<SimulationResult.RangeRead> emptyRanges = new ArrayList<>();
   private @Nullable KeyState lastKeyState;
+ private @Nullable SecretRecorder secrets;
   private long rangeRowCount;
   private BlockTimeBounds timeBounds = BlockTimeBounds.UNBOUNDED;
 
@@ -62,7 +65,7 @@ public final class Simulation implements ContractContext {
     this.function = function;
     this.invocation = invocation;
     this.state = state;
-    this.arguments = new Arguments(function.parameterNames(), invocation.arguments());
+    this.arguments = new Arguments(function.parameterNames(), invocation.arguments(), function.secretParameterNames());
   }
 
   /**
@@ -74,8 +77,7 @@ public final class Simulation implements ContractContext {
   public static SimulationResult run(
       ContractFunction function, Invocation invocation, StateReader state) {
     Simulation simulation = new Simulation(function, invocation, state);
-    function.handler().invoke(simulation);
-    return simulation.buildResult();
+    simulation.invokeFunction(); return simulation.buildResult();
   }
 
   /** Like {@link #run}, but a rejection is a {@link ConditionalRejection}. */
@@ -83,7 +85,7 @@ public final class Simulation implements ContractContext {
       ContractFunction function, Invocation invocation, StateReader state) {
     Simulation simulation = new Simulation(function, invocation, state);
     try {
-      function.handler().invoke(simulation);
+      simulation.invokeFunction();
     } catch (ContractRejection e) {
       throw new ConditionalRejection(String.valueOf(e.getMessage()), simulation.buildConditions());
     }
@@ -106,7 +108,15 @@ public final class Simulation implements ContractContext {
   }
 
   @Override
-  public Optional<Organization> findOrganization(String name) {
+  public Secrets getSecrets() {
+    if (secrets == null) {
+      secrets = new SecretRecorder(function, invocation, arguments, this::loadKeyState);
+    }
+    return secrets;
+  }
+
+  @Override
+ public Optional<Organization> findOrganization(String name) {
     return invocation.organizations().findByName(name);
   }
 
@@ -303,6 +313,13 @@ public final class Simulation implements ContractContext {
   @Override
   public void setReturnValue(byte[] value) {
     returnValue = value;
+  }
+
+  private void invokeFunction() {
+    function.handler().invoke(this);
+    if (secrets != null) {
+      secrets.finishSteps();
+    }
   }
 
   private SimulationResult buildResult() {

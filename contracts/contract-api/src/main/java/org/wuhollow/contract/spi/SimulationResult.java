@@ -1,5 +1,7 @@
 package org.wuhollow.contract.spi;
 
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,15 @@ public record SimulationResult(
       List<Integer> requiredOrganizations,
       byte[] returnValue) {
     this(keys, ranges, events, requiredOrganizations, returnValue, BlockTimeBounds.UNBOUNDED);
+  }
+
+  SimulationResult withRequiredOrganizations(Set<Integer> furtherIds) {
+    if (requiredOrganizations.containsAll(furtherIds)) {
+      return this;
+    }
+    Set<Integer> ids = new TreeSet<>(requiredOrganizations);
+    ids.addAll(furtherIds);
+    return new SimulationResult(keys, ranges, events, List.copyOf(ids), returnValue, timeBounds);
   }
 
   /** The {@code readVersion} of a key that is changed without being read. */

@@ -1,5 +1,8 @@
 package org.wuhollow.contract.testing;
 
+import org.wuhollow.contract.spi.SecretVault;
+import org.wuhollow.contract.spi.SecretEvaluator;
+import org.wuhollow.contract.SecretReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -49,14 +52,28 @@ public final class ContractHarness {
   private final ContractDescriptor descriptor;
   private final Contract contract;
   private final MemoryState state = new MemoryState();
+ private final MemorySecrets secrets;
   private final List<Organization> organizations = new ArrayList<>();
   private final List<Organization> formerOrganizations = new ArrayList<>();
   private Instant time = Instant.parse("2030-01-01T00:00:00Z");
   private long invocationCount;
 
   public ContractHarness(Contract contract) {
+    this(contract, false);
+  }
+
+  private ContractHarness(Contract contract, boolean isOpeningState) {
     this.descriptor = contract.getDescriptor();
     this.contract = contract;
+    secrets = new MemorySecrets(state, this::deriveGuards, isOpeningState);
+  }
+
+  /**
+   * Creates a harness whose entries can be a network's initial state, which every member reads. It
+   * stores amounts as public ones, and adds payments to the opening balances.
+   */
+  public static ContractHarness createForOpeningState(Contract contract) {
+    return new ContractHarness(contract, true);
   }
 
   /** Adds an organization with the next ID, starting at 1, and returns its admin. */
@@ -85,7 +102,10 @@ public final class ContractHarness {
    *     Contract#checkEffects} refuses the result
    */
   public Outcome invoke(Caller caller, String functionName, String... arguments) {
-    SimulationResult result = simulate(caller, functionName, false, arguments);
+    ContractFunction function = getFunction(functionName, false);
+    int callerId = caller.organization().id();
+    var evaluator = new SecretEvaluator(callerId, function.parameterNames(), secrets.createCipher(callerId, orderArguments(function, arguments)));
+    SimulationResult result = evaluator.runSimulation(() -> runFunction(caller, function, arguments, MAX_RANGE_ROWS, evaluator));
     Set<Integer> required = new TreeSet<>(result.requiredOrganizations());
     for (SimulationResult.KeyAccess access : result.keys()) {
       if (access.change() != null) {
@@ -97,14 +117,20 @@ public final class ContractHarness {
     for (SimulationResult.KeyAccess access : result.keys()) {
       if (access.change() != null) {
         state.apply(access.key(), access.change(), INITIAL_VERSION + invocationCount);
-      }
-    }
+      } }
+    evaluator.listPayments().forEach(secrets::applyPayment);
+    secrets.updateOpeningBalances(INITIAL_VERSION + invocationCount);
     return outcome;
   }
 
   /** Returns a query's result as text. */
   public String query(Caller caller, String functionName, String... arguments) {
-    return new String(simulate(caller, functionName, true, arguments).returnValue(), UTF_8);
+    return runQuery(caller, getFunction(functionName, true), arguments, MAX_RANGE_ROWS);
+  }
+
+  /** Returns the secrets and balances that the caller's member may read. */
+  public SecretReader getSecretReader(Caller caller) {
+    return secrets.createReader(caller.organization().id());
   }
 
   /**
@@ -126,8 +152,7 @@ public final class ContractHarness {
             report.parameterNames(),
             true,
             context -> report.handler().invoke(context, source));
-    return new String(
-        runFunction(caller, function, arguments, Integer.MAX_VALUE).returnValue(), UTF_8);
+    return runQuery(caller, function, arguments, Integer.MAX_VALUE);
   }
 
   /** Runs {@link Contract#checkEffects} for a transaction with this caller and these arguments. */
@@ -141,8 +166,7 @@ public final class ContractHarness {
             parameterNames,
             true,
             context -> contract.checkEffects(context, effects)),
-        arguments,
-        0);
+        arguments, 0, SecretVault.NONE);
   }
 
   public void deleteEntry(String key) {
@@ -198,9 +222,7 @@ public final class ContractHarness {
     }
   }
 
-  private SimulationResult simulate(
-      Caller caller, String functionName, boolean isQuery, String[] arguments) {
-    ContractFunction function =
+  private ContractFunction getFunction(String functionName, boolean isQuery) { return
         descriptor
             .findFunction(functionName)
             .filter(candidate -> candidate.isQuery() == isQuery)
@@ -212,12 +234,15 @@ public final class ContractHarness {
                                 descriptor.name(),
                                 isQuery ? "query" : "transaction",
                                 functionName)));
-    return runFunction(caller, function, arguments, MAX_RANGE_ROWS);
+    }
+
+  private String runQuery(Caller caller, ContractFunction function, String[] arguments, int maxRangeRows) {
+    SecretVault vault = SecretVault.forReading(getSecretReader(caller));
+    return new String(runFunction(caller, function, arguments, maxRangeRows, vault).returnValue(), UTF_8);
   }
 
   private SimulationResult runFunction(
-      Caller caller, ContractFunction function, String[] arguments, int maxRangeRows) {
-    byte[] transactionId =
+      Caller caller, ContractFunction function, String[] arguments, int maxRangeRows, SecretVault vault) { byte[] transactionId =
         ByteBuffer.allocate(TRANSACTION_ID_BYTES).putLong(++invocationCount).array();
     Invocation invocation =
         new Invocation(
@@ -229,8 +254,7 @@ public final class ContractHarness {
                 organizations.stream()
                     .filter(organization -> !formerOrganizations.contains(organization))
                     .toList(),
-                formerOrganizations),
-            maxRangeRows);
+                formerOrganizations), maxRangeRows, vault);
     return Simulation.run(function, invocation, state);
   }
 

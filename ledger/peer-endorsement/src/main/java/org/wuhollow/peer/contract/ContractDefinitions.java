@@ -47,7 +47,7 @@ public final class ContractDefinitions {
                     FunctionDefinition.newBuilder()
                         .setName(function.name())
                         .addAllParameterNames(function.parameterNames())
-                        .setIsQuery(function.isQuery())));
+                        .addAllSecretParameters(function.secretParameterNames().stream().map(function.parameterNames()::indexOf).sorted().toList()).setIsQuery(function.isQuery())));
     return definition;
   }
 }

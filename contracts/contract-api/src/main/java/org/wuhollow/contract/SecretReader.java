@@ -1,0 +1,42 @@
+package org.wuhollow.contract;
+
+import java.util.OptionalLong;
+import java.util.Optional;
+import java.math.BigInteger;
+/**
+ * Reveals secrets to one member. Each method returns nothing for a secret that the member may not
+ * read.
+ */
+public interface SecretReader {
+  /** Reads only public amounts. */
+  SecretReader NONE = new SecretReader() {};
+
+  /** Returns the value of an amount that is public, stored, or computed from such amounts. */
+  default Optional<BigInteger> findAmount(SecretAmount amount) {
+    return switch (amount) {
+      case SecretAmount.Public known -> Optional.of(BigInteger.valueOf(known.units()));
+      case SecretAmount.Stored stored -> {
+        OptionalLong units = findUnits(stored.encoded());
+        yield units.isEmpty() ? Optional.empty() : Optional.of(BigInteger.valueOf(units.getAsLong()));
+      }
+      case SecretAmount.Argument unused -> Optional.empty();
+      case SecretAmount.Sum sum -> findAmount(sum.left()).flatMap(left -> findAmount(sum.right()).map(left::add));
+      case SecretAmount.Product product -> findAmount(product.operand()).map(product::applyRatio);
+    };
+  }
+
+  /** Decrypts one encrypted amount. Contracts call {@link #findAmount} instead. */
+  default OptionalLong findUnits(byte[] encrypted) {
+    return OptionalLong.empty();
+  }
+
+  /** Decrypts what {@link Secrets#encryptArgument} returned. */
+  default Optional<String> findText(byte[] encrypted) {
+    return Optional.empty();
+  }
+
+  /** Returns the opening balance of an existing account plus its payments. Its guards may read it. */
+  default Optional<BigInteger> findBalance(String accountKey) {
+    return Optional.empty();
+  }
+}
