@@ -1,6 +1,5 @@
 package org.wuhollow.contract;
 
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -10,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The named text arguments of an invocation. Accessors reject a bad value with its name. */
@@ -19,7 +19,7 @@ public final class Arguments {
 
   private final List<String> parameterNames;
   private final List<? extends @Nullable String> values;
- private final Set<String> secretNames;
+  private final Set<String> secretNames;
 
   /** Takes {@code values} in parameter order. A null or a missing trailing value is omitted. */
   public Arguments(List<String> parameterNames, List<? extends @Nullable String> values) {
@@ -27,7 +27,10 @@ public final class Arguments {
   }
 
   /** Of the arguments in {@code secretNames}, only the presence can be read. */
-  public Arguments(List<String> parameterNames, List<? extends @Nullable String> values, Set<String> secretNames) {
+  public Arguments(
+      List<String> parameterNames,
+      List<? extends @Nullable String> values,
+      Set<String> secretNames) {
     if (values.size() > parameterNames.size()) {
       throw new ContractRejection(
           String.format(
@@ -38,7 +41,7 @@ public final class Arguments {
     }
     this.parameterNames = parameterNames;
     this.values = values;
-this.secretNames = secretNames;
+    this.secretNames = secretNames;
   }
 
   public boolean isPresent(String name) {
@@ -55,7 +58,8 @@ this.secretNames = secretNames;
 
   private @Nullable String findValue(String name) {
     if (secretNames.contains(name)) {
-      throw new IllegalArgumentException("parameter " + name + " is secret; take it from getSecrets()");
+      throw new IllegalArgumentException(
+          "parameter " + name + " is secret; take it from getSecrets()");
     }
     return findRawValue(name);
   }

@@ -12,7 +12,11 @@ import java.util.Set;
  * @param secretParameterNames see {@link #withSecretParameters}
  */
 public record ContractFunction(
-    String name, List<String> parameterNames, boolean isQuery, Handler handler, Set<String> secretParameterNames) {
+    String name,
+    List<String> parameterNames,
+    boolean isQuery,
+    Handler handler,
+    Set<String> secretParameterNames) {
   public static final int MAX_PARAMETER_COUNT = 64;
 
   /** The code of a function. */
@@ -35,15 +39,19 @@ public record ContractFunction(
               Locale.ROOT,
               "function %s must have at most %d distinct parameter names",
               name,
-              MAX_PARAMETER_COUNT)); }
+              MAX_PARAMETER_COUNT));
+    }
     secretParameterNames = Set.copyOf(secretParameterNames);
-    if (!parameterNames.containsAll(secretParameterNames) || (isQuery && !secretParameterNames.isEmpty())) {
-      throw new IllegalArgumentException("the secret parameters of " + name + " must be parameters of a transaction");
+    if (!parameterNames.containsAll(secretParameterNames)
+        || (isQuery && !secretParameterNames.isEmpty())) {
+      throw new IllegalArgumentException(
+          "the secret parameters of " + name + " must be parameters of a transaction");
     }
   }
 
   /** Creates a function without secret parameters. */
-  public ContractFunction(String name, List<String> parameterNames, boolean isQuery, Handler handler) {
+  public ContractFunction(
+      String name, List<String> parameterNames, boolean isQuery, Handler handler) {
     this(name, parameterNames, isQuery, handler, Set.of());
   }
 
@@ -53,7 +61,8 @@ public record ContractFunction(
   }
 
   public static ContractFunction ofQuery(String name, Handler handler, String... parameterNames) {
-    return new ContractFunction(name, List.of(parameterNames), true, handler); }
+    return new ContractFunction(name, List.of(parameterNames), true, handler);
+  }
 
   /**
    * Returns this transaction with parameters whose arguments no client sends in plain text to

@@ -16,12 +16,15 @@ public record GuardRule(String keyType, List<Integer> organizationSegments) {
   }
 
   public static GuardRule of(String keyType, Integer... organizationSegments) {
-    return new GuardRule(keyType, List.of(organizationSegments)); }
+    return new GuardRule(keyType, List.of(organizationSegments));
+  }
 
   /** Returns the key that each {@linkplain Secrets#transferAmount debit} of an account rewrites. */
   public static String toDebitKey(String accountKey) {
     int typeEnd = accountKey.indexOf('/');
-    return typeEnd < 0 ? accountKey + DEBIT_SUFFIX : accountKey.substring(0, typeEnd) + DEBIT_SUFFIX + accountKey.substring(typeEnd);
+    return typeEnd < 0
+        ? accountKey + DEBIT_SUFFIX
+        : accountKey.substring(0, typeEnd) + DEBIT_SUFFIX + accountKey.substring(typeEnd);
   }
 
   /** Returns the further rule that a contract needs if this rule's keys are accounts. */

@@ -29,7 +29,8 @@ public interface RecordFormatter {
   }
 
   /** Returns the record as a JSON object, with the secrets that {@code reader} reveals. */
-  default Optional<String> formatValue(String key, byte[] value, OrganizationNames names, SecretReader reader) {
+  default Optional<String> formatValue(
+      String key, byte[] value, OrganizationNames names, SecretReader reader) {
     return formatValue(key, value, names);
   }
 

@@ -1,12 +1,13 @@
 package org.wuhollow.contract;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The handle of an integer amount. A transaction computes with it, but never sees its value: each
  * endorser evaluates the handles that its member may read. A computed amount has the readers that
@@ -40,7 +41,10 @@ public sealed interface SecretAmount {
   /** Multiplies by a public ratio, and rounds half up to an integer. */
   default SecretAmount multiply(BigDecimal numerator, BigDecimal denominator) {
     int scale = Math.max(numerator.scale(), denominator.scale());
-    return new Product(this, numerator.setScale(scale).unscaledValue(), denominator.setScale(scale).unscaledValue());
+    return new Product(
+        this,
+        numerator.setScale(scale).unscaledValue(),
+        denominator.setScale(scale).unscaledValue());
   }
 
   /** See {@link SecretAmount#ofPublic}. */
@@ -95,18 +99,22 @@ public sealed interface SecretAmount {
   }
 
   /** See {@link Secrets#getAmount}. */
-  record Argument(int index, int scale, long minimum, List<Integer> readerIds) implements SecretAmount {}
+  record Argument(int index, int scale, long minimum, List<Integer> readerIds)
+      implements SecretAmount {}
 
   /** See {@link SecretAmount#add}. */
   record Sum(SecretAmount left, SecretAmount right) implements SecretAmount {}
 
   /** See {@link SecretAmount#multiply}. */
-  record Product(SecretAmount operand, BigInteger numerator, BigInteger denominator) implements SecretAmount {
+  record Product(SecretAmount operand, BigInteger numerator, BigInteger denominator)
+      implements SecretAmount {
     private static final int MAX_BITS = 256;
 
     public Product {
-      if (denominator.signum() <= 0 || Math.max(numerator.bitLength(), denominator.bitLength()) > MAX_BITS) {
-        throw new IllegalArgumentException("a ratio needs a positive denominator, and terms of at most " + MAX_BITS + " bits");
+      if (denominator.signum() <= 0
+          || Math.max(numerator.bitLength(), denominator.bitLength()) > MAX_BITS) {
+        throw new IllegalArgumentException(
+            "a ratio needs a positive denominator, and terms of at most " + MAX_BITS + " bits");
       }
     }
 

@@ -1,8 +1,9 @@
 package org.wuhollow.contract;
 
-import java.util.OptionalLong;
-import java.util.Optional;
 import java.math.BigInteger;
+import java.util.Optional;
+import java.util.OptionalLong;
+
 /**
  * Reveals secrets to one member. Each method returns nothing for a secret that the member may not
  * read.
@@ -17,10 +18,13 @@ public interface SecretReader {
       case SecretAmount.Public known -> Optional.of(BigInteger.valueOf(known.units()));
       case SecretAmount.Stored stored -> {
         OptionalLong units = findUnits(stored.encoded());
-        yield units.isEmpty() ? Optional.empty() : Optional.of(BigInteger.valueOf(units.getAsLong()));
+        yield units.isEmpty()
+            ? Optional.empty()
+            : Optional.of(BigInteger.valueOf(units.getAsLong()));
       }
       case SecretAmount.Argument unused -> Optional.empty();
-      case SecretAmount.Sum sum -> findAmount(sum.left()).flatMap(left -> findAmount(sum.right()).map(left::add));
+      case SecretAmount.Sum sum ->
+          findAmount(sum.left()).flatMap(left -> findAmount(sum.right()).map(left::add));
       case SecretAmount.Product product -> findAmount(product.operand()).map(product::applyRatio);
     };
   }
@@ -35,7 +39,9 @@ public interface SecretReader {
     return Optional.empty();
   }
 
-  /** Returns the opening balance of an existing account plus its payments. Its guards may read it. */
+  /**
+   * Returns the opening balance of an existing account plus its payments. Its guards may read it.
+   */
   default Optional<BigInteger> findBalance(String accountKey) {
     return Optional.empty();
   }

@@ -1,6 +1,7 @@
 package org.wuhollow.contract;
 
 import java.util.Collection;
+
 /**
  * One invocation's access to confidential values.
  *

@@ -32,6 +32,7 @@ import org.wuhollow.peer.commit.MeterScope;
 import org.wuhollow.peer.concurrent.ThreadPriorities;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.contract.BundledContracts;
+import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.marker.MarkerService;
 import org.wuhollow.peer.recovery.Recovery;
@@ -206,7 +207,10 @@ public final class PeerNode implements AutoCloseable {
             self.getOrganizationId(),
             ledger,
             new SessionService.Sources(
-                new BundledContracts(ServiceLoader.load(Contract.class)), blocks, references));
+                new BundledContracts(ServiceLoader.load(Contract.class)),
+                blocks,
+                references,
+                MemberSecrets.createEmpty(self.getOrganizationId())));
     resources.push(sessions);
     InspectionService inspection =
         new InspectionService(

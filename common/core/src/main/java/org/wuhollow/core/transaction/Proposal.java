@@ -2,6 +2,7 @@ package org.wuhollow.core.transaction;
 
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.protocol.FunctionDefinition;
 
 /**
@@ -120,6 +122,30 @@ public record Proposal(
 
   public boolean isReferenceCall() {
     return ProposalFields.isReferenceCall(this);
+  }
+
+  public Proposal withArguments(List<Optional<ByteString>> newArguments) {
+    return new Proposal(
+        organizationId,
+        identity,
+        contractId,
+        functionId,
+        newArguments,
+        reference,
+        timestampMs,
+        expiryHeight,
+        checkedHeight);
+  }
+
+  /** Returns the indexes of the arguments that are commitments instead of text. */
+  public List<Integer> listSecretArgumentIndexes() {
+    List<Integer> indexes = new ArrayList<>();
+    for (int i = 0; i < arguments.size(); i++) {
+      if (SecretValue.isSecretArgument(arguments.get(i).orElse(ByteString.EMPTY))) {
+        indexes.add(i);
+      }
+    }
+    return indexes;
   }
 
   /** Returns a hash that all repeats of one request share, whichever identity sends them. */

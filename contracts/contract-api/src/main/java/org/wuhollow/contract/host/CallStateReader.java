@@ -11,8 +11,12 @@ import org.wuhollow.contract.spi.StateReader;
  * several threads or retain its context, and none of that may affect a later call.
  */
 final class CallStateReader implements StateReader {
-  private interface RequestSender {
-    void sendRequest() throws IOException;
+  interface RequestEncoder {
+    void writeRequest(MessageWriter writer) throws IOException;
+  }
+
+  interface ResponseDecoder<T> {
+    T readResponse(MessageReader reader) throws IOException;
   }
 
   private final MessageReader reader;
@@ -30,13 +34,22 @@ final class CallStateReader implements StateReader {
 
   @Override
   public @Nullable Row get(byte[] key) {
-    List<Row> rows = requestRows(() -> writer.sendGet(key));
+    List<Row> rows =
+        exchangeMessages(
+            MessageKind.GET, request -> request.writeBytes(key), MessageReader::readRows);
     return rows.isEmpty() ? null : rows.getFirst();
   }
 
   @Override
   public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
-    return requestRows(() -> writer.sendScan(startKey, endKey, rowLimit));
+    return exchangeMessages(
+        MessageKind.SCAN,
+        request -> {
+          request.writeBytes(startKey);
+          request.writeBytes(endKey);
+          request.writeInt(rowLimit);
+        },
+        MessageReader::readRows);
   }
 
   /** Refuses further reads, and returns whether both streams are at a message boundary. */
@@ -45,17 +58,20 @@ final class CallStateReader implements StateReader {
     return !isExchangeOpen;
   }
 
-  private synchronized List<Row> requestRows(RequestSender sender) {
+  synchronized <T> T exchangeMessages(
+      MessageKind kind, RequestEncoder encoder, ResponseDecoder<T> decoder) {
     if (isCallFinished || isExchangeOpen) {
       throw new IllegalStateException(
           isCallFinished ? "the context's call has ended" : "an error interrupted an earlier read");
     }
     isExchangeOpen = true;
     try {
-      sender.sendRequest();
-      List<Row> rows = reader.readRows();
+      writer.startMessage(kind);
+      encoder.writeRequest(writer);
+      writer.finishMessage();
+      T response = decoder.readResponse(reader);
       isExchangeOpen = false;
-      return rows;
+      return response;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -72,9 +72,7 @@ public final class ContractHost {
       MessageKind kind = reader.readKind();
       switch (kind) {
         case ORGANIZATIONS -> organizations = reader.readOrganizations();
-        case INVOCATION ->
-            runFunction(
-                descriptor.functions().get(reader.readInt()), reader.readInvocation(organizations));
+        case INVOCATION -> runFunction(descriptor.functions().get(reader.readInt()), organizations);
         default -> throw new StreamCorruptedException("message kind " + kind + " is unexpected");
       }
     }
@@ -93,10 +91,13 @@ public final class ContractHost {
     return providers.getFirst().get().getDescriptor();
   }
 
-  private void runFunction(ContractFunction function, Invocation invocation) throws IOException {
+  private void runFunction(ContractFunction function, OrganizationDirectory organizations)
+      throws IOException {
+    var state = new CallStateReader(reader, writer);
+    Invocation invocation = reader.readInvocation(organizations, new VaultProxy(state));
     SimulationResult result;
     try {
-      result = simulateCall(function, invocation);
+      result = simulateCall(function, invocation, state);
     } catch (ConditionalRejection e) {
       sendMessage(MessageKind.REJECTION, String.valueOf(e.getMessage()));
       writer.sendResult(e.getConditions());
@@ -111,8 +112,8 @@ public final class ContractHost {
     writer.sendResult(result);
   }
 
-  private SimulationResult simulateCall(ContractFunction function, Invocation invocation) {
-    var state = new CallStateReader(reader, writer);
+  private static SimulationResult simulateCall(
+      ContractFunction function, Invocation invocation, CallStateReader state) {
     try {
       return Simulation.runWithConditions(function, invocation, state);
     } finally {

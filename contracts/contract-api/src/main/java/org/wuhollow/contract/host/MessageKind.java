@@ -15,6 +15,13 @@ public enum MessageKind {
   GET,
   /** From the child. The peer answers with a list of rows. */
   SCAN,
+  /** From the child, as are the next five. {@link VaultServer} answers them. */
+  ENCODE_AMOUNT,
+  ENCRYPT_ARGUMENT,
+  VERIFY_STEPS,
+  FIND_AMOUNT,
+  FIND_TEXT,
+  FIND_BALANCE,
   RESULT,
   /** A RESULT with the conditions of the rejection follows. */
   REJECTION,

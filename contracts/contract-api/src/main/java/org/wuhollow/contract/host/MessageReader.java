@@ -20,6 +20,7 @@ import org.wuhollow.contract.spi.BlockTimeBounds;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.SecretVault;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
 
@@ -30,7 +31,7 @@ public final class MessageReader {
 
   private static final List<MessageKind> KINDS = List.of(MessageKind.values());
 
-  private interface Decoder<T> {
+  interface Decoder<T> {
     T readItem() throws IOException;
   }
 
@@ -76,7 +77,11 @@ public final class MessageReader {
         readList(
             () ->
                 new ContractFunction(
-                    readText(), readList(this::readText), input.readBoolean(), handler)));
+                    readText(),
+                    readList(this::readText),
+                    input.readBoolean(),
+                    handler,
+                    Set.copyOf(readList(this::readText)))));
   }
 
   /** The rows of the result's ranges have no guards or values. */
@@ -126,13 +131,14 @@ public final class MessageReader {
     return new OrganizationDirectory(readList(decoder), readList(decoder));
   }
 
-  Invocation readInvocation(OrganizationDirectory organizations) throws IOException {
+  Invocation readInvocation(OrganizationDirectory organizations, SecretVault secrets)
+      throws IOException {
     Caller caller =
         new Caller(organizations.findById(readInt()).orElseThrow(), readText(), readRoles());
     List<@Nullable String> arguments = new ArrayList<>();
-    readList(this::readArgument).forEach(argument -> arguments.add(argument.orElse(null)));
+    readList(this::readOptionalText).forEach(argument -> arguments.add(argument.orElse(null)));
     return new Invocation(
-        caller, arguments, input.readLong(), readBytes(), organizations, readInt());
+        caller, arguments, input.readLong(), readBytes(), organizations, readInt(), secrets);
   }
 
   List<StateReader.Row> readRows() throws IOException {
@@ -142,7 +148,11 @@ public final class MessageReader {
                 readBytes(), input.readLong(), List.copyOf(readList(this::readInt)), readBytes()));
   }
 
-  private Optional<String> readArgument() throws IOException {
+  long readLong() throws IOException {
+    return input.readLong();
+  }
+
+  Optional<String> readOptionalText() throws IOException {
     return input.readBoolean() ? Optional.of(readText()) : Optional.empty();
   }
 
@@ -173,7 +183,7 @@ public final class MessageReader {
     };
   }
 
-  private <T> List<T> readList(Decoder<T> decoder) throws IOException {
+  <T> List<T> readList(Decoder<T> decoder) throws IOException {
     int count = readCount(ITEM_OVERHEAD_BYTES);
     List<T> items = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
@@ -183,7 +193,16 @@ public final class MessageReader {
   }
 
   private int readCount(long itemBytes) throws IOException {
-    int count = input.readInt();
+    return chargeItems(input.readInt(), itemBytes);
+  }
+
+  /** Reads the kind of a node of a tree, and charges the node like an item of a list. */
+  int readNodeKind() throws IOException {
+    chargeItems(1, ITEM_OVERHEAD_BYTES);
+    return input.readInt();
+  }
+
+  private int chargeItems(int count, long itemBytes) throws IOException {
     remainingBytes -= count * itemBytes;
     if (count < 0 || remainingBytes < 0) {
       throw new StreamCorruptedException(

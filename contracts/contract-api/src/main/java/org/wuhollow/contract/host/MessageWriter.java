@@ -24,13 +24,13 @@ public final class MessageWriter {
   static final int DELETE = 2;
   static final int ADD = 3;
 
-  private interface Encoder<T> {
+  interface Encoder<T> {
     void writeItem(T item) throws IOException;
   }
 
   private final DataOutputStream output;
 
-  /** {@code output} should be buffered. Each method writes one message and flushes it. */
+  /** {@code output} should be buffered. Each send method writes and flushes one message. */
   public MessageWriter(OutputStream output) {
     this.output = new DataOutputStream(output);
   }
@@ -56,10 +56,7 @@ public final class MessageWriter {
     writeList(invocation.caller().roles(), this::writeText);
     output.writeInt(invocation.arguments().size());
     for (String argument : invocation.arguments()) {
-      output.writeBoolean(argument != null);
-      if (argument != null) {
-        writeText(argument);
-      }
+      writeOptionalText(argument);
     }
     output.writeLong(invocation.timestampMs());
     writeBytes(invocation.transactionId());
@@ -95,21 +92,16 @@ public final class MessageWriter {
           writeText(function.name());
           writeList(function.parameterNames(), this::writeText);
           output.writeBoolean(function.isQuery());
+          writeList(function.secretParameterNames(), this::writeText);
         });
     output.flush();
   }
 
-  void sendGet(byte[] key) throws IOException {
-    output.writeByte(MessageKind.GET.ordinal());
-    writeBytes(key);
-    output.flush();
+  void startMessage(MessageKind kind) throws IOException {
+    output.writeByte(kind.ordinal());
   }
 
-  void sendScan(byte[] startKey, byte[] endKey, int rowLimit) throws IOException {
-    output.writeByte(MessageKind.SCAN.ordinal());
-    writeBytes(startKey);
-    writeBytes(endKey);
-    output.writeInt(rowLimit);
+  void finishMessage() throws IOException {
     output.flush();
   }
 
@@ -190,7 +182,22 @@ public final class MessageWriter {
     output.writeLong(row.version());
   }
 
-  private <T> void writeList(Collection<T> items, Encoder<T> encoder) throws IOException {
+  void writeInt(int value) throws IOException {
+    output.writeInt(value);
+  }
+
+  void writeLong(long value) throws IOException {
+    output.writeLong(value);
+  }
+
+  void writeOptionalText(@Nullable String text) throws IOException {
+    output.writeBoolean(text != null);
+    if (text != null) {
+      writeText(text);
+    }
+  }
+
+  <T> void writeList(Collection<T> items, Encoder<T> encoder) throws IOException {
     output.writeInt(items.size());
     for (T item : items) {
       encoder.writeItem(item);
@@ -201,7 +208,7 @@ public final class MessageWriter {
     writeBytes(text.getBytes(UTF_8));
   }
 
-  private void writeBytes(byte[] bytes) throws IOException {
+  void writeBytes(byte[] bytes) throws IOException {
     output.writeInt(bytes.length);
     output.write(bytes);
   }

@@ -1,19 +1,20 @@
 package org.wuhollow.contract.spi;
 
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeSet;
-import java.util.HashMap;
-import java.util.OptionalLong;
 import java.math.BigInteger;
-import org.wuhollow.contract.SecretAmount;
-import org.wuhollow.contract.ContractRejection;
-import org.wuhollow.contract.SecretReader;
-import java.util.Map;
-import java.util.List;
-import org.wuhollow.contract.Arguments;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.Arguments;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.SecretAmount;
+import org.wuhollow.contract.SecretReader;
+
 /** Gives the handles of one transaction their readers, values and encryptions at one endorser. */
 final class AmountResolver implements SecretReader {
   private record SealedArgument(SecretAmount.Argument use, SecretCipher.Value value) {}
@@ -83,7 +84,9 @@ final class AmountResolver implements SecretReader {
   @Nullable BigInteger evaluateAmount(SecretAmount amount, @Nullable List<Integer> readerIds) {
     return readerIds != null && !hasKeysOfAny(readerIds)
         ? null
-        : findAmount(amount).orElseThrow(() -> new ContractRejection("a secret amount does not match its commitment"));
+        : findAmount(amount)
+            .orElseThrow(
+                () -> new ContractRejection("a secret amount does not match its commitment"));
   }
 
   boolean hasKeysOfAny(List<Integer> organizationIds) {
@@ -96,13 +99,17 @@ final class AmountResolver implements SecretReader {
   }
 
   /** Returns the encryption of an amount that is not public, and whose value is in range. */
-  SecretCipher.Value sealAmount(SecretAmount amount, List<Integer> readerIds, @Nullable BigInteger units) {
+  SecretCipher.Value sealAmount(
+      SecretAmount amount, List<Integer> readerIds, @Nullable BigInteger units) {
     SecretCipher.Value value = findOperand(amount);
     if (value != null) {
       return value;
     }
     requiredIds.addAll(readerIds);
-    value = valuesByAmount.computeIfAbsent(amount, unused -> cipher.sealAmount(units == null ? 0 : units.longValueExact(), readerIds));
+    value =
+        valuesByAmount.computeIfAbsent(
+            amount,
+            unused -> cipher.sealAmount(units == null ? 0 : units.longValueExact(), readerIds));
     if (units != null && !value.findUnits().equals(OptionalLong.of(units.longValueExact()))) {
       throw new ContractRejection("an encrypted amount differs from the computed one");
     }
@@ -116,7 +123,8 @@ final class AmountResolver implements SecretReader {
       argumentsByIndex.put(use.index(), sealed);
       requiredIds.addAll(use.readerIds());
     } else if (!sealed.use().equals(use)) {
-      throw new IllegalStateException("secret argument " + parameterNames.get(use.index()) + " is taken in two ways");
+      throw new IllegalStateException(
+          "secret argument " + parameterNames.get(use.index()) + " is taken in two ways");
     }
     return sealed.value();
   }
@@ -125,11 +133,16 @@ final class AmountResolver implements SecretReader {
     String name = parameterNames.get(use.index());
     boolean isAmount = use.scale() != SecretCipher.TEXT;
     if (isAmount && cipher.hasKeysOf(callerId)) {
-      var unused = new Arguments(List.of(name), List.of(cipher.getArgumentText(use.index()))).getAmount(name, use.scale(), use.minimum());
+      var unused =
+          new Arguments(List.of(name), List.of(cipher.getArgumentText(use.index())))
+              .getAmount(name, use.scale(), use.minimum());
     }
     SecretCipher.Value value = cipher.sealArgument(use.index(), use.scale(), use.readerIds());
-    if (isAmount && hasKeysOfAny(use.readerIds()) && value.findUnits().orElse(-1) < Math.max(0, use.minimum())) {
-      throw new ContractRejection("argument " + name + " does not decrypt to an amount in its range");
+    if (isAmount
+        && hasKeysOfAny(use.readerIds())
+        && value.findUnits().orElse(-1) < Math.max(0, use.minimum())) {
+      throw new ContractRejection(
+          "argument " + name + " does not decrypt to an amount in its range");
     }
     return value;
   }
@@ -138,7 +151,8 @@ final class AmountResolver implements SecretReader {
   private SecretCipher.@Nullable Value findOperand(SecretAmount amount) {
     return switch (amount) {
       case SecretAmount.Argument argument -> sealArgument(argument);
-      case SecretAmount.Stored stored -> valuesByAmount.computeIfAbsent(stored, unused -> cipher.decodeValue(stored.encoded()));
+      case SecretAmount.Stored stored ->
+          valuesByAmount.computeIfAbsent(stored, unused -> cipher.decodeValue(stored.encoded()));
       default -> null;
     };
   }

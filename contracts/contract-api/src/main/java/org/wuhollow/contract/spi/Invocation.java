@@ -19,13 +19,27 @@ public record Invocation(
     long timestampMs,
     byte[] transactionId,
     OrganizationDirectory organizations,
-    int maxRangeRows, SecretVault secrets) {
+    int maxRangeRows,
+    SecretVault secrets) {
   /** The caller of an attested report, whose answer must not depend on who asked for it. */
   public static final Caller NO_CALLER =
       new Caller(new Organization(0, "", Set.of()), "", Set.of());
 
   /** Creates an invocation without access to secrets. */
-  public Invocation(Caller caller, List<? extends @Nullable String> arguments, long timestampMs, byte[] transactionId, OrganizationDirectory organizations, int maxRangeRows) {
-    this(caller, arguments, timestampMs, transactionId, organizations, maxRangeRows, SecretVault.NONE);
+  public Invocation(
+      Caller caller,
+      List<? extends @Nullable String> arguments,
+      long timestampMs,
+      byte[] transactionId,
+      OrganizationDirectory organizations,
+      int maxRangeRows) {
+    this(
+        caller,
+        arguments,
+        timestampMs,
+        transactionId,
+        organizations,
+        maxRangeRows,
+        SecretVault.NONE);
   }
 }

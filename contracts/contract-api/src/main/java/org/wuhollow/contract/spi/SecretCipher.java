@@ -1,9 +1,10 @@
 package org.wuhollow.contract.spi;
 
-import java.util.List;
-import org.wuhollow.contract.SecretReader;
-import java.util.OptionalLong;
 import java.math.BigInteger;
+import java.util.List;
+import java.util.OptionalLong;
+import org.wuhollow.contract.SecretReader;
+
 /**
  * One endorser's keys and balances, for one transaction. The caller's member encrypts each new
  * value, and every other member checks and adopts that encryption. A method throws {@link

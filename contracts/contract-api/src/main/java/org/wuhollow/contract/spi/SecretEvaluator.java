@@ -1,18 +1,19 @@
 package org.wuhollow.contract.spi;
 
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.OptionalLong;
-import java.math.BigInteger;
-import org.wuhollow.contract.SecretAmount;
-import java.util.Objects;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Optional;
+
 /**
  * Evaluates the secret steps of one transaction at one endorser, and skips what that endorser
  * cannot read. It runs outside an installed contract's process, and trusts nothing from there.
@@ -23,7 +24,11 @@ public final class SecretEvaluator implements SecretVault {
    *
    * @param value null if the amount is {@code publicUnits}
    */
-  public record Payment(SecretCipher.@Nullable Value value, long publicUnits, @Nullable String debitedKey, @Nullable String creditedKey) {}
+  public record Payment(
+      SecretCipher.@Nullable Value value,
+      long publicUnits,
+      @Nullable String debitedKey,
+      @Nullable String creditedKey) {}
 
   /** What a function gets instead of an encryption that failed. It never reaches a result. */
   private static final SecretAmount.Public PLACEHOLDER = new SecretAmount.Public(0);
@@ -46,17 +51,16 @@ public final class SecretEvaluator implements SecretVault {
     amounts = new AmountResolver(callerId, parameterNames, cipher);
   }
 
-  /**
-   * Returns the result of {@code simulation}, which has this vault, with the readers as required
-   * organizations. Throws the failure that the function could not observe.
-   */
+  /** Requires the readers, and throws the failure that the function could not observe. */
+  @Override
   public SimulationResult runSimulation(Supplier<SimulationResult> simulation) {
     SimulationResult result;
     try {
       result = simulation.get();
     } catch (ContractRejection e) {
       if (failure instanceof ContractRejection && e instanceof ConditionalRejection conditional) {
-        throw new ConditionalRejection(String.valueOf(failure.getMessage()), conditional.getConditions());
+        throw new ConditionalRejection(
+            String.valueOf(failure.getMessage()), conditional.getConditions());
       }
       throw failure == null ? e : failure;
     }
@@ -147,7 +151,8 @@ public final class SecretEvaluator implements SecretVault {
         yield true;
       }
       case SecretStep.Comparison(SecretAmount difference, boolean allowsExcess) -> {
-        BigInteger units = amounts.evaluateAmount(difference, amounts.findReaderIds(difference, true));
+        BigInteger units =
+            amounts.evaluateAmount(difference, amounts.findReaderIds(difference, true));
         yield units == null || units.signum() == 0 || (allowsExcess && units.signum() > 0);
       }
       case SecretStep.Transfer transfer -> evaluateTransfer(transfer);
@@ -189,16 +194,20 @@ public final class SecretEvaluator implements SecretVault {
   }
 
   /** A guard that could not read a payment would lose track of its account's balance. */
-  private List<Integer> getReadingGuardIds(String accountKey, boolean isDebited, @Nullable List<Integer> readerIds) {
+  private List<Integer> getReadingGuardIds(
+      String accountKey, boolean isDebited, @Nullable List<Integer> readerIds) {
     List<Integer> guardIds = cipher.listGuardIds(accountKey, isDebited);
     if (guardIds.isEmpty() || (readerIds != null && !readerIds.containsAll(guardIds))) {
-      throw new ContractRejection("account " + accountKey + " must have guards, and all must be readers of its payment");
+      throw new ContractRejection(
+          "account " + accountKey + " must have guards, and all must be readers of its payment");
     }
     return guardIds;
   }
 
   private BigInteger computeBalance(String accountKey) {
-    return cipher.getBalance(accountKey).add(changesByAccountKey.getOrDefault(accountKey, BigInteger.ZERO));
+    return cipher
+        .getBalance(accountKey)
+        .add(changesByAccountKey.getOrDefault(accountKey, BigInteger.ZERO));
   }
 
   private static boolean isOutOfRange(@Nullable BigInteger units) {
@@ -206,14 +215,17 @@ public final class SecretEvaluator implements SecretVault {
   }
 
   private static ContractRejection rejectRange() {
-    return new ContractRejection("overflow: a computed amount is negative or does not fit in 64 bits");
+    return new ContractRejection(
+        "overflow: a computed amount is negative or does not fit in 64 bits");
   }
 
   /** What the caller's member may read, at the failed step. */
   private final class FailedStepReader implements SecretReader {
     @Override
     public Optional<BigInteger> findAmount(SecretAmount amount) {
-      return amount instanceof SecretAmount.Argument ? amounts.findAmount(amount) : SecretReader.super.findAmount(amount);
+      return amount instanceof SecretAmount.Argument
+          ? amounts.findAmount(amount)
+          : SecretReader.super.findAmount(amount);
     }
 
     @Override
@@ -228,7 +240,9 @@ public final class SecretEvaluator implements SecretVault {
 
     @Override
     public Optional<BigInteger> findBalance(String accountKey) {
-      return cipher.listGuardIds(accountKey, false).contains(callerId) ? Optional.of(computeBalance(accountKey)) : Optional.empty();
+      return cipher.listGuardIds(accountKey, false).contains(callerId)
+          ? Optional.of(computeBalance(accountKey))
+          : Optional.empty();
     }
   }
 }

@@ -1,20 +1,21 @@
 package org.wuhollow.contract.spi;
 
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Function;
-import org.wuhollow.contract.Secrets;
-import org.wuhollow.contract.ContractFunction;
-import java.util.Collection;
-import java.util.OptionalLong;
-import java.math.BigInteger;
-import org.wuhollow.contract.SecretAmount;
-import org.wuhollow.contract.ContractRejection;
-import org.wuhollow.contract.SecretReader;
-import org.wuhollow.contract.GuardRule;
-import java.util.List;
 import org.wuhollow.contract.Arguments;
-import java.util.ArrayList;
-import java.util.Optional;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.SecretAmount;
+import org.wuhollow.contract.SecretReader;
+import org.wuhollow.contract.Secrets;
+
 /** Collects the secret steps of one simulation, and has the vault verify them at its end. */
 final class SecretRecorder implements Secrets {
   private static final int MAX_SCALE = 18;
@@ -31,7 +32,11 @@ final class SecretRecorder implements Secrets {
   private final List<SecretStep> steps = new ArrayList<>();
   private final List<Message> messages = new ArrayList<>();
 
-  SecretRecorder(ContractFunction function, Invocation invocation, Arguments arguments, Function<String, KeyState> keyLoader) {
+  SecretRecorder(
+      ContractFunction function,
+      Invocation invocation,
+      Arguments arguments,
+      Function<String, KeyState> keyLoader) {
     this.function = function;
     this.invocation = invocation;
     this.arguments = arguments;
@@ -39,11 +44,18 @@ final class SecretRecorder implements Secrets {
   }
 
   @Override
-  public SecretAmount getAmount(String name, int scale, long minimum, Collection<Integer> readerIds) {
+  public SecretAmount getAmount(
+      String name, int scale, long minimum, Collection<Integer> readerIds) {
     if (scale < 0 || scale > MAX_SCALE || minimum < 0) {
-      throw new IllegalArgumentException("scale is " + scale + " and minimum " + minimum + ", but they must be 0 to 18 and at least 0");
+      throw new IllegalArgumentException(
+          "scale is "
+              + scale
+              + " and minimum "
+              + minimum
+              + ", but they must be 0 to 18 and at least 0");
     }
-    var amount = new SecretAmount.Argument(getSecretIndex(name), scale, minimum, addCaller(readerIds));
+    var amount =
+        new SecretAmount.Argument(getSecretIndex(name), scale, minimum, addCaller(readerIds));
     addStep(new SecretStep.Declaration(amount), NO_MESSAGE);
     return amount;
   }
@@ -84,8 +96,11 @@ final class SecretRecorder implements Secrets {
   }
 
   @Override
-  public void transferAmount(String debitedKey, String creditedKey, SecretAmount amount, Message message) {
-    addStep(new SecretStep.Transfer(amount, requireAccount(debitedKey), requireAccount(creditedKey)), message);
+  public void transferAmount(
+      String debitedKey, String creditedKey, SecretAmount amount, Message message) {
+    addStep(
+        new SecretStep.Transfer(amount, requireAccount(debitedKey), requireAccount(creditedKey)),
+        message);
   }
 
   @Override
@@ -190,7 +205,9 @@ final class SecretRecorder implements Secrets {
   private void requireKind(boolean isQuery) {
     if (function.isQuery() != isQuery) {
       throw new IllegalStateException(
-          isQuery ? "transaction " + function.name() + " may not read a secret" : "query " + function.name() + " may only read");
+          isQuery
+              ? "transaction " + function.name() + " may not read a secret"
+              : "query " + function.name() + " may only read");
     }
   }
 }

@@ -1,8 +1,10 @@
 package org.wuhollow.contract.spi;
 
-import org.wuhollow.contract.SecretAmount;
 import java.util.List;
+import java.util.function.Supplier;
+import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
+
 /**
  * The peer's side of one invocation's {@link org.wuhollow.contract.Secrets}. No method reports a
  * failure before {@link #verifySteps}, since a function must not observe one.
@@ -20,6 +22,11 @@ public interface SecretVault {
   /** Returns the vault of a query or a report. */
   static SecretVault forReading(SecretReader reader) {
     return () -> reader;
+  }
+
+  /** Returns the result of {@code simulation}, which uses this vault, or throws its failure. */
+  default SimulationResult runSimulation(Supplier<SimulationResult> simulation) {
+    return simulation.get();
   }
 
   /** In a transaction, the reader reveals nothing until a step has failed. */

@@ -1,7 +1,5 @@
 package org.wuhollow.contract.spi;
 
-import org.wuhollow.contract.Secrets;
-import org.wuhollow.contract.spi.StateReader.Row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -23,6 +21,7 @@ import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.Secrets;
 import org.wuhollow.contract.SnapshotKeys;
 import org.wuhollow.contract.StateEntry;
 
@@ -52,7 +51,7 @@ public final class Simulation implements ContractContext {
   private final List<SimulationResult.KeyAccess> presenceConditions = new ArrayList<>();
   private final List<SimulationResult.RangeRead> emptyRanges = new ArrayList<>();
   private @Nullable KeyState lastKeyState;
- private @Nullable SecretRecorder secrets;
+  private @Nullable SecretRecorder secrets;
   private long rangeRowCount;
   private BlockTimeBounds timeBounds = BlockTimeBounds.UNBOUNDED;
 
@@ -65,7 +64,9 @@ public final class Simulation implements ContractContext {
     this.function = function;
     this.invocation = invocation;
     this.state = state;
-    this.arguments = new Arguments(function.parameterNames(), invocation.arguments(), function.secretParameterNames());
+    this.arguments =
+        new Arguments(
+            function.parameterNames(), invocation.arguments(), function.secretParameterNames());
   }
 
   /**
@@ -77,7 +78,8 @@ public final class Simulation implements ContractContext {
   public static SimulationResult run(
       ContractFunction function, Invocation invocation, StateReader state) {
     Simulation simulation = new Simulation(function, invocation, state);
-    simulation.invokeFunction(); return simulation.buildResult();
+    simulation.invokeFunction();
+    return simulation.buildResult();
   }
 
   /** Like {@link #run}, but a rejection is a {@link ConditionalRejection}. */
@@ -116,7 +118,7 @@ public final class Simulation implements ContractContext {
   }
 
   @Override
- public Optional<Organization> findOrganization(String name) {
+  public Optional<Organization> findOrganization(String name) {
     return invocation.organizations().findByName(name);
   }
 

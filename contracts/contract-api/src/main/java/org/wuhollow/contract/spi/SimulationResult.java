@@ -1,8 +1,8 @@
 package org.wuhollow.contract.spi;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

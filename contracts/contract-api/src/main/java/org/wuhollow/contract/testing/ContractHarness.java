@@ -1,8 +1,5 @@
 package org.wuhollow.contract.testing;
 
-import org.wuhollow.contract.spi.SecretVault;
-import org.wuhollow.contract.spi.SecretEvaluator;
-import org.wuhollow.contract.SecretReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -21,6 +18,7 @@ import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Report;
@@ -28,6 +26,8 @@ import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.SecretEvaluator;
+import org.wuhollow.contract.spi.SecretVault;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
 
@@ -52,7 +52,7 @@ public final class ContractHarness {
   private final ContractDescriptor descriptor;
   private final Contract contract;
   private final MemoryState state = new MemoryState();
- private final MemorySecrets secrets;
+  private final MemorySecrets secrets;
   private final List<Organization> organizations = new ArrayList<>();
   private final List<Organization> formerOrganizations = new ArrayList<>();
   private Instant time = Instant.parse("2030-01-01T00:00:00Z");
@@ -104,8 +104,14 @@ public final class ContractHarness {
   public Outcome invoke(Caller caller, String functionName, String... arguments) {
     ContractFunction function = getFunction(functionName, false);
     int callerId = caller.organization().id();
-    var evaluator = new SecretEvaluator(callerId, function.parameterNames(), secrets.createCipher(callerId, orderArguments(function, arguments)));
-    SimulationResult result = evaluator.runSimulation(() -> runFunction(caller, function, arguments, MAX_RANGE_ROWS, evaluator));
+    var evaluator =
+        new SecretEvaluator(
+            callerId,
+            function.parameterNames(),
+            secrets.createCipher(callerId, orderArguments(function, arguments)));
+    SimulationResult result =
+        evaluator.runSimulation(
+            () -> runFunction(caller, function, arguments, MAX_RANGE_ROWS, evaluator));
     Set<Integer> required = new TreeSet<>(result.requiredOrganizations());
     for (SimulationResult.KeyAccess access : result.keys()) {
       if (access.change() != null) {
@@ -117,7 +123,8 @@ public final class ContractHarness {
     for (SimulationResult.KeyAccess access : result.keys()) {
       if (access.change() != null) {
         state.apply(access.key(), access.change(), INITIAL_VERSION + invocationCount);
-      } }
+      }
+    }
     evaluator.listPayments().forEach(secrets::applyPayment);
     secrets.updateOpeningBalances(INITIAL_VERSION + invocationCount);
     return outcome;
@@ -166,7 +173,9 @@ public final class ContractHarness {
             parameterNames,
             true,
             context -> contract.checkEffects(context, effects)),
-        arguments, 0, SecretVault.NONE);
+        arguments,
+        0,
+        SecretVault.NONE);
   }
 
   public void deleteEntry(String key) {
@@ -222,27 +231,32 @@ public final class ContractHarness {
     }
   }
 
-  private ContractFunction getFunction(String functionName, boolean isQuery) { return
-        descriptor
-            .findFunction(functionName)
-            .filter(candidate -> candidate.isQuery() == isQuery)
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "contract %s has no %s named %s"
-                            .formatted(
-                                descriptor.name(),
-                                isQuery ? "query" : "transaction",
-                                functionName)));
-    }
+  private ContractFunction getFunction(String functionName, boolean isQuery) {
+    return descriptor
+        .findFunction(functionName)
+        .filter(candidate -> candidate.isQuery() == isQuery)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "contract %s has no %s named %s"
+                        .formatted(
+                            descriptor.name(), isQuery ? "query" : "transaction", functionName)));
+  }
 
-  private String runQuery(Caller caller, ContractFunction function, String[] arguments, int maxRangeRows) {
+  private String runQuery(
+      Caller caller, ContractFunction function, String[] arguments, int maxRangeRows) {
     SecretVault vault = SecretVault.forReading(getSecretReader(caller));
-    return new String(runFunction(caller, function, arguments, maxRangeRows, vault).returnValue(), UTF_8);
+    return new String(
+        runFunction(caller, function, arguments, maxRangeRows, vault).returnValue(), UTF_8);
   }
 
   private SimulationResult runFunction(
-      Caller caller, ContractFunction function, String[] arguments, int maxRangeRows, SecretVault vault) { byte[] transactionId =
+      Caller caller,
+      ContractFunction function,
+      String[] arguments,
+      int maxRangeRows,
+      SecretVault vault) {
+    byte[] transactionId =
         ByteBuffer.allocate(TRANSACTION_ID_BYTES).putLong(++invocationCount).array();
     Invocation invocation =
         new Invocation(
@@ -254,7 +268,9 @@ public final class ContractHarness {
                 organizations.stream()
                     .filter(organization -> !formerOrganizations.contains(organization))
                     .toList(),
-                formerOrganizations), maxRangeRows, vault);
+                formerOrganizations),
+            maxRangeRows,
+            vault);
     return Simulation.run(function, invocation, state);
   }
 

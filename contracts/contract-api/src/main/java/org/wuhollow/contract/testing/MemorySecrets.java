@@ -1,32 +1,35 @@
 package org.wuhollow.contract.testing;
 
-import org.wuhollow.contract.spi.Change;
-import java.util.stream.Collectors;
-import org.wuhollow.contract.ContractRejection;
-import java.util.List;
-import java.util.regex.Matcher;
-import org.wuhollow.contract.spi.StateReader;
-import org.wuhollow.contract.IntegerValues;
-import java.nio.ByteBuffer;
-import java.math.BigInteger;
-import java.math.BigDecimal;
-import java.util.Optional;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.OptionalLong;
-import org.wuhollow.contract.spi.SecretEvaluator;
-import org.wuhollow.contract.SecretReader;
-import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.wuhollow.contract.SecretAmount;
-import java.util.regex.Pattern;
-import org.wuhollow.contract.GuardRule;
-import org.wuhollow.contract.spi.SecretCipher;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.SecretAmount;
+import org.wuhollow.contract.SecretReader;
+import org.wuhollow.contract.spi.Change;
+import org.wuhollow.contract.spi.SecretCipher;
+import org.wuhollow.contract.spi.SecretEvaluator;
+import org.wuhollow.contract.spi.StateReader;
+
 /** The secrets of all members of a harness. A value lists its readers, but is not encrypted. */
 final class MemorySecrets {
-  private record PlainValue(List<Integer> readerIds, boolean isAmount, String text) implements SecretCipher.Value {
+  private record PlainValue(List<Integer> readerIds, boolean isAmount, String text)
+      implements SecretCipher.Value {
     private static final Pattern FORMAT = Pattern.compile("(?s)([0-9]+(?:,[0-9]+)*)([=:])(.*)");
 
     static Optional<PlainValue> decode(byte[] encoded) {
@@ -35,7 +38,12 @@ final class MemorySecrets {
       }
       return Optional.of(FORMAT.matcher(new String(encoded, 1, encoded.length - 1, UTF_8)))
           .filter(Matcher::matches)
-          .map(match -> new PlainValue(Stream.of(match.group(1).split(",", -1)).map(Integer::valueOf).toList(), match.group(2).equals("="), match.group(3)));
+          .map(
+              match ->
+                  new PlainValue(
+                      Stream.of(match.group(1).split(",", -1)).map(Integer::valueOf).toList(),
+                      match.group(2).equals("="),
+                      match.group(3)));
     }
 
     @Override
@@ -52,7 +60,10 @@ final class MemorySecrets {
     public byte[] encode() {
       String readers = readerIds.stream().map(String::valueOf).collect(Collectors.joining(","));
       byte[] content = (readers + (isAmount ? "=" : ":") + text).getBytes(UTF_8);
-      return ByteBuffer.allocate(1 + content.length).put(SecretAmount.Stored.MARKER).put(content).array();
+      return ByteBuffer.allocate(1 + content.length)
+          .put(SecretAmount.Stored.MARKER)
+          .put(content)
+          .array();
     }
   }
 
@@ -79,7 +90,8 @@ final class MemorySecrets {
   private final Map<String, BigInteger> sumsByAccountKey = new HashMap<>();
 
   /** In an opening state, amounts are stored as public ones. */
-  MemorySecrets(MemoryState state, Function<String, List<Integer>> guardDeriver, boolean isOpeningState) {
+  MemorySecrets(
+      MemoryState state, Function<String, List<Integer>> guardDeriver, boolean isOpeningState) {
     this.state = state;
     this.guardDeriver = guardDeriver;
     this.isOpeningState = isOpeningState;
@@ -87,7 +99,8 @@ final class MemorySecrets {
 
   void applyPayment(SecretEvaluator.Payment payment) {
     SecretCipher.Value value = payment.value();
-    BigInteger units = BigInteger.valueOf(value == null ? payment.publicUnits() : value.findUnits().orElseThrow());
+    BigInteger units =
+        BigInteger.valueOf(value == null ? payment.publicUnits() : value.findUnits().orElseThrow());
     if (payment.debitedKey() != null) {
       sumsByAccountKey.merge(payment.debitedKey(), units.negate(), BigInteger::add);
     }
@@ -104,9 +117,13 @@ final class MemorySecrets {
     for (String accountKey : sumsByAccountKey.keySet()) {
       BigInteger balance = getBalance(accountKey);
       if (balance.bitLength() >= Long.SIZE) {
-        throw new ContractRejection("overflow: the opening balance of " + accountKey + " does not fit in 64 bits");
+        throw new ContractRejection(
+            "overflow: the opening balance of " + accountKey + " does not fit in 64 bits");
       }
-      state.apply(accountKey.getBytes(UTF_8), new Change.Write(IntegerValues.encode(balance.longValue()), null), version);
+      state.apply(
+          accountKey.getBytes(UTF_8),
+          new Change.Write(IntegerValues.encode(balance.longValue()), null),
+          version);
       state.apply(GuardRule.toDebitKey(accountKey).getBytes(UTF_8), new Change.Delete(), version);
     }
     sumsByAccountKey.clear();
@@ -114,7 +131,8 @@ final class MemorySecrets {
 
   BigInteger getBalance(String accountKey) {
     StateReader.Row row = state.get(accountKey.getBytes(UTF_8));
-    return BigInteger.valueOf(row == null ? 0 : IntegerValues.decode(row.value())).add(sumsByAccountKey.getOrDefault(accountKey, BigInteger.ZERO));
+    return BigInteger.valueOf(row == null ? 0 : IntegerValues.decode(row.value()))
+        .add(sumsByAccountKey.getOrDefault(accountKey, BigInteger.ZERO));
   }
 
   SecretReader createReader(int organizationId) {
@@ -131,13 +149,15 @@ final class MemorySecrets {
 
       @Override
       public Optional<BigInteger> findBalance(String accountKey) {
-        return state.get(accountKey.getBytes(UTF_8)) != null && guardDeriver.apply(accountKey).contains(organizationId)
+        return state.get(accountKey.getBytes(UTF_8)) != null
+                && guardDeriver.apply(accountKey).contains(organizationId)
             ? Optional.of(getBalance(accountKey))
             : Optional.empty();
       }
 
       private Optional<PlainValue> findValue(byte[] encrypted) {
-        return PlainValue.decode(encrypted).filter(value -> value.readerIds().contains(organizationId));
+        return PlainValue.decode(encrypted)
+            .filter(value -> value.readerIds().contains(organizationId));
       }
     };
   }
@@ -162,13 +182,16 @@ final class MemorySecrets {
 
       @Override
       public Value decodeValue(byte[] encoded) {
-        return PlainValue.decode(encoded).orElseThrow(() -> new ContractRejection("a stored secret amount is malformed"));
+        return PlainValue.decode(encoded)
+            .orElseThrow(() -> new ContractRejection("a stored secret amount is malformed"));
       }
 
       @Override
       public Value sealArgument(int index, int scale, List<Integer> readerIds) {
         if (scale != TEXT) {
-          return sealAmount(new BigDecimal(arguments.get(index)).movePointRight(scale).longValueExact(), readerIds);
+          return sealAmount(
+              new BigDecimal(arguments.get(index)).movePointRight(scale).longValueExact(),
+              readerIds);
         }
         if (isOpeningState) {
           throw new ContractRejection("an opening state is public, so it cannot hold secret text");
@@ -178,14 +201,19 @@ final class MemorySecrets {
 
       @Override
       public Value sealAmount(long units, List<Integer> readerIds) {
-        return isOpeningState ? new PublicValue(readerIds, units) : new PlainValue(readerIds, true, Long.toString(units));
+        return isOpeningState
+            ? new PublicValue(readerIds, units)
+            : new PlainValue(readerIds, true, Long.toString(units));
       }
 
       @Override
       public List<Integer> listGuardIds(String accountKey, boolean isDebited) {
         List<Integer> guardIds = guardDeriver.apply(accountKey);
-        if (isDebited && !Set.copyOf(guardIds).equals(Set.copyOf(guardDeriver.apply(GuardRule.toDebitKey(accountKey))))) {
-          throw new IllegalStateException("the debit key of " + accountKey + " has other guards than the account");
+        if (isDebited
+            && !Set.copyOf(guardIds)
+                .equals(Set.copyOf(guardDeriver.apply(GuardRule.toDebitKey(accountKey))))) {
+          throw new IllegalStateException(
+              "the debit key of " + accountKey + " has other guards than the account");
         }
         return guardIds;
       }

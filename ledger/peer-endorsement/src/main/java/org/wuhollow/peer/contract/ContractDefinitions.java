@@ -47,7 +47,12 @@ public final class ContractDefinitions {
                     FunctionDefinition.newBuilder()
                         .setName(function.name())
                         .addAllParameterNames(function.parameterNames())
-                        .addAllSecretParameters(function.secretParameterNames().stream().map(function.parameterNames()::indexOf).sorted().toList()).setIsQuery(function.isQuery())));
+                        .addAllSecretParameters(
+                            function.secretParameterNames().stream()
+                                .map(function.parameterNames()::indexOf)
+                                .sorted()
+                                .toList())
+                        .setIsQuery(function.isQuery())));
     return definition;
   }
 }

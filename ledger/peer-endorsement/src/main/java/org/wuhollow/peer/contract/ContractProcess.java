@@ -14,6 +14,7 @@ import org.wuhollow.contract.host.ContractHost;
 import org.wuhollow.contract.host.MessageKind;
 import org.wuhollow.contract.host.MessageReader;
 import org.wuhollow.contract.host.MessageWriter;
+import org.wuhollow.contract.host.VaultServer;
 import org.wuhollow.contract.spi.ConditionalRejection;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
@@ -88,7 +89,7 @@ public final class ContractProcess implements AutoCloseable {
         sentOrganizations = invocation.organizations();
       }
       writer.sendInvocation(functionId, invocation);
-      return serveReads(state, invocation.maxRangeRows());
+      return serveReads(state, invocation);
     } catch (IOException e) {
       throw abortCall(e);
     } finally {
@@ -110,7 +111,7 @@ public final class ContractProcess implements AutoCloseable {
   }
 
   /** The watchdog bounds this loop. */
-  private SimulationResult serveReads(StateReader state, int maxRangeRows) throws IOException {
+  private SimulationResult serveReads(StateReader state, Invocation invocation) throws IOException {
     while (true) {
       MessageKind kind = reader.readKind();
       switch (kind) {
@@ -118,14 +119,14 @@ public final class ContractProcess implements AutoCloseable {
           StateReader.Row row = state.get(readKey());
           writer.sendRows(row == null ? List.of() : List.of(row));
         }
-        case SCAN -> serveScan(state, maxRangeRows);
+        case SCAN -> serveScan(state, invocation.maxRangeRows());
         case RESULT -> {
           return completeCall(reader.readResult());
         }
         case REJECTION -> throw completeCall(readRejection());
         case FAILURE -> throw new ContractFailedException(completeCall(reader.readText()));
         case FATAL_FAILURE -> throw new ContractFailedException(reader.readText());
-        default -> throw new StreamCorruptedException("message kind " + kind + " is unexpected");
+        default -> VaultServer.serveRequest(kind, invocation.secrets(), reader, writer);
       }
     }
   }

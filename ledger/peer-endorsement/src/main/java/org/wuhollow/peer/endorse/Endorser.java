@@ -5,10 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.contract.spi.SimulationResult;
-import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -21,7 +18,6 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
-import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
@@ -29,7 +25,6 @@ import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.reference.ReferenceChecker;
 import org.wuhollow.peer.state.StateEntry;
-import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ProposalOutcome;
@@ -45,8 +40,6 @@ public final class Endorser {
   public record Decisions(List<ProposalOutcome> outcomes, @Nullable Hash subsetDigest) {}
 
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
-
-  private record EncodedResult(TransactionResult result, ByteString bytes) {}
 
   private final int organizationId;
   private final Authenticator authenticator;
@@ -165,11 +158,17 @@ public final class Endorser {
                   SignatureDomain.PROPOSAL,
                   id.toByteString(),
                   signed.getSignature());
-      checkReference(proposal);
+      if (proposal.isReferenceCall()) {
+        Authenticator.checkConnection(proposal, organizationId, configuration);
+      }
+      var run =
+          new ProposalRun(
+              runner, signed, call, id, creator, proposal.organizationId() == organizationId);
+      checkReference(run.getPlainProposal());
       FunctionRunner.checkProposalSize(signed.getProposal(), configuration);
-      EncodedResult encoded;
+      ProposalRun.EncodedResult encoded;
       try {
-        encoded = computeResult(signed, call, id, creator);
+        encoded = run.computeResult();
       } catch (RequestFailure e) {
         claims.withdrawOperation(proposal, signed.getOperationNumber());
         throw e;
@@ -185,7 +184,11 @@ public final class Endorser {
         leafHashes.add(leafHash);
       }
       return signed.getExpectedLeafHash().isEmpty()
-          ? ProposalOutcome.newBuilder().setResult(encoded.bytes()).build()
+          ? ProposalOutcome.newBuilder()
+              .setResult(encoded.bytes())
+              .setSecrets(encoded.forwardedValues())
+              .setRejectionMessage(encoded.rejectionMessage())
+              .build()
           : ProposalOutcome.getDefaultInstance();
     }
 
@@ -229,93 +232,6 @@ public final class Endorser {
       if (proposal.organizationId() == organizationId) {
         RequestFailure.throwIfPresent(references.checkReference(proposal, snapshot.getHeight()));
       }
-    }
-
-    private EncodedResult computeResult(
-        SignedProposal signed, CallBatch.Call call, Hash id, Credential creator) {
-      Proposal proposal = call.proposal();
-      if (proposal.isReferenceCall()) {
-        Authenticator.checkConnection(proposal, organizationId, configuration);
-        TransactionResult record =
-            TransactionResult.createRecord(
-                    ResultKind.REFERENCE_CANCELLATION,
-                    organizationId,
-                    creator.identityVersion(),
-                    "")
-                .withMembersVersion(configuration.getMembersVersion());
-        return new EncodedResult(record, record.encode());
-      }
-      var state = ChargingStateReader.createForCall(call.snapshot(), proposal.contractId());
-      if (!signed.getRecordsRejection()
-          || (proposal.organizationId() != organizationId && !signed.getIsRejectionContended())) {
-        return requireFit(runContract(call, id, creator, state, state.budget()), signed);
-      }
-      var reads = new RecordingStateReader(state);
-      try {
-        return requireFit(runContract(call, id, creator, reads, state.budget()), signed);
-      } catch (RequestFailure e) {
-        if (e.getFailure().getCode() != Failure.Code.REJECTED) {
-          throw e;
-        }
-        return encodeResult(
-            proposal,
-            () -> RejectionRecords.createRecord(e, reads, signed, call, creator.identityVersion()));
-      }
-    }
-
-    private EncodedResult runContract(
-        CallBatch.Call call, Hash id, Credential creator, StateReader state, ReadBudget budget) {
-      Proposal proposal = call.proposal();
-      ContractDefinition contract = FunctionRunner.resolveContract(proposal, false, configuration);
-      if (!configuration.mayTransact(proposal.organizationId(), contract.getId())) {
-        throw new RequestFailure(
-            Failure.Code.UNAUTHORIZED,
-            configuration.getOrganizationName(proposal.organizationId()) + " is suspended");
-      }
-      SimulationResult simulation =
-          runner.runFunction(
-              call.snapshot(),
-              contract,
-              proposal,
-              creator.roles(),
-              id.toByteArray(),
-              state,
-              budget);
-      return encodeResult(
-          proposal,
-          () ->
-              ResultConverter.convertResult(
-                  simulation, contract, creator.identityVersion(), configuration));
-    }
-
-    /** An installed contract can bypass the checks in its own process, and send any result. */
-    private EncodedResult encodeResult(Proposal proposal, Supplier<TransactionResult> converter) {
-      ContractDefinition contract = configuration.findContract(proposal.contractId());
-      try {
-        TransactionResult result = converter.get();
-        ByteString bytes = result.encode(proposal.arguments());
-        if (!Objects.requireNonNull(contract).getCodeHash().isEmpty()) {
-          result = TransactionResult.decode(proposal, bytes);
-        }
-        return new EncodedResult(result, bytes);
-      } catch (IllegalArgumentException | MalformedDataException e) {
-        throw new RequestFailure(
-            Failure.Code.CONTRACT_FAILED, "the contract's result is malformed: " + e.getMessage());
-      }
-    }
-
-    private EncodedResult requireFit(EncodedResult encoded, SignedProposal signed) {
-      int transactionBytes = signed.getProposal().size() + encoded.bytes().size();
-      int maxBytes = configuration.getLimits().getMaxTransactionBytes();
-      if (transactionBytes > maxBytes) {
-        throw new RequestFailure(
-            Failure.Code.REJECTED,
-            "the proposal and its result have "
-                + transactionBytes
-                + " bytes; max_transaction_bytes is "
-                + maxBytes);
-      }
-      return encoded;
     }
 
     private void checkExpectation(ByteString expected, Hash leafHash, TransactionResult result) {

@@ -12,12 +12,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.spi.FundsUnavailableException;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.SecretVault;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.secret.MissingKeyException;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.StateKeys;
@@ -36,12 +40,21 @@ public final class FunctionRunner {
 
   private record CachedDirectory(long configurationNumber, OrganizationDirectory directory) {}
 
+  /** What one call can read. {@code state} charges {@code budget}. */
+  record Access(StateReader state, ReadBudget budget, SecretVault vault) {}
+
   private final ContractRuntime runtime;
+  private final MemberSecrets memberSecrets;
   private volatile CachedDirectory cachedDirectory =
       new CachedDirectory(-1, new OrganizationDirectory(List.of()));
 
-  public FunctionRunner(ContractRuntime runtime) {
+  public FunctionRunner(ContractRuntime runtime, MemberSecrets memberSecrets) {
     this.runtime = runtime;
+    this.memberSecrets = memberSecrets;
+  }
+
+  MemberSecrets getMemberSecrets() {
+    return memberSecrets;
   }
 
   static Proposal decodeProposal(ByteString bytes, NetworkConfiguration configuration) {
@@ -124,18 +137,25 @@ public final class FunctionRunner {
       Set<String> roles,
       byte[] transactionId) {
     var state = ChargingStateReader.createForCall(snapshot, contract.getId());
-    return runFunction(snapshot, contract, proposal, roles, transactionId, state, state.budget());
+    SecretVault vault =
+        SecretVault.forReading(memberSecrets.createReader(snapshot, contract.getId()));
+    return runFunction(
+        snapshot,
+        contract,
+        proposal,
+        roles,
+        transactionId,
+        new Access(state, state.budget(), vault));
   }
 
-  /** {@code state} reads {@code snapshot}, and charges {@code budget}. */
+  /** {@code access} reads {@code snapshot}. */
   SimulationResult runFunction(
       LedgerSnapshot snapshot,
       ContractDefinition contract,
       Proposal proposal,
       Set<String> roles,
       byte[] transactionId,
-      StateReader state,
-      ReadBudget budget) {
+      Access access) {
     NetworkConfiguration configuration = snapshot.getConfiguration();
     OrganizationDirectory organizations = getDirectory(configuration);
     Caller caller =
@@ -150,10 +170,12 @@ public final class FunctionRunner {
             proposal.timestampMs(),
             transactionId,
             organizations,
-            configuration.getLimits().getMaxRangeRows());
+            configuration.getLimits().getMaxRangeRows(),
+            access.vault());
 
-    SimulationResult result = callRuntime(contract, proposal, invocation, state);
-    if (budget.isExceeded() && !contract.getFunctions(proposal.functionId()).getIsQuery()) {
+    SimulationResult result = callRuntime(contract, proposal, invocation, access.state());
+    if (access.budget().isExceeded()
+        && !contract.getFunctions(proposal.functionId()).getIsQuery()) {
       throw new RequestFailure(
           Failure.Code.REJECTED,
           "the transaction exceeds the read budget of a block; read fewer keys, ranges or bytes");
@@ -164,13 +186,18 @@ public final class FunctionRunner {
   private SimulationResult callRuntime(
       ContractDefinition contract, Proposal proposal, Invocation invocation, StateReader state) {
     try {
-      return runtime.runFunction(contract, proposal.functionId(), invocation, state);
+      return invocation
+          .secrets()
+          .runSimulation(
+              () -> runtime.runFunction(contract, proposal.functionId(), invocation, state));
     } catch (ContractRejection e) {
       throw new RequestFailure(e);
-    } catch (ContractUnavailableException e) {
+    } catch (FundsUnavailableException e) {
+      throw new RequestFailure(Failure.Code.FUNDS_UNAVAILABLE, String.valueOf(e.getMessage()));
+    } catch (ContractUnavailableException | MissingKeyException e) {
       throw new RequestFailure(Failure.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
-    } catch (UncheckedIOException e) {
-      // A fault of this peer's disk says nothing about the contract.
+    } catch (UncheckedIOException | RequestFailure e) {
+      // A fault of this peer or of the request says nothing about the contract.
       throw e;
     } catch (RuntimeException e) {
       String name =
@@ -185,6 +212,10 @@ public final class FunctionRunner {
   private static List<@Nullable String> decodeArguments(Proposal proposal) {
     List<@Nullable String> arguments = new ArrayList<>(proposal.arguments().size());
     for (Optional<ByteString> argument : proposal.arguments()) {
+      if (argument.isPresent() && SecretValue.isSecretArgument(argument.get())) {
+        arguments.add("");
+        continue;
+      }
       if (argument.isPresent() && !argument.get().isValidUtf8()) {
         throw new RequestFailure(
             Failure.Code.INVALID_REQUEST, "argument " + arguments.size() + " is not UTF-8");

@@ -16,6 +16,7 @@ import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.Failure;
@@ -40,7 +41,8 @@ final class RejectionRecords {
       RecordingStateReader reads,
       SignedProposal signed,
       CallBatch.Call call,
-      long identityVersion) {
+      long identityVersion,
+      TransactionCipher cipher) {
     Proposal proposal = call.proposal();
     NetworkConfiguration configuration = call.snapshot().getConfiguration();
     Limits limits = configuration.getLimits();
@@ -60,18 +62,21 @@ final class RejectionRecords {
         keys.stream().anyMatch(key -> key.change() != null)
             ? " (amounts as of height " + call.snapshot().getHeight() + ")"
             : "";
+    ResultSecrets secrets = cipher.buildSecrets(List.of(), keys);
+    ByteString storedMessage = cipher.sealMessage(message + suffix, 2 * maxLength);
     Function<List<KeyEntry>, TransactionResult> factory =
         entries ->
             new TransactionResult(
-                Math.toIntExact(configuration.getNumber()),
-                identityVersion,
-                OrganizationSet.of(proposal.organizationId()),
-                entries,
-                ResultConverter.convertRanges(conditions, proposal.contractId()),
-                List.of(),
-                ByteString.copyFromUtf8(message + suffix),
-                ResultKind.REJECTION,
-                ResultConverter.convertTimeBounds(conditions));
+                    Math.toIntExact(configuration.getNumber()),
+                    identityVersion,
+                    OrganizationSet.of(proposal.organizationId()),
+                    entries,
+                    ResultConverter.convertRanges(conditions, proposal.contractId()),
+                    List.of(),
+                    storedMessage,
+                    ResultKind.REJECTION,
+                    ResultConverter.convertTimeBounds(conditions))
+                .withSecrets(secrets);
     TransactionResult result = factory.apply(keys);
     if (!reads.isComplete()
         || result.sumRowLimits() > limits.getMaxRangeRows()

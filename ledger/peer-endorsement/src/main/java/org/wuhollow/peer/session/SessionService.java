@@ -24,6 +24,7 @@ import org.wuhollow.peer.endorse.ConflictSketch;
 import org.wuhollow.peer.endorse.Endorser;
 import org.wuhollow.peer.endorse.FunctionRunner;
 import org.wuhollow.peer.endorse.KeyClaims;
+import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.endorse.QueryEvaluator;
 import org.wuhollow.peer.endorse.RootSigner;
 import org.wuhollow.peer.index.BlockSource;
@@ -68,7 +69,10 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
 
   /** What requests need besides the state. */
   public record Sources(
-      ContractRuntime contracts, BlockSource blocks, ReferenceChecker references) {}
+      ContractRuntime contracts,
+      BlockSource blocks,
+      ReferenceChecker references,
+      MemberSecrets secrets) {}
 
   private final LedgerView ledger;
   private final int organizationId;
@@ -112,7 +116,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             watcher::removeStaleWatches, sweepIntervalMs, sweepIntervalMs, TimeUnit.MILLISECONDS);
     Function<ContractRuntime, RequestHandler> handlerFactory =
         contracts -> {
-          FunctionRunner runner = new FunctionRunner(contracts);
+          FunctionRunner runner = new FunctionRunner(contracts, sources.secrets());
           return new RequestHandler(
               ledger,
               new Endorser(organizationId, authenticator, runner, sources.references(), claims),

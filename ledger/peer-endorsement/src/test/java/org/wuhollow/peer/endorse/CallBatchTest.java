@@ -151,7 +151,9 @@ class CallBatchTest {
   }
 
   private CallBatch createBatch(List<SignedProposal> proposals) {
-    var runner = new FunctionRunner(new BundledContracts(List.of(new PredictingContract())));
+    var runner =
+        new FunctionRunner(
+            new BundledContracts(List.of(new PredictingContract())), MemberSecrets.createEmpty(1));
     return new CallBatch(runner, snapshot, proposals);
   }
 

@@ -34,7 +34,8 @@ class FunctionRunnerTest {
             (_, _, _, state) -> {
               IntStream.range(0, scanCount).forEach(_ -> state.scan(new byte[0], new byte[0], 1));
               return new SimulationResult(List.of(), List.of(), List.of(), List.of(), new byte[0]);
-            });
+            },
+            MemberSecrets.createEmpty(1));
     var contract =
         TestChain.createContract().toBuilder()
             .addFunctions(FunctionDefinition.newBuilder().setIsQuery(isQuery));

@@ -41,7 +41,7 @@ record TestEndorser(int organizationId, TestLedger ledger, KeyClaims claims) {
                 InstantSource.fixed(Instant.EPOCH),
                 new BlockSource(() -> 1, ledger.get()::readBlock),
                 new Budget(1 << 20)),
-            new FunctionRunner(runtime),
+            new FunctionRunner(runtime, MemberSecrets.createEmpty(organizationId)),
             (_, _) -> null,
             claims);
     try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {

@@ -49,6 +49,7 @@ import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.contract.ContractDefinitions;
 import org.wuhollow.peer.contract.IdentityContract;
+import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.peer.state.StateEntry;
@@ -120,7 +121,8 @@ class SessionServiceTest {
                 (proposal, _) -> {
                   Uninterruptibles.sleepUninterruptibly(callDuration);
                   return proposal.reference().equals(TAKEN_REFERENCE) ? HOLDER : null;
-                }));
+                },
+                MemberSecrets.createEmpty(1)));
     context.startServer(List.of(service));
     OrganizationDirectory organization =
         cluster.loadOrganization(configuration.getOrganizationName(1));

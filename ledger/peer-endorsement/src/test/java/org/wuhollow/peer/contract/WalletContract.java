@@ -1,0 +1,101 @@
+package org.wuhollow.peer.contract;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.util.List;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.ContractContext;
+import org.wuhollow.contract.ContractDescriptor;
+import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.SecretAmount;
+import org.wuhollow.contract.Secrets;
+
+/** Uses every method of {@link Secrets}. An account is {@code cash/<bank>/<owner>}. */
+public final class WalletContract implements Contract {
+  @Override
+  public ContractDescriptor getDescriptor() {
+    GuardRule cash = GuardRule.of("cash", 1, 2);
+    return new ContractDescriptor(
+        "wallet",
+        1,
+        "AnyOf(1)",
+        List.of(cash, cash.forDebits(), GuardRule.of("quote")),
+        List.of(
+            ContractFunction.ofTransaction(
+                    "pay", WalletContract::payAmount, "amount", "readers", "from", "to")
+                .withSecretParameters("amount"),
+            ContractFunction.ofTransaction(
+                    "quote_half", WalletContract::quoteHalf, "amount", "readers", "note")
+                .withSecretParameters("amount", "note"),
+            ContractFunction.ofTransaction(
+                    "accept_quote", WalletContract::acceptQuote, "amount", "readers")
+                .withSecretParameters("amount"),
+            ContractFunction.ofTransaction(
+                "peek_quote", context -> context.getSecrets().findAmount(getQuote(context))),
+            ContractFunction.ofQuery("describe_state", WalletContract::describeState, "account")));
+  }
+
+  private static void payAmount(ContractContext context) {
+    SecretAmount amount = getAmount(context);
+    String from = context.getArguments().getText("from");
+    context
+        .getSecrets()
+        .transferAmount(
+            from,
+            context.getArguments().getText("to"),
+            amount,
+            reader ->
+                "holds "
+                    + reader.findBalance(from).orElse(null)
+                    + ", needs "
+                    + reader.findAmount(amount).orElse(null));
+  }
+
+  private static void quoteHalf(ContractContext context) {
+    Secrets secrets = context.getSecrets();
+    context.put(
+        "quote", secrets.encodeAmount(getAmount(context).multiply(BigDecimal.ONE, BigDecimal.TWO)));
+    context.put("quote/note", secrets.encryptArgument("note", getReaderIds(context)));
+  }
+
+  private static void acceptQuote(ContractContext context) {
+    SecretAmount quote = getQuote(context);
+    context
+        .getSecrets()
+        .requireEqual(
+            getAmount(context),
+            quote,
+            reader -> "the quote is " + reader.findAmount(quote).orElse(null));
+    context.delete("quote");
+  }
+
+  private static void describeState(ContractContext context) {
+    Secrets secrets = context.getSecrets();
+    String answer =
+        secrets.findAmount(getQuote(context)).orElse(null)
+            + " "
+            + secrets.findText(context.get("quote/note").orElseThrow().value()).orElse(null)
+            + " "
+            + secrets.findBalance(context.getArguments().getText("account")).orElse(null);
+    context.setReturnValue(answer.getBytes(UTF_8));
+  }
+
+  private static SecretAmount getQuote(ContractContext context) {
+    return SecretAmount.decode(context.get("quote").orElseThrow().value());
+  }
+
+  private static SecretAmount getAmount(ContractContext context) {
+    return context.getSecrets().getAmount("amount", 2, 1, getReaderIds(context));
+  }
+
+  private static List<Integer> getReaderIds(ContractContext context) {
+    return context
+        .getArguments()
+        .getText("readers")
+        .chars()
+        .mapToObj(digit -> digit - '0')
+        .toList();
+  }
+}
