@@ -3,6 +3,7 @@ package org.wuhollow.grain;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.SecretMoney;
 
 /** Opens cash accounts, and records the money that enters and leaves a bank. */
 final class CashOperations {
@@ -24,28 +25,31 @@ final class CashOperations {
   static void depositCash(Request request) {
     GrainArguments arguments = request.arguments();
     int bankId = request.requireRole(Roles.BANK);
-    request
-        .state()
-        .depositCash(
-            new Account(
-                bankId,
-                arguments.getOrganizationId("owner"),
-                arguments.getCurrency(),
-                arguments.getIdentifier("account")),
-            arguments.getMoney("amount", 1));
+    var account =
+        new Account(
+            bankId,
+            arguments.getOrganizationId("owner"),
+            arguments.getCurrency(),
+            arguments.getIdentifier("account"));
+    request.state().depositCash(account, getAmount(request, account));
   }
 
   static void withdrawCash(Request request) {
     GrainArguments arguments = request.arguments();
     int ownerId = request.requireOwnerRole();
-    request
-        .state()
-        .withdrawCash(
-            new Account(
-                arguments.getOrganizationId("bank"),
-                ownerId,
-                arguments.getCurrency(),
-                arguments.getIdentifier("account")),
-            arguments.getMoney("amount", 1));
+    var account =
+        new Account(
+            arguments.getOrganizationId("bank"),
+            ownerId,
+            arguments.getCurrency(),
+            arguments.getIdentifier("account"));
+    request.state().withdrawCash(account, getAmount(request, account));
+  }
+
+  /** Returns the argument {@code amount}, for the readers of {@code account}. */
+  static SecretMoney getAmount(Request request, Account account) {
+    return request
+        .arguments()
+        .getSecretMoney("amount", account.currency(), 1, account.listReaderIds());
   }
 }

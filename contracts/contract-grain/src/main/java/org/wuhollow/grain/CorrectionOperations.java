@@ -93,7 +93,9 @@ final class CorrectionOperations {
     var reversal =
         new Reversal(
             ConsentStatus.REQUESTED,
-            arguments.getMoney("amount", 1),
+            arguments
+                .getSecretMoney("amount", arguments.getCurrency(), 1, List.of(ownerId))
+                .toStorable(request.context().getSecrets()),
             arguments.getIdentifier("account"),
             arguments.getText("reason", GrainArguments.MAX_TEXT_BYTES),
             arguments.getOptionalHash("deposit"));

@@ -131,7 +131,10 @@ record EffectsCheck(Request request, CommittedEffects effects) {
   }
 
   private void requireChange(String description, Predicate<String> isExpectedKey) {
-    if (effects.changedKeys().stream().noneMatch(isExpectedKey)) {
+    // A debit key has the guards of its account.
+    if (effects.changedKeys().stream()
+        .map(key -> key.replaceFirst("^account-debit/", "account/"))
+        .noneMatch(isExpectedKey)) {
       throw new ContractRejection("it did not change " + description);
     }
   }

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Money;
+import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.WeightUnit;
 import org.wuhollow.grain.model.Weights;
@@ -230,23 +232,15 @@ final class GrainArguments {
   }
 
   Money getMoney(String name, String currency, long minimum) {
-    int scale = Money.getScale(currency);
-    long minorUnits = arguments.getDecimal(name, scale, minimum, Long.MAX_VALUE);
-    String text = arguments.getText(name);
-    int pointIndex = text.indexOf('.');
-    // Excess zeros would round nothing, but "5.000" can mean five thousand.
-    if (pointIndex >= 0 && text.length() - pointIndex - 1 > scale) {
-      throw rejectValue(name, "an amount of " + currency + " with at most " + scale + " decimals");
-    }
-    return new Money(currency, minorUnits);
+    return new Money(currency, arguments.getAmount(name, Money.getScale(currency), minimum));
   }
 
-  /** Returns a positive price in minor units, which is given with up to six decimals. */
-  BigDecimal getUnitPrice(String name) {
-    int scale = 6;
-    return BigDecimal.valueOf(
-        arguments.getDecimal(name, scale, 1, Long.MAX_VALUE),
-        scale - Money.getScale(getCurrency()));
+  /** Returns a secret argument, which the caller and {@code readerIds} may read. */
+  SecretMoney getSecretMoney(
+      String name, String currency, long minimum, Collection<Integer> readerIds) {
+    return new SecretMoney(
+        currency,
+        context.getSecrets().getAmount(name, Money.getScale(currency), minimum, readerIds));
   }
 
   long getFutureTimeMs(String name) {

@@ -24,13 +24,14 @@ import org.wuhollow.grain.model.GrainKeys;
 public final class GrainContract implements Contract, KeyPredictor {
   public static final String NAME = "grain";
 
+  private static final GuardRule ACCOUNT_RULE = GuardRule.of("account", 1, 2);
   private static final List<GuardRule> GUARD_RULES =
       List.of(
           GuardRule.of("site", 1),
           GuardRule.of("balance", 1),
           GuardRule.of("lot", 1),
           GuardRule.of("receipt", 1),
-          GuardRule.of("account", 1, 2),
+          ACCOUNT_RULE,
           GuardRule.of("shipment", 1),
           GuardRule.of("loan-terms", 1, 2),
           GuardRule.of("loan", 1),
@@ -43,7 +44,8 @@ public final class GrainContract implements Contract, KeyPredictor {
           GuardRule.of("correction", 1, 2),
           GuardRule.of("reversal", 1, 2),
           GuardRule.of("tender", 1),
-          GuardRule.of("tender-queue", 1));
+          GuardRule.of("tender-queue", 1),
+          ACCOUNT_RULE.forDebits());
 
   // Ledgers store functions and arguments by index: only append.
   private static final List<ContractFunction> FUNCTIONS =
@@ -58,19 +60,21 @@ public final class GrainContract implements Contract, KeyPredictor {
           defineTransaction(
               "open_account", CashOperations::openAccount, "owner", "account", "currency"),
           defineTransaction(
-              "deposit_cash",
-              CashOperations::depositCash,
-              "owner",
-              "account",
-              "amount",
-              "currency"),
+                  "deposit_cash",
+                  CashOperations::depositCash,
+                  "owner",
+                  "account",
+                  "amount",
+                  "currency")
+              .withSecretParameters("amount"),
           defineTransaction(
-              "withdraw_cash",
-              CashOperations::withdrawCash,
-              "bank",
-              "account",
-              "amount",
-              "currency"),
+                  "withdraw_cash",
+                  CashOperations::withdrawCash,
+                  "bank",
+                  "account",
+                  "amount",
+                  "currency")
+              .withSecretParameters("amount"),
           defineTransaction(
               "issue_receipt",
               WarehouseOperations::issueReceipt,
@@ -110,34 +114,36 @@ public final class GrainContract implements Contract, KeyPredictor {
               "memo",
               "terms_hash"),
           defineTransaction(
-              "offer_trade",
-              TradeOperations::offerTrade,
-              "warehouse",
-              "serial",
-              "buyer",
-              "price",
-              "bank",
-              "account",
-              "expires",
-              "memo",
-              "currency",
-              "price_per_bushel"),
+                  "offer_trade",
+                  TradeOperations::offerTrade,
+                  "warehouse",
+                  "serial",
+                  "buyer",
+                  "price",
+                  "bank",
+                  "account",
+                  "expires",
+                  "memo",
+                  "currency",
+                  "price_per_bushel")
+              .withSecretParameters("price", "price_per_bushel"),
           defineTransaction("cancel_offer", TradeOperations::cancelOffer, "warehouse", "serial"),
           defineTransaction(
-              "settle_trade",
-              TradeOperations::settleTrade,
-              "warehouse",
-              "serial",
-              "price",
-              "account",
-              "quantity",
-              "memo",
-              "currency",
-              "bank",
-              "commodity",
-              "grade",
-              "unit",
-              "site"),
+                  "settle_trade",
+                  TradeOperations::settleTrade,
+                  "warehouse",
+                  "serial",
+                  "price",
+                  "account",
+                  "quantity",
+                  "memo",
+                  "currency",
+                  "bank",
+                  "commodity",
+                  "grade",
+                  "unit",
+                  "site")
+              .withSecretParameters("price"),
           defineTransaction(
               "split_receipt",
               SplitOperations::splitReceipt,
@@ -321,15 +327,16 @@ public final class GrainContract implements Contract, KeyPredictor {
               "holder",
               "correction"),
           defineTransaction(
-              "request_reversal",
-              CorrectionOperations::requestReversal,
-              "reversal",
-              "owner",
-              "account",
-              "amount",
-              "reason",
-              "currency",
-              "deposit"),
+                  "request_reversal",
+                  CorrectionOperations::requestReversal,
+                  "reversal",
+                  "owner",
+                  "account",
+                  "amount",
+                  "reason",
+                  "currency",
+                  "deposit")
+              .withSecretParameters("amount"),
           defineTransaction(
               "approve_reversal", CorrectionOperations::approveReversal, "bank", "reversal"),
           defineTransaction(

@@ -2,12 +2,14 @@ package org.wuhollow.grain;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.RecordFormatter;
+import org.wuhollow.contract.SecretReader;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.Credit;
@@ -28,19 +30,42 @@ import org.wuhollow.grain.model.Weights;
  * Decodes changed records for events and transaction pages. Each object has the key's {@code kind}.
  */
 final class GrainRecordFormatter implements RecordFormatter {
+  private record View(OrganizationNames names, SecretReader reader) implements MemberView {
+    @Override
+    public String getName(int organizationId) {
+      return names.getName(organizationId);
+    }
+
+    @Override
+    public SecretReader getSecretReader() {
+      return reader;
+    }
+  }
+
   @Override
   public Optional<String> formatValue(String key, byte[] value, OrganizationNames names) {
-    return formatRecord(key, names, writer -> writeValue(writer, key, value));
+    return formatValue(key, value, names, SecretReader.NONE);
+  }
+
+  @Override
+  public Optional<String> formatValue(
+      String key, byte[] value, OrganizationNames names, SecretReader reader) {
+    return formatRecord(key, new View(names, reader), writer -> writeValue(writer, key, value));
   }
 
   @Override
   public Optional<String> formatDelta(String key, long amount, OrganizationNames names) {
     KeySegments segments = KeySegments.parse(key);
+    var view = new View(names, SecretReader.NONE);
     return switch (segments.getType()) {
       case "account" ->
-          formatRecord(key, names, writer -> writer.writeAccount(segments, "delta", amount));
+          formatRecord(
+              key,
+              view,
+              writer ->
+                  writer.writeAccount(segments, "delta", Optional.of(BigInteger.valueOf(amount))));
       case "balance" ->
-          formatRecord(key, names, writer -> writer.writeStock(segments, "delta", amount));
+          formatRecord(key, view, writer -> writer.writeStock(segments, "delta", amount));
       default -> Optional.empty();
     };
   }
@@ -81,13 +106,13 @@ final class GrainRecordFormatter implements RecordFormatter {
   }
 
   private static Optional<String> formatRecord(
-      String key, OrganizationNames names, Consumer<RecordJson> fields) {
+      String key, MemberView view, Consumer<RecordJson> fields) {
     try {
       byte[] json =
           JsonObject.encode(
               object -> {
                 object.putText("kind", KeySegments.parse(key).getType());
-                fields.accept(new RecordJson(names, object));
+                fields.accept(new RecordJson(view, object));
               });
       return Optional.of(new String(json, UTF_8));
     } catch (IllegalArgumentException | ArithmeticException _) {
@@ -105,7 +130,9 @@ final class GrainRecordFormatter implements RecordFormatter {
       }
       case "balance", "adjustment" ->
           writer.writeStock(segments, "quantity", IntegerValues.decode(value));
-      case "account" -> writer.writeAccount(segments, "balance", IntegerValues.decode(value));
+      case "account" ->
+          writer.writeAccount(
+              segments, "balance", Optional.of(BigInteger.valueOf(IntegerValues.decode(value))));
       case "lot" -> writer.writeLot(key, Lot.decode(value));
       case "receipt" -> {
         Receipt receipt = Receipt.decode(value);

@@ -11,6 +11,8 @@ import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.DeltaRejection;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.OrganizationNames;
+import org.wuhollow.contract.SecretReader;
+import org.wuhollow.contract.Secrets;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Goods;
@@ -18,6 +20,7 @@ import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.Site;
 import org.wuhollow.grain.model.Title;
@@ -25,7 +28,7 @@ import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.Weights;
 
 /** Typed access to the contract's records, with rejections that name them as users do. */
-final class GrainState implements OrganizationNames {
+final class GrainState implements MemberView {
   private final ContractContext context;
   private @Nullable Title lastTitle;
   private String lastKey = "";
@@ -37,6 +40,11 @@ final class GrainState implements OrganizationNames {
   @Override
   public String getName(int organizationId) {
     return Parties.formatParty(context, organizationId);
+  }
+
+  @Override
+  public SecretReader getSecretReader() {
+    return context.getSecrets();
   }
 
   String describeTitle(Title title) {
@@ -236,40 +244,54 @@ final class GrainState implements OrganizationNames {
     }
   }
 
-  /** Moves cash between two accounts of one bank and currency. */
+  /** Like the other form, for an amount that every member may read. */
   void transferCash(Account debited, Account credited, Money amount) {
-    withdrawCash(debited, amount);
-    depositCash(credited, amount);
+    transferCash(debited, credited, SecretMoney.ofPublic(amount));
+  }
+
+  /** Moves cash between two accounts of one bank and currency. */
+  void transferCash(Account debited, Account credited, SecretMoney money) {
+    context
+        .getSecrets()
+        .transferAmount(
+            getAccountKey(debited),
+            getAccountKey(credited),
+            money.amount(),
+            describeOverdraft(debited, money));
   }
 
   /** Records cash that enters the ledger. */
-  void depositCash(Account credited, Money amount) {
-    addCash(credited, amount);
+  void depositCash(Account credited, SecretMoney money) {
+    context.getSecrets().depositAmount(getAccountKey(credited), money.amount());
   }
 
   /** Records cash that leaves the ledger. */
-  void withdrawCash(Account debited, Money amount) {
-    addCash(debited, new Money(amount.currency(), -amount.minorUnits()));
+  void withdrawCash(Account debited, SecretMoney money) {
+    context
+        .getSecrets()
+        .withdrawAmount(getAccountKey(debited), money.amount(), describeOverdraft(debited, money));
   }
 
-  private void addCash(Account account, Money amount) {
-    try {
-      context.add(account.buildKey(), amount.minorUnits(), 0, Long.MAX_VALUE);
-    } catch (DeltaRejection rejection) {
-      Long balance = rejection.getValueForMessage();
-      String description =
-          describeAccount(account.bankId(), account.ownerId(), account.currency(), account.name());
-      if (balance == null) {
-        throw new ContractRejection(description + " does not exist");
-      }
-      throw new ContractRejection(
-          (amount.minorUnits() < 0 ? "insufficient funds in " : "overflow in ")
-              + description
-              + ": it holds "
-              + new Money(amount.currency(), balance)
-              + ", which cannot change by "
-              + amount);
+  private String getAccountKey(Account account) {
+    String key = account.buildKey();
+    if (!context.getSecrets().hasAccount(key)) {
+      throw new ContractRejection(describeAccount(account) + " does not exist");
     }
+    return key;
+  }
+
+  private Secrets.Message describeOverdraft(Account account, SecretMoney money) {
+    return reader ->
+        "insufficient funds in "
+            + describeAccount(account)
+            + ": it holds "
+            + SecretMoney.describe(account.currency(), reader.findBalance(account.buildKey()))
+            + ", which cannot change by -"
+            + money.describe(reader);
+  }
+
+  private String describeAccount(Account account) {
+    return describeAccount(account.bankId(), account.ownerId(), account.currency(), account.name());
   }
 
   /** Records no read: accounts are never deleted, and a read would conflict with every payment. */

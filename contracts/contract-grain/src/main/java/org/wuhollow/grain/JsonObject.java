@@ -47,6 +47,10 @@ final class JsonObject {
     writeUnchecked(() -> generator.writeStringField(name, text));
   }
 
+  void putNull(String name) {
+    writeUnchecked(() -> generator.writeNullField(name));
+  }
+
   void putNonEmptyText(String name, String text) {
     if (!text.isEmpty()) {
       putText(name, text);

@@ -57,8 +57,7 @@ final class PartyReports {
     json.putObjects(
         "rows",
         accounts,
-        (entry, row) ->
-            RecordQueries.writeAccount(request.state(), entry.key(), entry.value(), row));
+        (entry, row) -> RecordQueries.writeAccount(request.state(), entry.key(), row));
   }
 
   static void listLoans(Request request, ReportSource source, JsonObject json) {

@@ -1,13 +1,19 @@
 package org.wuhollow.grain;
 
+import java.util.List;
+import java.util.function.UnaryOperator;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.SecretAmount;
+import org.wuhollow.contract.Secrets;
 import org.wuhollow.contract.SnapshotKeys;
 import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Offer;
+import org.wuhollow.grain.model.SecretMoney;
+import org.wuhollow.grain.model.Title;
 
 /**
  * The cash leg of a trade, within one bank or through the buyer's bank's account at the seller's.
@@ -33,7 +39,7 @@ final class Payments {
     request.context().put(key, correspondent.encode());
   }
 
-  static void payForOffer(Request request, int buyerId, int sellerId, Offer offer) {
+  static void payForOffer(Request request, Title title, int buyerId, int sellerId, Offer offer) {
     GrainArguments arguments = request.arguments();
     GrainState state = request.state();
     String account = arguments.getIdentifier("account");
@@ -45,16 +51,41 @@ final class Payments {
     }
     String currency = offer.price().currency();
     var payer = new Account(buyerBankId, buyerId, currency, account);
+    SecretMoney price =
+        arguments.getSecretMoney(
+            "price", arguments.getCurrency(), 1, List.of(sellerId, buyerBankId, offer.bankId()));
+    requireOfferedPrice(request, title, offer, price);
     if (buyerBankId != offer.bankId()) {
-      Correspondent correspondent = getCorrespondent(state, buyerBankId, offer);
+      Correspondent correspondent = getCorrespondent(request, buyerBankId, offer.bankId(), price);
       state.transferCash(
           payer,
           new Account(buyerBankId, buyerBankId, currency, correspondent.bankAccount()),
-          offer.price());
+          price);
       payer = new Account(offer.bankId(), buyerBankId, currency, correspondent.account());
     }
     state.transferCash(
-        payer, new Account(offer.bankId(), sellerId, currency, offer.account()), offer.price());
+        payer, new Account(offer.bankId(), sellerId, currency, offer.account()), price);
+  }
+
+  /** Checks that the buyer accepts this offer, and not one that the seller has since replaced. */
+  private static void requireOfferedPrice(
+      Request request, Title title, Offer offer, SecretMoney accepted) {
+    Secrets.Message message =
+        reader ->
+            request.state().describeTitle(title)
+                + " is offered at "
+                + offer.price().describe(reader)
+                + ", not at "
+                + accepted.describe(reader);
+    if (!accepted.currency().equals(offer.price().currency())) {
+      throw new ContractRejection(
+          request.state().describeTitle(title)
+              + " is offered in "
+              + offer.price().currency()
+              + ", not in "
+              + accepted.currency());
+    }
+    request.context().getSecrets().requireEqual(accepted.amount(), offer.price().amount(), message);
   }
 
   /** The seller chooses the offer's bank, which must not choose among the buyer's accounts. */
@@ -78,19 +109,30 @@ final class Payments {
     }
   }
 
-  private static Correspondent getCorrespondent(GrainState state, int buyerBankId, Offer offer) {
-    return state
-        .findRecord(
-            GrainKeys.buildCorrespondentKey(buyerBankId, offer.bankId(), offer.price().currency()),
-            Correspondent::decode)
-        .filter(correspondent -> offer.price().minorUnits() <= correspondent.limit())
-        .orElseThrow(
-            () ->
-                new ContractRejection(
-                    state.getName(buyerBankId)
-                        + " has not agreed with set_correspondent to pay "
-                        + offer.price()
-                        + " at "
-                        + state.getName(offer.bankId())));
+  /** Checks the limit before any transfer, so that a payer can test no balance above it. */
+  private static Correspondent getCorrespondent(
+      Request request, int buyerBankId, int sellerBankId, SecretMoney price) {
+    GrainState state = request.state();
+    UnaryOperator<String> message =
+        payment ->
+            state.getName(buyerBankId)
+                + " has not agreed with set_correspondent to pay "
+                + payment
+                + " at "
+                + state.getName(sellerBankId);
+    Correspondent correspondent =
+        state
+            .findRecord(
+                GrainKeys.buildCorrespondentKey(buyerBankId, sellerBankId, price.currency()),
+                Correspondent::decode)
+            .orElseThrow(() -> new ContractRejection(message.apply(price.currency())));
+    request
+        .context()
+        .getSecrets()
+        .requireAtLeast(
+            SecretAmount.ofPublic(correspondent.limit()),
+            price.amount(),
+            reader -> message.apply(price.describe(reader)));
+    return correspondent;
   }
 }

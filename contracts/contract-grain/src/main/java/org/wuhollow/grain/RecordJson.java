@@ -1,9 +1,10 @@
 package org.wuhollow.grain;
 
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.CreditTerms;
@@ -15,6 +16,7 @@ import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Offer;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Reversal;
+import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.SignedPresentation;
 import org.wuhollow.grain.model.Site;
@@ -23,7 +25,7 @@ import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.Weights;
 
 /** Writes the fields that a record's own key and value determine. */
-record RecordJson(OrganizationNames names, JsonObject json) {
+record RecordJson(MemberView names, JsonObject json) {
   void writeOrganization(String field, int organizationId) {
     json.putText(field, names.getName(organizationId));
   }
@@ -109,11 +111,11 @@ record RecordJson(OrganizationNames names, JsonObject json) {
   }
 
   /** Writes an account's name, and {@code minorUnits} as {@code amountField}. */
-  void writeAccount(KeySegments key, String amountField, long minorUnits) {
+  void writeAccount(KeySegments key, String amountField, Optional<BigInteger> minorUnits) {
     writeOrganization("bank", key.getOrganizationId(1));
     writeOrganization("owner", key.getOrganizationId(2));
     json.putText("account", key.getName());
-    writeMoney(amountField, new Money(key.getText(3), minorUnits));
+    writeMoney(amountField, key.getText(3), minorUnits);
   }
 
   /** Writes a stock's name, and {@code weight} as {@code weightField}. */
@@ -210,8 +212,19 @@ record RecordJson(OrganizationNames names, JsonObject json) {
   }
 
   private void writeMoney(String amountField, Money money) {
-    json.putText(amountField, money.formatAmount());
-    json.putText("currency", money.currency());
+    writeMoney(amountField, SecretMoney.ofPublic(money));
+  }
+
+  private void writeMoney(String amountField, SecretMoney money) {
+    writeMoney(amountField, money.currency(), names.getSecretReader().findAmount(money.amount()));
+  }
+
+  /** Writes null for an amount that the member may not read. */
+  private void writeMoney(String amountField, String currency, Optional<BigInteger> minorUnits) {
+    minorUnits.ifPresentOrElse(
+        units -> json.putText(amountField, Money.formatAmount(currency, units)),
+        () -> json.putNull(amountField));
+    json.putText("currency", currency);
   }
 
   private void writeHolding(Holding holding) {

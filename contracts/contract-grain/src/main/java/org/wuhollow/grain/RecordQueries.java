@@ -102,12 +102,12 @@ final class RecordQueries {
     String currency = request.arguments().getCurrency();
     String account = request.arguments().getIdentifier("account");
     String key = GrainKeys.buildAccountKey(bankId, ownerId, currency, account);
-    byte[] value =
+    var _ =
         request
             .state()
             .getValue(
                 key, () -> request.state().describeAccount(bankId, ownerId, currency, account));
-    writeAccount(request.state(), key, value, json);
+    writeAccount(request.state(), key, json);
   }
 
   static void listAccounts(Request request, JsonObject json) {
@@ -121,9 +121,7 @@ final class RecordQueries {
             "");
     Page page = scanPage(request, prefix, prefix + getStartIdentifier(request, "from_account"));
     page.writeEntries(
-            json,
-            "accounts",
-            (entry, item) -> writeAccount(request.state(), entry.key(), entry.value(), item))
+            json, "accounts", (entry, item) -> writeAccount(request.state(), entry.key(), item))
         .ifPresent(key -> json.putText("next_account", key.substring(prefix.length())));
   }
 
@@ -152,9 +150,9 @@ final class RecordQueries {
     }
   }
 
-  static void writeAccount(GrainState state, String key, byte[] value, JsonObject json) {
+  static void writeAccount(GrainState state, String key, JsonObject json) {
     new RecordJson(state, json)
-        .writeAccount(KeySegments.parse(key), "balance", IntegerValues.decode(value));
+        .writeAccount(KeySegments.parse(key), "balance", state.getSecretReader().findBalance(key));
   }
 
   record Page(List<StateEntry> entries, Optional<String> nextKey) {

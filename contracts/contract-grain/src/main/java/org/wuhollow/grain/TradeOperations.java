@@ -4,12 +4,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.SecretAmount;
+import org.wuhollow.contract.Secrets;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Offer;
 import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.Weights;
@@ -17,6 +20,7 @@ import org.wuhollow.grain.model.Weights;
 /** Moves the title to a receipt, or the control over it, between organizations. */
 final class TradeOperations {
   private static final long DEFAULT_OFFER_DURATION_MS = Duration.ofHours(24).toMillis();
+  private static final int UNIT_PRICE_SCALE = 6;
 
   private TradeOperations() {}
 
@@ -37,10 +41,11 @@ final class TradeOperations {
         arguments.isPresent("expires")
             ? arguments.getFutureTimeMs("expires")
             : request.context().getTimestampMs() + DEFAULT_OFFER_DURATION_MS;
+    int buyerId = request.getCounterpartyId("buyer");
     Offer offer =
         new Offer(
-            request.getCounterpartyId("buyer"),
-            parsePrice(arguments, receipt),
+            buyerId,
+            parsePrice(request, receipt, buyerId).toStorable(request.context().getSecrets()),
             arguments.getOrganizationId("bank", Roles.BANK),
             arguments.getIdentifier("account"),
             expiryMs);
@@ -74,10 +79,11 @@ final class TradeOperations {
       throw new ContractRejection(
           state.describeTitle(title) + " has no open offer to " + state.getName(buyerId));
     }
-    checkAcceptance(request, title, offer);
+    request.requireBefore(
+        offer.expiryMs(), () -> "the offer of " + state.describeTitle(title) + " expired at ");
     checkAcceptedGoods(request, title, receipt);
     state.requireIssuerRole(title);
-    Payments.payForOffer(request, buyerId, receipt.holding().holderId(), offer);
+    Payments.payForOffer(request, title, buyerId, receipt.holding().holderId(), offer);
     request.putReceiptWithNote(title, receipt.withHolding(Holding.ofHolder(buyerId)));
   }
 
@@ -114,25 +120,27 @@ final class TradeOperations {
     request.putReceiptWithNote(title, receipt.withStatus(TitleStatus.LIVE));
   }
 
-  private static Money parsePrice(GrainArguments arguments, Receipt receipt) {
+  private static SecretMoney parsePrice(Request request, Receipt receipt, int buyerId) {
+    GrainArguments arguments = request.arguments();
     if (arguments.isPresent("price") == arguments.isPresent("price_per_bushel")) {
       throw new ContractRejection(
           "exactly one of the arguments price and price_per_bushel is required");
     }
+    String currency = arguments.getCurrency();
     if (arguments.isPresent("price")) {
-      return arguments.getMoney("price", 1);
+      return arguments.getSecretMoney("price", currency, 1, List.of(buyerId));
     }
-    Goods goods = receipt.goods();
-    long total =
+    Secrets secrets = request.context().getSecrets();
+    SecretAmount total =
         Weights.computePrice(
             receipt.quantity(),
-            goods.commodity(),
-            goods.unit(),
-            arguments.getUnitPrice("price_per_bushel"));
-    if (total == 0) {
-      throw new ContractRejection("argument price_per_bushel gives a total price of 0");
-    }
-    return new Money(arguments.getCurrency(), total);
+            receipt.goods().commodity(),
+            receipt.goods().unit(),
+            secrets.getAmount("price_per_bushel", UNIT_PRICE_SCALE, 1, List.of(buyerId)),
+            UNIT_PRICE_SCALE - Money.getScale(currency));
+    secrets.requireAtLeast(
+        total, SecretAmount.ofPublic(1), _ -> "argument price_per_bushel gives a total price of 0");
+    return new SecretMoney(currency, total);
   }
 
   /**
@@ -184,22 +192,5 @@ final class TradeOperations {
         + GrainState.formatConstant(goods.unit())
         + " at "
         + goods.site();
-  }
-
-  /** Checks that the buyer accepts this offer, and not one that the seller has since replaced. */
-  private static void checkAcceptance(Request request, Title title, Offer offer) {
-    GrainArguments arguments = request.arguments();
-    request.requireBefore(
-        offer.expiryMs(),
-        () -> "the offer of " + request.state().describeTitle(title) + " expired at ");
-    Money accepted = arguments.getMoney("price", 1);
-    if (!accepted.equals(offer.price())) {
-      throw new ContractRejection(
-          request.state().describeTitle(title)
-              + " is offered at "
-              + offer.price()
-              + ", not at "
-              + accepted);
-    }
   }
 }

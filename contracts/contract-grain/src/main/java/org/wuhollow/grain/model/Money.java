@@ -1,6 +1,7 @@
 package org.wuhollow.grain.model;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Set;
 
 /** An amount in minor units of a currency, which is named by three capital letters. */
@@ -24,7 +25,11 @@ public record Money(String currency, long minorUnits) {
 
   /** Returns the text that arguments and queries use for the amount. */
   public String formatAmount() {
-    return BigDecimal.valueOf(minorUnits, getScale(currency)).toPlainString();
+    return formatAmount(currency, BigInteger.valueOf(minorUnits));
+  }
+
+  public static String formatAmount(String currency, BigInteger minorUnits) {
+    return new BigDecimal(minorUnits, getScale(currency)).toPlainString();
   }
 
   @Override

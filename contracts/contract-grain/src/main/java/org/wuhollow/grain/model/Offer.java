@@ -1,7 +1,7 @@
 package org.wuhollow.grain.model;
 
 /** An offer to sell a whole receipt, paid into the seller's {@code account} at {@code bankId}. */
-public record Offer(int buyerId, Money price, int bankId, String account, long expiryMs) {
+public record Offer(int buyerId, SecretMoney price, int bankId, String account, long expiryMs) {
   void write(ValueWriter writer) {
     writer.writeNumber(buyerId);
     price.write(writer);
@@ -13,7 +13,7 @@ public record Offer(int buyerId, Money price, int bankId, String account, long e
   static Offer read(ValueReader reader) {
     return new Offer(
         reader.readInt(),
-        Money.read(reader),
+        SecretMoney.read(reader),
         reader.readInt(),
         reader.readText(),
         reader.readNumber());

@@ -7,7 +7,7 @@ package org.wuhollow.grain.model;
  * @param depositId the hexadecimal transaction ID that the bank states, or empty
  */
 public record Reversal(
-    ConsentStatus status, Money amount, String account, String reason, String depositId) {
+    ConsentStatus status, SecretMoney amount, String account, String reason, String depositId) {
   public Reversal withStatus(ConsentStatus newStatus) {
     return new Reversal(newStatus, amount, account, reason, depositId);
   }
@@ -26,7 +26,7 @@ public record Reversal(
     ValueReader reader = new ValueReader(value);
     return new Reversal(
         reader.readEnum(ConsentStatus.VALUES),
-        Money.read(reader),
+        SecretMoney.read(reader),
         reader.readText(),
         reader.readText(),
         reader.readText());

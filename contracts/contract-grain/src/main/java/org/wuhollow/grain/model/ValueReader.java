@@ -3,6 +3,7 @@ package org.wuhollow.grain.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +51,23 @@ final class ValueReader {
   }
 
   String readText() {
+    int length = skipBytes();
+    return length == 0 ? "" : new String(value, offset - length, length, UTF_8);
+  }
+
+  byte[] readBytes() {
+    int length = skipBytes();
+    return Arrays.copyOfRange(value, offset - length, offset);
+  }
+
+  /** Consumes a length and that many bytes, and returns the length. */
+  private int skipBytes() {
     int length = readInt();
     if (length > value.length - offset) {
       throw createMalformedException();
     }
     offset += length;
-    return length == 0 ? "" : new String(value, offset - length, length, UTF_8);
+    return length;
   }
 
   <T> List<T> readList(Supplier<T> itemReader) {

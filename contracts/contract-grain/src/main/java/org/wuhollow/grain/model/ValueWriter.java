@@ -41,7 +41,10 @@ final class ValueWriter {
   }
 
   void writeText(String text) {
-    byte[] encoded = text.getBytes(UTF_8);
+    writeBytes(text.getBytes(UTF_8));
+  }
+
+  void writeBytes(byte[] encoded) {
     writeNumber(encoded.length);
     ensureCapacity(encoded.length);
     System.arraycopy(encoded, 0, buffer, length, encoded.length);

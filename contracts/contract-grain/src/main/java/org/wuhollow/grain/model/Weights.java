@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Map;
+import org.wuhollow.contract.SecretAmount;
 
 /**
  * Weight arithmetic. Each method rounds half up, once, and throws ArithmeticException on overflow.
@@ -60,12 +61,17 @@ public final class Weights {
   }
 
   /**
-   * Returns the total in minor units for {@code minorUnitsPerBushel}, which can have a fraction.
+   * Returns the total in minor units. {@code pricePerBushel} has {@code excessDecimals} more
+   * decimals than those.
    */
-  public static long computePrice(
-      long weight, Commodity commodity, WeightUnit unit, BigDecimal minorUnitsPerBushel) {
-    return divide(
-        BigDecimal.valueOf(weight).multiply(minorUnitsPerBushel), getBushelWeight(commodity, unit));
+  public static SecretAmount computePrice(
+      long weight,
+      Commodity commodity,
+      WeightUnit unit,
+      SecretAmount pricePerBushel,
+      int excessDecimals) {
+    return pricePerBushel.multiply(
+        BigDecimal.valueOf(weight, excessDecimals), getBushelWeight(commodity, unit));
   }
 
   /** Returns whether {@code weight} differs from {@code expected} by at most the tolerance. */

@@ -115,8 +115,7 @@ final class TransactionCipher implements SecretCipher {
    * maxPaddedLength}, its size does not depend on the amounts that it quotes.
    */
   ByteString sealMessage(String message, int maxPaddedLength) {
-    if (snapshot.getConfiguration().getEncryptionKeys(proposal.organizationId()).isEmpty()
-        || proposal.listSecretArgumentIndexes().isEmpty()) {
+    if (snapshot.getConfiguration().getEncryptionKeys(proposal.organizationId()).isEmpty()) {
       return ByteString.copyFromUtf8(message);
     }
     int paddedLength =

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.wuhollow.bench.BenchException;
 import org.wuhollow.bench.preload.ReceiptState.Status;
 import org.wuhollow.bench.workload.Workload;
+import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.StateKeys;
@@ -22,6 +23,7 @@ import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Offer;
 import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Site;
 import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.WeightUnit;
@@ -137,7 +139,12 @@ public final class GrainRecords {
       int buyerId = members.getId(state.buyer());
       receipt =
           receipt.withOffer(
-              new Offer(buyerId, getPrice(slot), bankId, account, PRELOADED_OFFER_EXPIRY_MS));
+              new Offer(
+                  buyerId,
+                  SecretMoney.ofPublic(getPrice(slot)),
+                  bankId,
+                  account,
+                  PRELOADED_OFFER_EXPIRY_MS));
     }
     return createRecord(
         GrainKeys.buildReceiptKey(getWarehouseId(balance), serial),
@@ -192,7 +199,8 @@ public final class GrainRecords {
 
   /** The holder can replace any other offer, so its receipt counts as free. */
   private boolean isAcceptable(Offer offer, int slot) {
-    return offer.price().equals(getPrice(slot))
+    return (offer.price().amount() instanceof SecretAmount.Stored
+            || offer.price().equals(SecretMoney.ofPublic(getPrice(slot))))
         && offer.expiryMs() > System.currentTimeMillis() + MIN_OFFER_VALIDITY.toMillis()
         && population
             .getAccounts()
