@@ -94,9 +94,9 @@ abstract class GrainTestBase {
         .toArray(String[]::new);
   }
 
-  String query(String command) {
-    String[] words = command.split(" ", -1);
-    return harness.query(barge, words[0], Arrays.copyOfRange(words, 1, words.length));
+  String query(String command) { return query(barge, command); }
+
+String query(Caller caller, String command) { String[] words = command.split(" ", -1); return harness.query(caller, words[0], Arrays.copyOfRange(words, 1, words.length));
   }
 
   void assertRejected(Caller caller, String command, String expectedMessage) {
@@ -107,11 +107,12 @@ abstract class GrainTestBase {
 
   /** Asserts that a query's result has each {@code name=value} as a string field. */
   void assertFields(String command, String... fields) {
-    assertThat(query(command)).contains(formatFields(fields));
-  }
+    assertFields(barge, command, fields); }
+
+void assertFields(Caller caller, String command, String... fields) { assertThat(query(caller, command)).contains(formatFields(fields)); }
 
   void assertCash(String owner, String balance) {
-    assertFields("get_account bank=bank account=main owner=" + owner, "balance=" + balance);
+    assertFields(bank, "get_account bank=bank account=main owner=" + owner, "balance=" + balance);
   }
 
   void assertCornStock(String quantity) {

@@ -21,7 +21,7 @@ class TradeOperationsTest extends GrainTestBase {
   @Test
   void settlesTitleAgainstCashWithFourEndorsers() {
     invoke(seller, OFFER + " price_per_bushel=4.4725");
-    assertFields("get_receipt" + RECEIPT, "price=22362.50");
+    assertFields(buyer, "get_receipt" + RECEIPT, "price=22362.50");
     assertThat(invoke(buyer, SETTLE + " price=22362.50"))
         .containsExactly("bank", "buyer", "elevator", "seller");
     assertCash("seller", "22362.50");
@@ -33,8 +33,24 @@ class TradeOperationsTest extends GrainTestBase {
   @Test
   void roundsThePriceHalfUpOnce() {
     invoke(seller, OFFER + " price_per_bushel=4.472501");
-    assertFields("get_receipt" + RECEIPT, "price=22362.51");
-  }
+    assertFields(seller, "get_receipt" + RECEIPT, "price=22362.51"); }
+
+@Test
+void showsPricesAndBalancesOnlyToTheirReaders() {
+  assertThat(invoke(seller, OFFER + " price=100")).containsExactly("buyer", "elevator", "seller");
+
+  assertThat(query(elevator, "get_receipt" + RECEIPT)).contains("\"price\":null");
+  assertThat(query(bank, "get_receipt" + RECEIPT)).contains("\"price\":null");
+  assertThat(query(seller, "get_account bank=bank owner=buyer account=main")).contains("\"balance\":null");
+  assertFields(buyer, "get_account bank=bank owner=buyer account=main", "balance=30000.00");
+}
+
+@Test
+void balanceCanExceedTheLargestAmount() {
+  invoke(bank, "deposit_cash owner=buyer account=main amount=92233720368547758.07");
+
+  assertCash("buyer", "92233720368577758.07");
+}
 
   @Test
   void movesNothingWithoutFunds() {
@@ -49,7 +65,7 @@ class TradeOperationsTest extends GrainTestBase {
     invoke(seller, OFFER + " price=100 expires=2030-01-02T00:00:00Z");
     assertRejected(port, SETTLE + " price=100", "no open offer to port");
     assertRejected(buyer, SETTLE + " price=99", "offered at 100.00 USD, not at 99.00 USD");
-    assertRejected(buyer, SETTLE + " price=100 currency=EUR", "not at 100.00 EUR");
+    assertRejected(buyer, SETTLE + " price=100 currency=EUR", "offered in USD, not in EUR");
     harness.setTime(Instant.parse("2030-01-02T00:00:00Z"));
     assertRejected(buyer, SETTLE + " price=100", "expired");
     invoke(seller, "cancel_offer" + RECEIPT);
@@ -160,7 +176,7 @@ class TradeOperationsTest extends GrainTestBase {
     assertRejected(otherBank, "deposit_cash owner=buyer account=main amount=1", "does not exist");
     assertRejected(bank, "open_account owner=buyer account=main", "already exists");
     assertRejected(
-        bank, "deposit_cash owner=buyer account=main amount=92233720368547758.07", "overflow");
+        bank, "deposit_cash owner=buyer account=main amount=92233720368547758.08", "argument amount");
     assertRejected(buyer, "withdraw_cash bank=bank account=main amount=-1", "argument amount");
     assertRejected(
         buyer, "withdraw_cash bank=bank account=main amount=30000.01", "insufficient funds");
@@ -170,7 +186,7 @@ class TradeOperationsTest extends GrainTestBase {
     invoke(bank, "open_account owner=buyer account=tokyo currency=jpy");
     assertRejected(
         bank, "deposit_cash owner=buyer account=tokyo currency=JPY amount=1.5", "an integer");
-    assertFields("list_accounts bank=bank owner=buyer currency=JPY", "account=tokyo", "balance=0");
+    assertFields(bank, "list_accounts bank=bank owner=buyer currency=JPY", "account=tokyo", "balance=0");
   }
 
   @Test
@@ -209,8 +225,8 @@ class TradeOperationsTest extends GrainTestBase {
         .containsExactly("bank", "buyer", "elevator", "other-bank", "seller");
     assertCash("buyer", "29900.00");
     assertCash("bank", "100100.00");
-    assertFields("get_account bank=other-bank owner=bank account=nostro", "balance=50.00");
-    assertFields("get_account bank=other-bank owner=seller account=main", "balance=100.00");
+    assertFields(otherBank, "get_account bank=other-bank owner=bank account=nostro", "balance=50.00");
+    assertFields(otherBank, "get_account bank=other-bank owner=seller account=main", "balance=100.00");
   }
 
   @Test
@@ -240,7 +256,7 @@ class TradeOperationsTest extends GrainTestBase {
     invoke(bank, "open_account owner=buyer account=main currency=JPY");
 
     assertRejected(bank, deposit + "5.000", "at most 2 decimals");
-    assertRejected(bank, deposit + "5.0 currency=JPY", "at most 0 decimals");
+    assertRejected(bank, deposit + "5.0 currency=JPY", "must be an integer");
     invoke(bank, deposit + "5.00");
   }
 
