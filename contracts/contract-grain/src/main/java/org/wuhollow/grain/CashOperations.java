@@ -1,7 +1,10 @@
 package org.wuhollow.grain;
 
+import java.util.HexFormat;
+import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.grain.model.Account;
+import org.wuhollow.grain.model.Deposit;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.SecretMoney;
 
@@ -31,7 +34,16 @@ final class CashOperations {
             arguments.getOrganizationId("owner"),
             arguments.getCurrency(),
             arguments.getIdentifier("account"));
-    request.state().depositCash(account, getAmount(request, account));
+    SecretMoney amount = getAmount(request, account);
+    request.state().depositCash(account, amount);
+    ContractContext context = request.context();
+    String id = HexFormat.of().formatHex(context.getTransactionId());
+    request
+        .state()
+        .createRecord(
+            GrainKeys.buildDepositKey(bankId, account.ownerId(), id),
+            new Deposit(amount.toStorable(context.getSecrets()), account.name()).encode(),
+            () -> "deposit " + id);
   }
 
   static void withdrawCash(Request request) {

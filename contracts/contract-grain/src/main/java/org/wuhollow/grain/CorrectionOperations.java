@@ -1,22 +1,22 @@
 package org.wuhollow.grain;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.wuhollow.contract.ContractRejection;
-import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.ConsentStatus;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Receipt;
-import org.wuhollow.grain.model.Reversal;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
+import org.wuhollow.grain.model.Weights;
 
 /**
- * Corrects a mistaken receipt or deposit. The warehouse or the bank requests the correction in a
- * record that the owner guards too, and the owner's approval applies it.
+ * Corrects a mistaken receipt. The warehouse requests the correction in a record that the holder
+ * guards too, and the holder's approval applies it.
  */
 final class CorrectionOperations {
   private static final List<String> REPLACEMENT_PARAMETERS =
@@ -45,6 +45,41 @@ final class CorrectionOperations {
         GrainKeys.buildCorrectionKey(warehouseId, receipt.holding().holderId(), name),
         correction.encode(),
         () -> state.describeRecord("correction", warehouseId, name));
+    // The receipt names one request, and the withdrawal of a later one must not hide an earlier.
+    if (!receipt.correction().equals(name)
+        && findMarkedCorrection(state, title, receipt)
+            .filter(earlier -> earlier.status() == ConsentStatus.REQUESTED)
+            .isPresent()) {
+      throw new ContractRejection(
+          state.describeTitle(title)
+              + " has the pending correction "
+              + receipt.correction()
+              + "; cancel that first");
+    }
+    state.putReceipt(title, receipt.withCorrection(name));
+  }
+
+  /**
+   * Rejects a settlement unless the buyer names the correction that the warehouse has requested.
+   */
+  static void requireAcknowledgement(Request request, Title.OfReceipt title, Receipt receipt) {
+    if (receipt.correction().isEmpty()
+        || (request.arguments().isPresent("despite_correction")
+            && request
+                .arguments()
+                .getIdentifier("despite_correction")
+                .equals(receipt.correction()))) {
+      return;
+    }
+    throw new ContractRejection(
+        "the warehouse has asked to "
+            + findMarkedCorrection(request.state(), title, receipt)
+                .map(CorrectionOperations::describeEffect)
+                .orElse("correct")
+            + " "
+            + request.state().describeTitle(title)
+            + "; to buy it all the same, give the argument despite_correction="
+            + receipt.correction());
   }
 
   static void approveCorrection(Request request) {
@@ -81,47 +116,45 @@ final class CorrectionOperations {
     int holderId = request.arguments().getOrganizationId("holder");
     Roles.requireIssuerOrOwner(
         request.context().getCaller(), warehouseId, Roles.WAREHOUSE, holderId);
+    GrainState state = request.state();
+    String name = request.arguments().getIdentifier("correction");
+    String key = GrainKeys.buildCorrectionKey(warehouseId, holderId, name);
+    Correction correction = state.findRecord(key, Correction::decode).orElse(null);
+    // A holder that could remove the mark could hide the request from a buyer.
+    if (correction != null && request.context().getCaller().organization().id() == warehouseId) {
+      var title = new Title.OfReceipt(warehouseId, correction.serial());
+      Receipt receipt = state.getReceipt(title);
+      if (receipt.correction().equals(name) && receipt.holding().status() == TitleStatus.LIVE) {
+        state.putReceipt(title, receipt.withCorrection(""));
+        request.context().put(key, correction.withStatus(ConsentStatus.CANCELLED).encode());
+        return;
+      }
+    }
     var _ = closeCorrection(request, warehouseId, holderId, ConsentStatus.CANCELLED);
   }
 
-  static void requestReversal(Request request) {
-    GrainArguments arguments = request.arguments();
-    GrainState state = request.state();
-    int bankId = request.requireRole(Roles.BANK);
-    int ownerId = arguments.getOrganizationId("owner");
-    String name = arguments.getIdentifier("reversal");
-    var reversal =
-        new Reversal(
-            ConsentStatus.REQUESTED,
-            arguments
-                .getSecretMoney("amount", arguments.getCurrency(), 1, List.of(ownerId))
-                .toStorable(request.context().getSecrets()),
-            arguments.getIdentifier("account"),
-            arguments.getText("reason", GrainArguments.MAX_TEXT_BYTES),
-            arguments.getOptionalHash("deposit"));
-    state.requireAccount(bankId, ownerId, reversal.amount().currency(), reversal.account());
-    state.createRecord(
-        GrainKeys.buildReversalKey(bankId, ownerId, name),
-        reversal.encode(),
-        () -> state.describeRecord("reversal", bankId, name));
+  /** Returns nothing if the receipt has changed its holder since the request. */
+  private static Optional<Correction> findMarkedCorrection(
+      GrainState state, Title.OfReceipt title, Receipt receipt) {
+    return receipt.correction().isEmpty()
+        ? Optional.empty()
+        : state
+            .findRecord(
+                GrainKeys.buildCorrectionKey(
+                    title.warehouseId(), receipt.holding().holderId(), receipt.correction()),
+                Correction::decode)
+            .filter(correction -> correction.serial() == title.serial());
   }
 
-  static void approveReversal(Request request) {
-    int ownerId = request.requireOwnerRole();
-    int bankId = request.arguments().getOrganizationId("bank");
-    Reversal reversal = closeReversal(request, bankId, ownerId, ConsentStatus.APPROVED);
-    request
-        .state()
-        .withdrawCash(
-            new Account(bankId, ownerId, reversal.amount().currency(), reversal.account()),
-            reversal.amount());
-  }
-
-  static void cancelReversal(Request request) {
-    int bankId = request.arguments().getOrganizationId("bank");
-    int ownerId = request.arguments().getOrganizationId("owner");
-    Roles.requireIssuerOrOwner(request.context().getCaller(), bankId, Roles.BANK, ownerId);
-    var _ = closeReversal(request, bankId, ownerId, ConsentStatus.CANCELLED);
+  private static String describeEffect(Correction correction) {
+    Correction.Replacement replacement = correction.replacement();
+    return replacement == null
+        ? "void"
+        : "substitute "
+            + Weights.formatWeight(replacement.quantity())
+            + " of "
+            + TradeOperations.describeGoods(replacement.goods())
+            + " for";
   }
 
   private static Correction.Replacement parseReplacement(
@@ -163,16 +196,7 @@ final class CorrectionOperations {
     return correction;
   }
 
-  private static Reversal closeReversal(
-      Request request, int bankId, int ownerId, ConsentStatus newStatus) {
-    String key =
-        GrainKeys.buildReversalKey(bankId, ownerId, request.arguments().getIdentifier("reversal"));
-    Reversal reversal = getPendingRequest(request.state(), key, Reversal::decode, Reversal::status);
-    request.context().put(key, reversal.withStatus(newStatus).encode());
-    return reversal;
-  }
-
-  private static <T> T getPendingRequest(
+  static <T> T getPendingRequest(
       GrainState state,
       String key,
       Function<byte[], T> decoder,

@@ -45,7 +45,8 @@ public final class GrainContract implements Contract, KeyPredictor {
           GuardRule.of("reversal", 1, 2),
           GuardRule.of("tender", 1),
           GuardRule.of("tender-queue", 1),
-          ACCOUNT_RULE.forDebits());
+          ACCOUNT_RULE.forDebits(),
+          GuardRule.of("deposit", 1, 2));
 
   // Ledgers store functions and arguments by index: only append.
   private static final List<ContractFunction> FUNCTIONS =
@@ -142,7 +143,8 @@ public final class GrainContract implements Contract, KeyPredictor {
                   "commodity",
                   "grade",
                   "unit",
-                  "site")
+                  "site",
+                  "despite_correction")
               .withSecretParameters("price"),
           defineTransaction(
               "split_receipt",
@@ -328,7 +330,7 @@ public final class GrainContract implements Contract, KeyPredictor {
               "correction"),
           defineTransaction(
                   "request_reversal",
-                  CorrectionOperations::requestReversal,
+                  ReversalOperations::requestReversal,
                   "reversal",
                   "owner",
                   "account",
@@ -338,9 +340,9 @@ public final class GrainContract implements Contract, KeyPredictor {
                   "deposit")
               .withSecretParameters("amount"),
           defineTransaction(
-              "approve_reversal", CorrectionOperations::approveReversal, "bank", "reversal"),
+              "approve_reversal", ReversalOperations::approveReversal, "bank", "reversal"),
           defineTransaction(
-              "cancel_reversal", CorrectionOperations::cancelReversal, "bank", "owner", "reversal"),
+              "cancel_reversal", ReversalOperations::cancelReversal, "bank", "owner", "reversal"),
           defineTransaction(
               "request_collateral_change",
               LoanOperations::requestCollateralChange,

@@ -14,6 +14,7 @@ import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
+import org.wuhollow.grain.model.Deposit;
 import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Lot;
@@ -159,6 +160,7 @@ final class GrainRecordFormatter implements RecordFormatter {
   private static void writeBankRecord(RecordJson writer, KeySegments key, byte[] value) {
     int bankId = key.getOrganizationId(1);
     switch (key.getType()) {
+      case "deposit" -> writer.writeDeposit(key, Deposit.decode(value));
       case "reversal" -> writer.writeReversal(key, Reversal.decode(value));
       case "correspondent" -> writer.writeCorrespondent(key, Correspondent.decode(value));
       case "loan-terms" -> {

@@ -3,6 +3,7 @@ package org.wuhollow.grain;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,10 @@ import org.wuhollow.grain.model.Weights;
 
 /** Typed access to the contract's records, with rejections that name them as users do. */
 final class GrainState implements MemberView {
+  /** Any other status would pass on a receipt's weight without its requested correction. */
+  private static final Set<TitleStatus> CORRECTABLE_STATUSES =
+      Set.of(TitleStatus.LIVE, TitleStatus.REDEEMED, TitleStatus.VOIDED);
+
   private final ContractContext context;
   private @Nullable Title lastTitle;
   private String lastKey = "";
@@ -214,6 +219,16 @@ final class GrainState implements MemberView {
 
   /** Writes no text but {@code note}; earlier notes remain in the receipt's history. */
   void putReceipt(Title.OfReceipt title, Receipt receipt, String note) {
+    if (!receipt.correction().isEmpty()
+        && !CORRECTABLE_STATUSES.contains(receipt.holding().status())) {
+      throw new ContractRejection(
+          describeTitle(title)
+              + " cannot be "
+              + formatConstant(receipt.holding().status())
+              + " until its holder approves correction "
+              + receipt.correction()
+              + ", or its warehouse cancels it");
+    }
     Receipt stored = receipt.withMemos(getMemos(title, receipt).moveMemo(note));
     putTitle(title, stored.encode(), stored.holding());
   }
@@ -290,7 +305,7 @@ final class GrainState implements MemberView {
             + money.describe(reader);
   }
 
-  private String describeAccount(Account account) {
+  String describeAccount(Account account) {
     return describeAccount(account.bankId(), account.ownerId(), account.currency(), account.name());
   }
 

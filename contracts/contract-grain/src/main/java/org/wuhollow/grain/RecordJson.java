@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.CreditTerms;
+import org.wuhollow.grain.model.Deposit;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.LoanTerms;
@@ -48,6 +49,7 @@ record RecordJson(MemberView names, JsonObject json) {
     writeGoods(receipt.goods(), receipt.quantity());
     writeHolding(receipt.holding());
     json.putFlag("partly_redeemed", receipt.isPartlyRedeemed());
+    json.putNonEmptyText("correction", receipt.correction());
     writeOptional("offer", receipt.offer(), RecordJson::writeOffer);
     json.putNonEmptyText("ticket", receipt.ticket());
     if (!receipt.parentSerials().isEmpty()) {
@@ -195,6 +197,14 @@ record RecordJson(MemberView names, JsonObject json) {
     json.putConstant("status", reversal.status());
     json.putText("reason", reversal.reason());
     json.putNonEmptyText("deposit", reversal.depositId());
+  }
+
+  void writeDeposit(KeySegments key, Deposit deposit) {
+    writeOrganization("bank", key.getOrganizationId(1));
+    writeOrganization("owner", key.getOrganizationId(2));
+    json.putText("deposit", key.getName());
+    json.putText("account", deposit.account());
+    writeMoney("remainder", deposit.remainder());
   }
 
   void writeCorrespondent(KeySegments key, Correspondent correspondent) {

@@ -83,6 +83,7 @@ final class TradeOperations {
         offer.expiryMs(), () -> "the offer of " + state.describeTitle(title) + " expired at ");
     checkAcceptedGoods(request, title, receipt);
     state.requireIssuerRole(title);
+    CorrectionOperations.requireAcknowledgement(request, title, receipt);
     Payments.payForOffer(request, title, buyerId, receipt.holding().holderId(), offer);
     request.putReceiptWithNote(title, receipt.withHolding(Holding.ofHolder(buyerId)));
   }
@@ -184,7 +185,7 @@ final class TradeOperations {
     }
   }
 
-  private static String describeGoods(Goods goods) {
+  static String describeGoods(Goods goods) {
     return goods.commodity().getName()
         + " of grade "
         + goods.grade()

@@ -3,6 +3,7 @@ package org.wuhollow.grain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.wuhollow.contract.StateEntry;
 
 class CorrectionOperationsTest extends GrainTestBase {
   private static final String REQUEST = "request_correction correction=K1 serial=1 reason=typo";
@@ -33,6 +34,61 @@ class CorrectionOperationsTest extends GrainTestBase {
     assertRejected(seller, APPROVE, "is cancelled");
     assertThat(runReport(seller, "corrections status=cancelled"))
         .contains(formatFields("correction=K1", "grade=3"));
+  }
+
+  @Test
+  void reversalsTakeBackAtMostTheDepositThatTheyName() {
+    commit(bank, "deposit_cash owner=seller account=main amount=100");
+    String id =
+        harness.listEntries().stream()
+            .map(StateEntry::key)
+            .filter(key -> key.startsWith("deposit/4/2/"))
+            .findFirst()
+            .orElseThrow()
+            .substring(12);
+    invoke(bank, "deposit_cash owner=seller account=main amount=5000");
+    String request = "request_reversal account=main reason=typo deposit=" + id;
+
+    assertRejected(
+        bank,
+        request + " owner=seller reversal=R0 amount=1000",
+        "exceeds the 100.00 USD that remain");
+    assertRejected(
+        bank, request + " owner=buyer reversal=R0 amount=1", "is no recorded deposit into");
+    invoke(bank, request + " owner=seller reversal=R1 amount=60");
+    invoke(bank, request + " owner=seller reversal=R2 amount=40.01");
+    invoke(bank, request + " owner=seller reversal=R3 amount=40");
+    invoke(seller, "approve_reversal bank=bank reversal=R1");
+    assertRejected(
+        seller, "approve_reversal bank=bank reversal=R2", "exceeds the 40.00 USD that remain");
+    invoke(seller, "approve_reversal bank=bank reversal=R3");
+    assertCash("seller", "5000.00");
+  }
+
+  @Test
+  void buyerMustAcknowledgeACorrectionAlsoIfTheHolderDeclinedIt() {
+    String settle = "settle_trade account=main price=100" + RECEIPT + GOODS;
+    invoke(seller, "offer_trade buyer=buyer bank=bank account=main price=100" + RECEIPT);
+    invoke(
+        elevator,
+        "request_correction correction=K1 serial=1 reason=typo new_serial=9 quantity=5000");
+
+    assertFields("get_receipt" + RECEIPT, "correction=K1");
+    assertRejected(buyer, settle, "asked to substitute 5000.000 of corn");
+    assertRejected(
+        elevator,
+        "request_correction correction=K2 serial=1 reason=typo",
+        "has the pending correction K1");
+    invoke(seller, "cancel_correction warehouse=elevator holder=seller correction=K1");
+    assertRejected(buyer, settle + " despite_correction=K2", "correction=K1");
+    assertRejected(seller, "split_receipt quantities=1" + RECEIPT, "cannot be split until");
+    assertRejected(seller, "pledge_receipt bank=bank" + RECEIPT, "cannot be pledged until");
+    invoke(buyer, settle + " despite_correction=K1");
+    assertFields("get_receipt" + RECEIPT, "holder=buyer", "correction=K1");
+
+    invoke(elevator, "cancel_correction warehouse=elevator holder=seller correction=K1");
+    assertThat(query("get_receipt" + RECEIPT)).doesNotContain("correction");
+    invoke(buyer, "split_receipt quantities=1" + RECEIPT);
   }
 
   @Test

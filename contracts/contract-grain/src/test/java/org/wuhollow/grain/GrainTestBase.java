@@ -94,9 +94,13 @@ abstract class GrainTestBase {
         .toArray(String[]::new);
   }
 
-  String query(String command) { return query(barge, command); }
+  String query(String command) {
+    return query(barge, command);
+  }
 
-String query(Caller caller, String command) { String[] words = command.split(" ", -1); return harness.query(caller, words[0], Arrays.copyOfRange(words, 1, words.length));
+  String query(Caller caller, String command) {
+    String[] words = command.split(" ", -1);
+    return harness.query(caller, words[0], Arrays.copyOfRange(words, 1, words.length));
   }
 
   void assertRejected(Caller caller, String command, String expectedMessage) {
@@ -107,9 +111,12 @@ String query(Caller caller, String command) { String[] words = command.split(" "
 
   /** Asserts that a query's result has each {@code name=value} as a string field. */
   void assertFields(String command, String... fields) {
-    assertFields(barge, command, fields); }
+    assertFields(barge, command, fields);
+  }
 
-void assertFields(Caller caller, String command, String... fields) { assertThat(query(caller, command)).contains(formatFields(fields)); }
+  void assertFields(Caller caller, String command, String... fields) {
+    assertThat(query(caller, command)).contains(formatFields(fields));
+  }
 
   void assertCash(String owner, String balance) {
     assertFields(bank, "get_account bank=bank account=main owner=" + owner, "balance=" + balance);

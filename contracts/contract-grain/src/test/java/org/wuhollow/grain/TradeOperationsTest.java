@@ -33,24 +33,26 @@ class TradeOperationsTest extends GrainTestBase {
   @Test
   void roundsThePriceHalfUpOnce() {
     invoke(seller, OFFER + " price_per_bushel=4.472501");
-    assertFields(seller, "get_receipt" + RECEIPT, "price=22362.51"); }
+    assertFields(seller, "get_receipt" + RECEIPT, "price=22362.51");
+  }
 
-@Test
-void showsPricesAndBalancesOnlyToTheirReaders() {
-  assertThat(invoke(seller, OFFER + " price=100")).containsExactly("buyer", "elevator", "seller");
+  @Test
+  void showsPricesAndBalancesOnlyToTheirReaders() {
+    assertThat(invoke(seller, OFFER + " price=100")).containsExactly("buyer", "elevator", "seller");
 
-  assertThat(query(elevator, "get_receipt" + RECEIPT)).contains("\"price\":null");
-  assertThat(query(bank, "get_receipt" + RECEIPT)).contains("\"price\":null");
-  assertThat(query(seller, "get_account bank=bank owner=buyer account=main")).contains("\"balance\":null");
-  assertFields(buyer, "get_account bank=bank owner=buyer account=main", "balance=30000.00");
-}
+    assertThat(query(elevator, "get_receipt" + RECEIPT)).contains("\"price\":null");
+    assertThat(query(bank, "get_receipt" + RECEIPT)).contains("\"price\":null");
+    assertThat(query(seller, "get_account bank=bank owner=buyer account=main"))
+        .contains("\"balance\":null");
+    assertFields(buyer, "get_account bank=bank owner=buyer account=main", "balance=30000.00");
+  }
 
-@Test
-void balanceCanExceedTheLargestAmount() {
-  invoke(bank, "deposit_cash owner=buyer account=main amount=92233720368547758.07");
+  @Test
+  void balanceCanExceedTheLargestAmount() {
+    invoke(bank, "deposit_cash owner=buyer account=main amount=92233720368547758.07");
 
-  assertCash("buyer", "92233720368577758.07");
-}
+    assertCash("buyer", "92233720368577758.07");
+  }
 
   @Test
   void movesNothingWithoutFunds() {
@@ -176,7 +178,9 @@ void balanceCanExceedTheLargestAmount() {
     assertRejected(otherBank, "deposit_cash owner=buyer account=main amount=1", "does not exist");
     assertRejected(bank, "open_account owner=buyer account=main", "already exists");
     assertRejected(
-        bank, "deposit_cash owner=buyer account=main amount=92233720368547758.08", "argument amount");
+        bank,
+        "deposit_cash owner=buyer account=main amount=92233720368547758.08",
+        "argument amount");
     assertRejected(buyer, "withdraw_cash bank=bank account=main amount=-1", "argument amount");
     assertRejected(
         buyer, "withdraw_cash bank=bank account=main amount=30000.01", "insufficient funds");
@@ -186,7 +190,8 @@ void balanceCanExceedTheLargestAmount() {
     invoke(bank, "open_account owner=buyer account=tokyo currency=jpy");
     assertRejected(
         bank, "deposit_cash owner=buyer account=tokyo currency=JPY amount=1.5", "an integer");
-    assertFields(bank, "list_accounts bank=bank owner=buyer currency=JPY", "account=tokyo", "balance=0");
+    assertFields(
+        bank, "list_accounts bank=bank owner=buyer currency=JPY", "account=tokyo", "balance=0");
   }
 
   @Test
@@ -225,8 +230,10 @@ void balanceCanExceedTheLargestAmount() {
         .containsExactly("bank", "buyer", "elevator", "other-bank", "seller");
     assertCash("buyer", "29900.00");
     assertCash("bank", "100100.00");
-    assertFields(otherBank, "get_account bank=other-bank owner=bank account=nostro", "balance=50.00");
-    assertFields(otherBank, "get_account bank=other-bank owner=seller account=main", "balance=100.00");
+    assertFields(
+        otherBank, "get_account bank=other-bank owner=bank account=nostro", "balance=50.00");
+    assertFields(
+        otherBank, "get_account bank=other-bank owner=seller account=main", "balance=100.00");
   }
 
   @Test

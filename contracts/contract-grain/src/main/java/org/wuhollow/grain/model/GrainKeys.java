@@ -1,5 +1,7 @@
 package org.wuhollow.grain.model;
 
+import java.util.Locale;
+
 /** Builds the contract's keys. The state key is the contract ID's byte followed by one of these. */
 public final class GrainKeys {
   /** Serials below this are the warehouse's to issue; splits and merges use the others. */
@@ -99,6 +101,11 @@ public final class GrainKeys {
 
   public static String buildCorrectionKey(int warehouseId, int holderId, String correction) {
     return "correction/" + warehouseId + "/" + holderId + "/" + correction;
+  }
+
+  /** {@code transactionId} is hexadecimal. */
+  public static String buildDepositKey(int bankId, int ownerId, String transactionId) {
+    return "deposit/" + bankId + "/" + ownerId + "/" + transactionId.toLowerCase(Locale.ROOT);
   }
 
   public static String buildReversalKey(int bankId, int ownerId, String reversal) {

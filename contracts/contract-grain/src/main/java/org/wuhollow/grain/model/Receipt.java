@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param isPartlyRedeemed true if {@code quantity} is less than at creation
  * @param ticket the lot that it was issued for, or empty if it replaces other receipts
  * @param parentSerials the receipts that it replaces
+ * @param correction the name of a correction that the warehouse has requested and not withdrawn, or
+ *     empty
  */
 public record Receipt(
     Goods goods,
@@ -18,11 +20,13 @@ public record Receipt(
     boolean isPartlyRedeemed,
     String ticket,
     List<Long> parentSerials,
-    Memos memos) {
+    Memos memos,
+    String correction) {
   private static final int PARTLY_REDEEMED = 1;
   private static final int HAS_MEMO_KEY = 2;
   private static final int TEXT_IS_NOTE = 4;
   private static final int MOVED_ORIGINAL = 8;
+  private static final int HAS_CORRECTION = 16;
 
   /**
    * The free text of a receipt. At most one of the two strings is not empty.
@@ -45,19 +49,43 @@ public record Receipt(
 
   public static Receipt ofLot(Goods goods, long quantity, int holderId, String ticket) {
     return new Receipt(
-        goods, quantity, Holding.ofHolder(holderId), null, false, ticket, List.of(), Memos.NONE);
+        goods,
+        quantity,
+        Holding.ofHolder(holderId),
+        null,
+        false,
+        ticket,
+        List.of(),
+        Memos.NONE,
+        "");
   }
 
   public static Receipt ofParents(
       Goods goods, long quantity, int holderId, List<Long> parentSerials) {
     return new Receipt(
-        goods, quantity, Holding.ofHolder(holderId), null, false, "", parentSerials, Memos.NONE);
+        goods,
+        quantity,
+        Holding.ofHolder(holderId),
+        null,
+        false,
+        "",
+        parentSerials,
+        Memos.NONE,
+        "");
   }
 
   /** Returns a copy with {@code newHolding} and no offer. */
   public Receipt withHolding(Holding newHolding) {
     return new Receipt(
-        goods, quantity, newHolding, null, isPartlyRedeemed, ticket, parentSerials, memos);
+        goods,
+        quantity,
+        newHolding,
+        null,
+        isPartlyRedeemed,
+        ticket,
+        parentSerials,
+        memos,
+        correction);
   }
 
   /** Returns a copy that no bank controls, and that has no offer. */
@@ -67,17 +95,39 @@ public record Receipt(
 
   /** Returns a partly redeemed copy with no offer. */
   public Receipt withRemainder(long remainder) {
-    return new Receipt(goods, remainder, holding, null, true, ticket, parentSerials, memos);
+    return new Receipt(
+        goods, remainder, holding, null, true, ticket, parentSerials, memos, correction);
   }
 
   public Receipt withOffer(@Nullable Offer newOffer) {
     return new Receipt(
-        goods, quantity, holding, newOffer, isPartlyRedeemed, ticket, parentSerials, memos);
+        goods,
+        quantity,
+        holding,
+        newOffer,
+        isPartlyRedeemed,
+        ticket,
+        parentSerials,
+        memos,
+        correction);
   }
 
   public Receipt withMemos(Memos newMemos) {
     return new Receipt(
-        goods, quantity, holding, offer, isPartlyRedeemed, ticket, parentSerials, newMemos);
+        goods,
+        quantity,
+        holding,
+        offer,
+        isPartlyRedeemed,
+        ticket,
+        parentSerials,
+        newMemos,
+        correction);
+  }
+
+  public Receipt withCorrection(String name) {
+    return new Receipt(
+        goods, quantity, holding, offer, isPartlyRedeemed, ticket, parentSerials, memos, name);
   }
 
   public byte[] encode() {
@@ -91,10 +141,14 @@ public record Receipt(
         (isPartlyRedeemed ? PARTLY_REDEEMED : 0)
             | (memos.hasMemoKey() ? HAS_MEMO_KEY : 0)
             | (hasNote ? TEXT_IS_NOTE : 0)
-            | (memos.isMovedOriginal() ? MOVED_ORIGINAL : 0));
+            | (memos.isMovedOriginal() ? MOVED_ORIGINAL : 0)
+            | (correction.isEmpty() ? 0 : HAS_CORRECTION));
     writer.writeText(ticket);
     writer.writeList(parentSerials, writer::writeNumber);
     writer.writeText(hasNote ? memos.note() : memos.inlineMemo());
+    if (!correction.isEmpty()) {
+      writer.writeText(correction);
+    }
     return writer.toBytes();
   }
 
@@ -104,10 +158,13 @@ public record Receipt(
     long quantity = reader.readNumber();
     Holding holding = Holding.read(reader);
     Offer offer = reader.readOptional(() -> Offer.read(reader));
-    int flags = reader.readAtMost(PARTLY_REDEEMED | HAS_MEMO_KEY | TEXT_IS_NOTE | MOVED_ORIGINAL);
+    int flags =
+        reader.readAtMost(
+            PARTLY_REDEEMED | HAS_MEMO_KEY | TEXT_IS_NOTE | MOVED_ORIGINAL | HAS_CORRECTION);
     String ticket = reader.readText();
     List<Long> parentSerials = reader.readList(reader::readNumber);
     String text = reader.readText();
+    String correction = (flags & HAS_CORRECTION) == 0 ? "" : reader.readText();
     boolean isNote = (flags & TEXT_IS_NOTE) != 0;
     Memos memos =
         new Memos(
@@ -123,6 +180,7 @@ public record Receipt(
         (flags & PARTLY_REDEEMED) != 0,
         ticket,
         parentSerials,
-        memos);
+        memos,
+        correction);
   }
 }
