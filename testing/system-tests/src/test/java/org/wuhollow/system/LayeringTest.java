@@ -75,6 +75,17 @@ class LayeringTest {
   }
 
   @Test
+  void genericAuditKnowsNothingOfGrain() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.wuhollow.audit.grain..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.wuhollow.audit.grain..")
+        .check(CLASSES);
+  }
+
+  @Test
   void packagesHaveNoCycles() {
     slices()
         .matching("org.wuhollow.(**)")

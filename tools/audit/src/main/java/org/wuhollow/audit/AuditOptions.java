@@ -11,7 +11,8 @@ import org.wuhollow.audit.check.AuditObserver;
  *
  * @param directory a cluster's directory, one peer's, or a backup
  * @param summaryFiles written by {@link Auditor#writeSummary} on other hosts
- * @param observers checks to run besides the grain invariants; they see the ledger from its genesis
+ * @param observers checks to run besides the contract's invariants; they see the ledger from its
+ *     genesis
  * @param progress receives a line of text every few seconds
  * @param checkpointDirectory the audit continues from the checkpoint here, if there is one, and
  *     writes a new one if it passes

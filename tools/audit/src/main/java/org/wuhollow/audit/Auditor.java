@@ -26,10 +26,10 @@ import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.SignatureVerifier;
-import org.wuhollow.audit.grain.GrainInvariants;
 import org.wuhollow.audit.index.ReportIndexComparison;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.log.StoredNode;
+import org.wuhollow.audit.model.ContractModel;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.RunStore;
 import org.wuhollow.audit.validate.Epoch;
@@ -41,6 +41,7 @@ public final class Auditor {
   static final String INITIAL_STATE_FILE = "initial-state.bin";
 
   private final AuditOptions options;
+  private final ContractModel model = ContractModel.loadModel();
   private final Findings findings = new Findings();
   private final ByteString genesisBytes;
   private final ByteString networkId;
@@ -86,7 +87,7 @@ public final class Auditor {
         var delegationStore = new RunStore(checkpointDirectory, "delegations-");
         var reportIndexes =
             new ReportIndexComparison(
-                auditor.networkId, auditor.findings, options.maxPassHeapBytes());
+                auditor.model, auditor.networkId, auditor.findings, options.maxPassHeapBytes());
         ExecutorService executor = createExecutor()) {
       return auditor.runChecks(store, delegationStore, reportIndexes, executor);
     } catch (UncheckedIOException e) {
@@ -170,7 +171,7 @@ public final class Auditor {
     compareGenesisCopies();
     checkBackups();
     Path checkpointDirectory = options.checkpointDirectory();
-    var invariants = new GrainInvariants();
+    var invariants = model.createInvariants();
     Checkpoint checkpoint =
         checkpointDirectory == null
             ? null

@@ -22,7 +22,7 @@ import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.FieldWriter;
 import org.wuhollow.audit.format.RecordStream;
-import org.wuhollow.audit.grain.GrainInvariants;
+import org.wuhollow.audit.model.ContractInvariants;
 import org.wuhollow.audit.state.RunStore;
 
 /**
@@ -42,7 +42,7 @@ final class Checkpoint {
 
   private final RunStore store;
   private final RunStore delegationStore;
-  private final GrainInvariants invariants;
+  private final ContractInvariants invariants;
 
   /** The stores keep their runs in {@code directory}, whose lock the caller holds. */
   Checkpoint(
@@ -50,7 +50,7 @@ final class Checkpoint {
       ByteString networkId,
       RunStore store,
       RunStore delegationStore,
-      GrainInvariants invariants) {
+      ContractInvariants invariants) {
     this.delegationStore = delegationStore;
     this.store = store;
     this.invariants = invariants;

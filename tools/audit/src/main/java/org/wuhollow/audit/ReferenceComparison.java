@@ -99,7 +99,9 @@ final class ReferenceComparison implements AuditObserver {
         requestHash ->
             ReferenceSpan.hashHolder(
                 key, validated.getPosition(), flag, requestHash, transaction.id());
-    long hash = hasher.applyAsLong(proposal.computeRequestHash().asReadOnlyByteBuffer().getLong());
+    ByteString requestTag = transaction.getSecrets().requestTag();
+    ByteString request = requestTag.isEmpty() ? proposal.computeRequestHash() : requestTag;
+    long hash = hasher.applyAsLong(request.asReadOnlyByteBuffer().getLong());
     return new Hashes(
         hash,
         isOfRulesVersion1(proposal) ? hasher.applyAsLong(ReferenceSpan.UNKNOWN_REQUEST) : hash);

@@ -2,19 +2,59 @@ package org.wuhollow.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.audit.TestNetwork.BANK;
+import static org.wuhollow.audit.TestNetwork.BUYER;
 import static org.wuhollow.audit.TestNetwork.ELEVATOR;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.protocol.ValidityFlag;
 
-/** A JAR with the grain code of release 0.1.0 has a version above 1, as every upgrade must. */
+/** The members can approve a JAR whose code differs from the bundled grain contract. */
 class GrainJarAuditTest {
   private static final int VERSION_ONE_GUARD_RULE_COUNT = 10;
 
+  @Test
+  void passesAnAddedFunctionAndSaysThatItIsNotChecked(@TempDir Path cluster) throws IOException {
+    AuditReport report = auditAddedFunction(cluster, 100);
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.warnings()).singleElement().asString().contains("pay_fee", "not checked");
+  }
+
+  @Test
+  void warnsOfAnAddedFunctionThatCreatesCash(@TempDir Path cluster) throws IOException {
+    AuditReport report = auditAddedFunction(cluster, 101);
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.warnings())
+        .last()
+        .asString()
+        .contains("block 4: transaction 0", "pay_fee", "cash is not conserved");
+  }
+
+  /** The function debits 100 minor units, and credits {@code creditedUnits}. */
+  private static AuditReport auditAddedFunction(Path cluster, long creditedUnits)
+      throws IOException {
+    var network = new TestNetwork(contract -> contract.addFunctionsBuilder().setName("pay_fee"));
+    network.commit(BANK, "open_account account=main owner=buyer");
+    network.commit(BANK, "open_account account=main owner=seller");
+    network.commit(BANK, "deposit_cash owner=buyer account=main amount=5");
+    TestNetwork.Draft draft =
+        network.simulate(BUYER, "withdraw_cash bank=bank account=main amount=1");
+    draft.functionId = network.genesis.getConfiguration().getContracts(0).getFunctionsCount() - 1;
+    draft.writeValue("account/4/2/USD/main", IntegerValues.encode(creditedUnits), null);
+    assertThat(network.commit(draft)).containsExactly(ValidityFlag.VALID);
+    network.storePeer(cluster, "only", 1, network.blocks);
+    return Auditor.audit(AuditOptions.of(cluster));
+  }
+
+  /** A JAR with the grain code of release 0.1.0 has a version above 1, as every upgrade must. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void onlyTheCodeOfVersionOneOmitsTheAdjustmentKey(boolean isVersionOne, @TempDir Path cluster)

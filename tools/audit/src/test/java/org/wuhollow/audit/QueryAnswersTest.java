@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.grain.QueryAnswers;
 import org.wuhollow.audit.history.HistoryChecker;
+import org.wuhollow.audit.model.CallModel;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.HistoryEvent;
@@ -30,7 +31,7 @@ class QueryAnswersTest extends AuditTestBase {
         "issue_receipt site=ames owner=seller commodity=corn grade=2 gross=9 serial=2 memo=insured ticket="
             + ticket);
 
-    QueryAnswers.Answer answer =
+    CallModel.Answer answer =
         new QueryAnswers(network.state, network.genesis.getConfiguration())
             .prepareAnswer("get_receipt", List.of("1", "2"));
 

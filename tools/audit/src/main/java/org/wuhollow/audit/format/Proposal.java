@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.protocol.FunctionDefinition;
 
 /**
  * A transaction's proposal.
@@ -72,6 +74,12 @@ public record Proposal(
         timestampMs,
         expiryHeight,
         checkedHeight);
+  }
+
+  public Optional<String> findArgument(FunctionDefinition function, String parameterName) {
+    int index = function.getParameterNamesList().indexOf(parameterName);
+    return Optional.ofNullable(
+        index >= 0 && index < arguments.size() ? arguments.get(index) : null);
   }
 
   public boolean isReferenceCall() {

@@ -21,12 +21,15 @@ public record Result(
     Kind kind,
     long notBeforeMs,
     long notAfterMs,
-    int membersVersion) {
+    int membersVersion,
+    Secrets secrets) {
   public static final long NOT_READ = -1;
 
   private static final int MAX_KEY_BYTES = 512;
   private static final int READ_BIT = 0x08;
   private static final int BOUNDS_BIT = 0x10;
+  private static final int MEMBERS_VERSION_BIT = 16;
+  private static final int SECRETS_BIT = 32;
   private static final int MIN_POINTED_ARGUMENT_BYTES = 16;
 
   /** What the result records. */
@@ -82,12 +85,16 @@ public record Result(
     long notBeforeMs = 0;
     long notAfterMs = Long.MAX_VALUE;
     int membersVersion = 0;
+    Secrets secrets = Secrets.NONE;
     if (rulesVersion > 1 && decoder.hasRemaining()) {
       int trailer = decoder.readByte();
-      boolean hasMembersVersion = rulesVersion > 2 && trailer >= 16;
-      trailer -= hasMembersVersion ? 16 : 0;
+      int options =
+          trailer
+              & ((rulesVersion > 2 ? MEMBERS_VERSION_BIT : 0)
+                  | (rulesVersion > 3 ? SECRETS_BIT : 0));
+      trailer -= options;
       require(
-          (trailer >= (hasMembersVersion ? 0 : 1) && trailer <= (rulesVersion == 2 ? 4 : 7))
+          (trailer >= (options != 0 ? 0 : 1) && trailer <= (rulesVersion == 2 ? 4 : 7))
               || trailer == 8,
           "the trailer is unknown");
       if ((trailer & 1) != 0) {
@@ -98,9 +105,12 @@ public record Result(
         notAfterMs = decoder.readUvarint();
         require(notAfterMs < Long.MAX_VALUE, "not_after_ms is 2^63-1");
       }
-      if (hasMembersVersion) {
+      if ((options & MEMBERS_VERSION_BIT) != 0) {
         membersVersion = decoder.readInt();
         require(membersVersion > 0, "members_version is 0");
+      }
+      if ((options & SECRETS_BIT) != 0) {
+        secrets = Secrets.decode(decoder, proposal, keys);
       }
       if (trailer >= 4) {
         kind = trailer < 8 ? Kind.REJECTION : Kind.REFERENCE_CANCELLATION;
@@ -108,6 +118,7 @@ public record Result(
         require(isConditional || (keys.isEmpty() && ranges.isEmpty()), "a record has conditions");
         require(
             events.count == 0
+                && secrets.payments().isEmpty()
                 && keys.stream().allMatch(key -> key.change == null || key.change instanceof Add),
             "a record has effects");
         require(
@@ -129,7 +140,8 @@ public record Result(
             kind,
             notBeforeMs,
             notAfterMs,
-            membersVersion);
+            membersVersion,
+            secrets);
     for (int i = 1; i < result.keys.size(); i++) {
       require(
           Arrays.compareUnsigned(result.keys.get(i - 1).key, result.keys.get(i).key) < 0,

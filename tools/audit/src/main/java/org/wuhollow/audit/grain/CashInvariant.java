@@ -39,14 +39,18 @@ final class CashInvariant {
       require(
           effects.cashDeltas.isEmpty() || effects.isFunction("approve_reversal"), "it moves cash");
     } else {
-      Map<String, Long> sums = new HashMap<>();
-      effects.cashDeltas.forEach(
-          (position, delta) ->
-              Effects.addDelta(sums, position.bankId() + "/" + position.currency(), delta));
-      if (!sums.isEmpty()) {
-        throw new BadDataException(
-            "cash is not conserved: the sums by bank and currency change by " + sums);
-      }
+      requireConservation(effects);
+    }
+  }
+
+  static void requireConservation(Effects effects) {
+    Map<String, Long> sums = new HashMap<>();
+    effects.cashDeltas.forEach(
+        (position, delta) ->
+            Effects.addDelta(sums, position.bankId() + "/" + position.currency(), delta));
+    if (!sums.isEmpty()) {
+      throw new BadDataException(
+          "cash is not conserved: the sums by bank and currency change by " + sums);
     }
   }
 

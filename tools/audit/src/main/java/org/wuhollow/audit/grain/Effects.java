@@ -131,9 +131,7 @@ final class Effects {
   }
 
   Optional<String> findArgument(String name) {
-    int index = function.getParameterNamesList().indexOf(name);
-    return Optional.ofNullable(
-        index >= 0 && index < proposal.arguments().size() ? proposal.arguments().get(index) : null);
+    return proposal.findArgument(function, name);
   }
 
   /** Checks that the cash changes are exactly one payment between two owners at a bank. */

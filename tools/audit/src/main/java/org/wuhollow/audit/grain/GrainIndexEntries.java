@@ -5,27 +5,33 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.Amount;
 import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.model.IndexModel;
 import org.wuhollow.audit.state.StateValue;
 
 /** Computes what the grain contract's records add to a peer's report indexes. */
-public final class GrainIndexEntries {
-  public static final String CONTRACT_NAME = "grain";
+final class GrainIndexEntries implements IndexModel {
 
   /** Of the contract's indexer that this class implements a second time. */
-  public static final int INDEXER_VERSION = 4;
+  private static final int INDEXER_VERSION = 4;
 
-  public static final String BALANCE_PREFIX = "balance/";
+  private static final String BALANCE_PREFIX = "balance/";
   private static final String RECEIPT_PREFIX = "receipt/";
   private static final Pattern INDEXED_RECEIPT_KEY = Pattern.compile("receipt/[^/]*/[0-9]{12}");
 
-  /** A part of the sum {@code name}. */
-  public record Amount(String name, long value) {}
+  @Override
+  public int getIndexerVersion() {
+    return INDEXER_VERSION;
+  }
 
-  private GrainIndexEntries() {}
+  @Override
+  public boolean hasTotals(String key) {
+    return key.startsWith(BALANCE_PREFIX);
+  }
 
-  /** Returns no term for a record that cannot be decoded. */
-  public static List<String> listTerms(String key, StateValue value) {
+  @Override
+  public List<String> listTerms(String key, StateValue value) {
     try {
       if (INDEXED_RECEIPT_KEY.matcher(key).matches()) {
         return listTitleTerms(GrainRecords.decodeReceipt(value).title(), parseIssuerId(key));
@@ -41,7 +47,8 @@ public final class GrainIndexEntries {
   }
 
   /** Returns a record's part of its stock's receipts, less its balance, plus its adjustments. */
-  public static @Nullable Amount findInvariantAmount(String key, StateValue value) {
+  @Override
+  public @Nullable Amount findInvariantAmount(String key, StateValue value) {
     try {
       if (key.startsWith(RECEIPT_PREFIX)) {
         GrainRecords.Title title = GrainRecords.decodeReceipt(value).title();
@@ -64,10 +71,8 @@ public final class GrainIndexEntries {
     }
   }
 
-  /**
-   * {@code change} is null if the amount by which {@code function} changed the stock is unknown.
-   */
-  public static Amount computeTotalAmount(
+  @Override
+  public Amount computeTotalAmount(
       String balanceKey, String function, @Nullable BigInteger change) {
     if (change == null || change.bitLength() >= Long.SIZE) {
       return new Amount(balanceKey + "/UNKNOWN", 1);

@@ -17,13 +17,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.CheckQueue;
 import org.wuhollow.audit.check.Finding;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.FieldWriter;
 import org.wuhollow.audit.format.RecordStream;
+import org.wuhollow.audit.model.ContractInvariants;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
@@ -38,7 +38,7 @@ import org.wuhollow.protocol.Organization;
  * Checks the opening state and then every valid grain transaction. An invariant that holds at the
  * opening and across each transaction holds at every height, and a failure names its transaction.
  */
-public final class GrainInvariants implements AuditObserver {
+final class GrainInvariants implements ContractInvariants {
   private static final Set<String> IMMUTABLE_KEY_TYPES = Set.of("lot", "site", "memo");
   private static final String SUBJECT = "the grain transactions";
   private static final int WEIGHT_SCALE = 3;
@@ -56,10 +56,7 @@ public final class GrainInvariants implements AuditObserver {
   private boolean isOpeningChecked;
   private boolean isVersionOne;
 
-  /**
-   * Writes what a later audit would otherwise read from the whole state. It follows {@link
-   * #onFinish}.
-   */
+  @Override
   public void saveTo(DataOutputStream output) throws IOException {
     output.writeBoolean(isOpeningChecked);
     RecordStream.writeEntries(
@@ -71,7 +68,7 @@ public final class GrainInvariants implements AuditObserver {
                 .writeBytes(shortfall.getValue().toByteArray()));
   }
 
-  /** Must precede {@link #onConfiguration}. */
+  @Override
   public void loadFrom(DataInputStream input) throws IOException {
     isOpeningChecked = input.readBoolean();
     RecordStream.readEntries(
@@ -98,7 +95,7 @@ public final class GrainInvariants implements AuditObserver {
         .forEach(
             organization -> organizationNames.put(organization.getId(), organization.getName()));
     for (ContractDefinition definition : configuration.getContractsList()) {
-      if (definition.getName().equals(GrainIndexEntries.CONTRACT_NAME)) {
+      if (definition.getName().equals(GrainModel.CONTRACT_NAME)) {
         if (!isOpeningChecked) {
           isOpeningChecked = true;
           state.forEachRowInParallel(definition.getId(), this::checkOpeningRecord);
@@ -140,6 +137,10 @@ public final class GrainInvariants implements AuditObserver {
   }
 
   private void reportViolation(ValidatedTransaction validated, Effects effects) {
+    if (!GrainVersions.isModeled(effects.function)) {
+      reportAddedFunction(validated, effects);
+      return;
+    }
     findViolation(() -> checkTransaction(validated, effects))
         .ifPresent(
             message ->
@@ -147,6 +148,25 @@ public final class GrainInvariants implements AuditObserver {
                     validated,
                     SUBJECT,
                     effects.function.getName() + " breaks a grain invariant: " + message));
+  }
+
+  /** The members approved the function's code, so whatever it does breaks no rule. */
+  private void reportAddedFunction(ValidatedTransaction validated, Effects effects) {
+    String name = effects.function.getName();
+    findings.addWarning(
+        null,
+        "the calls of "
+            + name
+            + " are not checked against the grain invariants, since the audit does not know that function");
+    findViolation(() -> checkConservation(validated, effects))
+        .ifPresent(
+            message ->
+                findings.addWarning(
+                    SUBJECT + " of organization " + effects.proposal.organizationId(),
+                    new Finding(
+                        null,
+                        validated.height(),
+                        "transaction %s: in %s, %s".formatted(validated.index(), name, message))));
   }
 
   @Override
@@ -177,7 +197,7 @@ public final class GrainInvariants implements AuditObserver {
             });
   }
 
-  private void checkTransaction(ValidatedTransaction validated, Effects effects) {
+  private void addChanges(ValidatedTransaction validated, Effects effects) {
     int contractId = effects.proposal.contractId();
     for (AppliedChange change : validated.changes()) {
       if (change.contractId() == contractId) {
@@ -191,6 +211,16 @@ public final class GrainInvariants implements AuditObserver {
     }
     effects.liveQuantityDeltas.forEach(this::addShortfall);
     effects.stockDeltas.forEach((stockName, delta) -> addShortfall(stockName, -delta));
+  }
+
+  private void checkConservation(ValidatedTransaction validated, Effects effects) {
+    addChanges(validated, effects);
+    CashInvariant.requireConservation(effects);
+    require(effects.liveQuantityDeltas.equals(effects.stockDeltas), "quantity is not conserved");
+  }
+
+  private void checkTransaction(ValidatedTransaction validated, Effects effects) {
+    addChanges(validated, effects);
     for (Effects.Change change : effects.otherChanges) {
       boolean isImmutable = IMMUTABLE_KEY_TYPES.contains(change.getKeyType());
       require(!isImmutable || change.before() == null, change.key() + " is recorded twice");

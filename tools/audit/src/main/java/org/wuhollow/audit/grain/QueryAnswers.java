@@ -18,10 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
+import org.wuhollow.audit.model.CallModel.Answer;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.protocol.Configuration;
@@ -38,14 +38,6 @@ public final class QueryAnswers {
   private static final int WEIGHT_SCALE = 3;
   private static final List<String> UNITS = List.of("lb", "kg");
 
-  /**
-   * The records that a query reads.
-   *
-   * @param formatter gives the answer, or null if the contract must reject the query; it does not
-   *     read the state, and may run on any thread
-   */
-  public record Answer(int recordCount, Supplier<@Nullable ObjectNode> formatter) {}
-
   private record StoredReceipt(
       long serial, GrainRecords.Receipt receipt, @Nullable StateValue memo, String memoField) {}
 
@@ -55,12 +47,7 @@ public final class QueryAnswers {
 
   public QueryAnswers(StateView state, Configuration configuration) {
     this.state = state;
-    contractId =
-        configuration.getContractsList().stream()
-            .filter(contract -> contract.getName().equals("grain"))
-            .mapToInt(ContractDefinition::getId)
-            .findFirst()
-            .orElse(-1);
+    contractId = GrainModel.findContract(configuration).map(ContractDefinition::getId).orElse(-1);
     configuration
         .getOrganizationsList()
         .forEach(o -> organizationNames.put(o.getId(), o.getName()));

@@ -8,12 +8,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.audit.grain.QueryAnswers;
 import org.wuhollow.protocol.HistoryEvent.Result;
 
 /**
- * A 64-bit hash of a JSON answer that ignores spacing, the order of fields and {@link
- * QueryAnswers#DISPLAY_FIELD}. It detects faults, and is not collision-resistant against a forger.
+ * A 64-bit hash of a JSON answer that ignores spacing, the order of fields and one display field.
+ * It detects faults, and is not collision-resistant against a forger.
  */
 final class AnswerDigest {
   static final long REJECTION = 0;
@@ -21,9 +20,13 @@ final class AnswerDigest {
 
   private static final JsonFactory JSON = new JsonFactory();
 
-  private AnswerDigest() {}
+  private final String displayField;
 
-  static long digestResult(Result result) {
+  AnswerDigest(String displayField) {
+    this.displayField = displayField;
+  }
+
+  long digestResult(Result result) {
     if (result.getKind() != Result.Kind.ANSWERED) {
       return REJECTION;
     }
@@ -38,7 +41,7 @@ final class AnswerDigest {
   }
 
   /** A null answer stands for a rejection. */
-  static long digestAnswer(@Nullable JsonNode answer) {
+  long digestAnswer(@Nullable JsonNode answer) {
     try {
       return answer == null ? REJECTION : digestDocument(answer.traverse());
     } catch (IOException e) {
@@ -46,20 +49,20 @@ final class AnswerDigest {
     }
   }
 
-  private static long digestDocument(JsonParser parser) throws IOException {
+  private long digestDocument(JsonParser parser) throws IOException {
     long digest = parser.nextToken() == null ? NOT_JSON : digestValue(parser);
     return parser.nextToken() == null ? digest : NOT_JSON;
   }
 
   /** Consumes the value that starts at the current token. */
-  private static long digestValue(JsonParser parser) throws IOException {
+  private long digestValue(JsonParser parser) throws IOException {
     long digest = mixBits(parser.currentTokenId());
     switch (parser.currentToken()) {
       case START_OBJECT -> {
         for (String name; (name = parser.nextFieldName()) != null; ) {
           parser.nextToken();
           long fieldDigest = digestText(digestValue(parser), name);
-          digest += name.equals(QueryAnswers.DISPLAY_FIELD) ? 0 : fieldDigest;
+          digest += name.equals(displayField) ? 0 : fieldDigest;
         }
       }
       case START_ARRAY -> {

@@ -91,7 +91,6 @@ final class CallTracker {
             name,
             RecordedCall.formatCaller(call.getOrganizationId(), call.getIdentity()),
             requestDigest,
-            hasMemo(),
             hasReference,
             call.getIsCancellation(),
             result.getKind(),
@@ -99,11 +98,6 @@ final class CallTracker {
             committedId,
             result.getHeight(),
             result.getIndex()));
-  }
-
-  private boolean hasMemo() {
-    int index = findings.getFunction(name).getParameterNamesList().indexOf("memo");
-    return index >= 0 && index < call.getArgumentsCount() && !call.getArguments(index).isEmpty();
   }
 
   private JoinKey resolveId(ByteString abbreviatedId) {

@@ -20,8 +20,8 @@ import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.CheckQueue;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Digest;
-import org.wuhollow.audit.grain.GrainVersions;
-import org.wuhollow.audit.grain.QueryAnswers;
+import org.wuhollow.audit.model.CallModel;
+import org.wuhollow.audit.model.ContractModel;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.Configuration;
@@ -32,19 +32,19 @@ import org.wuhollow.protocol.HistoryHeader;
  * until {@link #onFinish}.
  */
 public final class HistoryChecker implements AuditObserver {
+  private final ContractModel model = ContractModel.loadModel();
   private final CallFindings callFindings;
   private final OperationJoin operations;
   private final ReadChecker reads;
   private final CheckQueue checks = CheckQueue.createOrdered();
   private @Nullable Findings auditFindings;
   private @Nullable StateView state;
-  private @Nullable QueryAnswers answers;
-  private boolean isVersionOne;
+  private @Nullable CallModel callModel;
 
   private HistoryChecker(List<CallFindings.Source> sources, long historyBytes) {
     callFindings = new CallFindings(sources, new Findings());
     operations = new OperationJoin(callFindings, historyBytes);
-    reads = new ReadChecker(callFindings);
+    reads = new ReadChecker(callFindings, new AnswerDigest(model.getDisplayField()));
   }
 
   /**
@@ -129,23 +129,18 @@ public final class HistoryChecker implements AuditObserver {
 
   @Override
   public void onConfiguration(Configuration configuration) {
-    answers = new QueryAnswers(requireStarted(state), configuration);
-    isVersionOne =
-        configuration.getContractsList().stream()
-            .anyMatch(
-                contract ->
-                    contract.getName().equals("grain") && GrainVersions.isVersionOne(contract));
+    callModel = model.createCallModel(requireStarted(state), configuration);
   }
 
   @Override
   public void onTransaction(ValidatedTransaction transaction) {
-    boolean ranVersionOne = isVersionOne;
-    checks.submitCheck(() -> operations.addTransaction(transaction, ranVersionOne));
+    CallModel modelInForce = requireStarted(callModel);
+    checks.submitCheck(() -> operations.addTransaction(transaction, modelInForce));
   }
 
   @Override
   public void onBlockEnd(long height) {
-    reads.checkReadsAt(height, requireStarted(answers));
+    reads.checkReadsAt(height, requireStarted(callModel));
   }
 
   @Override

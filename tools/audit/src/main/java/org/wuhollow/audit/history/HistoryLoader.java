@@ -43,6 +43,7 @@ final class HistoryLoader {
   private final ContractDefinition contract;
   private final OperationJoin.CallWriter callWriter;
   private final SpillFile.Writer readWriter;
+  private final AnswerDigest answerDigest;
   private final CallFindings findings;
   private final Map<Long, OpenCall> openCalls = new HashMap<>();
 
@@ -70,6 +71,7 @@ final class HistoryLoader {
     contract = findings.sources().get(fileIndex).contract();
     callWriter = operations.createCallWriter();
     readWriter = reads.createWriter();
+    answerDigest = reads.getAnswerDigest();
   }
 
   /** Returns a description of what the file held. */
@@ -124,7 +126,7 @@ final class HistoryLoader {
                     contract.getId(),
                     event.getCall().getFunctionId(),
                     event.getCall().getArgumentsList());
-            case RESULT -> AnswerDigest.digestResult(event.getResult());
+            case RESULT -> answerDigest.digestResult(event.getResult());
             default -> 0;
           };
       events.add(new ParsedEvent(event, digest));

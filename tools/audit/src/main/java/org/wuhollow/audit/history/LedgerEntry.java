@@ -1,13 +1,10 @@
 package org.wuhollow.audit.history;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
-import java.util.StringJoiner;
 import org.wuhollow.audit.format.Proposal;
-import org.wuhollow.audit.validate.AppliedChange;
+import org.wuhollow.audit.model.CallModel;
 import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.ValidityFlag;
@@ -16,9 +13,7 @@ import org.wuhollow.protocol.ValidityFlag;
  * A transaction with a final flag in the ledger.
  *
  * @param takenReference the reference that it took, or {@link JoinKey#NONE}
- * @param contractVersion 0 without a result, 1 if the code of version 1 ran, or else that of its
- *     result
- * @param changedTypes the first segments of the keys that it changed, in key order
+ * @param partialApplication how its changes differ from the expected ones; empty if they do not
  */
 record LedgerEntry(
     JoinKey transactionId,
@@ -26,11 +21,10 @@ record LedgerEntry(
     JoinKey takenReference,
     String caller,
     long requestDigest,
-    int contractVersion,
-    String changedTypes)
+    String partialApplication)
     implements SpillFile.Encodable {
   static LedgerEntry summarizeTransaction(
-      ValidatedTransaction validated, Transaction transaction, boolean isVersionOne) {
+      ValidatedTransaction validated, Transaction transaction, CallModel model) {
     Proposal proposal = transaction.proposal();
     ValidityFlag flag = validated.verdict().flag();
     boolean takesReference =
@@ -40,13 +34,6 @@ record LedgerEntry(
           case DELTA_NOT_INTEGER, DELTA_OUT_OF_BOUNDS -> proposal.checkedHeight() >= 0;
           default -> false;
         };
-    var changedTypes = new StringJoiner(", ");
-    for (AppliedChange change : validated.changes()) {
-      if (change.contractId() == proposal.contractId()) {
-        String key = new String(change.key(), UTF_8);
-        changedTypes.add(key.substring(0, Math.max(0, key.indexOf('/'))));
-      }
-    }
     return new LedgerEntry(
         JoinKey.ofHash(transaction.id()),
         new Decision(flag, validated.height(), validated.index()),
@@ -55,10 +42,9 @@ record LedgerEntry(
             : JoinKey.NONE,
         RecordedCall.formatCaller(proposal.organizationId(), proposal.identity()),
         JoinKey.digestRequest(proposal.contractId(), proposal.functionId(), proposal.arguments()),
-        transaction.result() == null
-            ? 0
-            : isVersionOne ? 1 : transaction.result().contractVersion(),
-        changedTypes.toString());
+        flag == ValidityFlag.VALID
+            ? model.findPartialApplication(transaction, validated.changes()).orElse("")
+            : "");
   }
 
   static LedgerEntry readFrom(CodedInputStream input) throws IOException {
@@ -68,7 +54,6 @@ record LedgerEntry(
         JoinKey.readFrom(input),
         input.readString(),
         input.readFixed64(),
-        input.readUInt32(),
         input.readString());
   }
 
@@ -79,7 +64,7 @@ record LedgerEntry(
     takenReference.writeTo(output);
     output.writeStringNoTag(caller);
     output.writeFixed64NoTag(requestDigest);
-    output.writeUInt32NoTag(contractVersion);
-    output.writeStringNoTag(changedTypes);
+
+    output.writeStringNoTag(partialApplication);
   }
 }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.HistoryEvent.Result.Kind;
@@ -14,18 +13,6 @@ import org.wuhollow.protocol.ValidityFlag;
 
 /** Judges what all calls of one operation were told against its entries in the ledger. */
 final class OperationChecker {
-  /** The types of the records that the benchmark's form of each function changes, in key order. */
-  private static final Map<String, String> CHANGED_TYPES =
-      Map.of(
-          "transfer_receipt", "receipt",
-          "offer_trade", "receipt",
-          "settle_trade", "account, account, receipt",
-          "split_receipt", "receipt, receipt, receipt",
-          "pledge_receipt", "receipt",
-          "release_pledge", "receipt",
-          "issue_receipt", "balance, lot, receipt",
-          "redeem_receipt", "balance, receipt",
-          "adjust_stock", "balance");
 
   /**
    * A transaction that a call of the operation submitted, or that took its reference.
@@ -124,32 +111,9 @@ final class OperationChecker {
     if (origin.hasReference() && !transaction.takenReference().equals(entry.operationKey)) {
       addFailure(origin, transaction, "applied without its reference");
     }
-    String function = findings.getFunctionName(origin.name());
-    String expectedTypes =
-        findExpectedTypes(function, origin.hasMemo(), transaction.contractVersion());
-    // The first change of a receipt of contract version 1 also moves its memo to a key of its own.
-    String changedTypes =
-        function.equals("issue_receipt")
-            ? transaction.changedTypes()
-            : transaction.changedTypes().replace("memo, ", "");
-    if (expectedTypes != null && !expectedTypes.equals(changedTypes)) {
-      addFailure(
-          origin,
-          transaction,
-          "applied partly: it changed [%s] instead of [%s]"
-              .formatted(transaction.changedTypes(), expectedTypes));
+    if (!transaction.partialApplication().isEmpty()) {
+      addFailure(origin, transaction, "applied partly: " + transaction.partialApplication());
     }
-  }
-
-  /** Version 1 of the contract had no memo and adjustment keys. */
-  private static @Nullable String findExpectedTypes(
-      String function, boolean hasMemo, int contractVersion) {
-    if (contractVersion > 1 && function.equals("adjust_stock")) {
-      return "adjustment, balance";
-    }
-    return contractVersion > 1 && hasMemo && function.equals("issue_receipt")
-        ? "balance, lot, memo, receipt"
-        : CHANGED_TYPES.get(function);
   }
 
   private void checkOutcome(RecordedCall call) {

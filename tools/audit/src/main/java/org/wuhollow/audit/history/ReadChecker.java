@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.CheckQueue;
 import org.wuhollow.audit.format.BadDataException;
-import org.wuhollow.audit.grain.QueryAnswers;
+import org.wuhollow.audit.model.CallModel;
 
 /** Compares each read with the state at the height that it reported. */
 final class ReadChecker implements AutoCloseable {
@@ -50,9 +50,15 @@ final class ReadChecker implements AutoCloseable {
   private final SpillFile readsByHeight = new SpillFile();
   private final CheckQueue checks = CheckQueue.createParallel(ForkJoinPool.commonPool());
   private final CallFindings findings;
+  private final AnswerDigest answerDigest;
 
-  ReadChecker(CallFindings findings) {
+  ReadChecker(CallFindings findings, AnswerDigest answerDigest) {
     this.findings = findings;
+    this.answerDigest = answerDigest;
+  }
+
+  AnswerDigest getAnswerDigest() {
+    return answerDigest;
   }
 
   /** Returns a writer of {@link Read} records, whose partition is the reported height. */
@@ -60,44 +66,44 @@ final class ReadChecker implements AutoCloseable {
     return readsByHeight.createWriter();
   }
 
-  void checkReadsAt(long height, QueryAnswers answers) {
+  void checkReadsAt(long height, CallModel model) {
     List<Read> batch = new ArrayList<>();
     readsByHeight.takeRecords(
         height,
         input -> {
           batch.add(Read.readFrom(input));
           if (batch.size() == BATCH_SIZE) {
-            submitChecks(batch, height, answers);
+            submitChecks(batch, height, model);
             batch.clear();
           }
         });
-    submitChecks(batch, height, answers);
+    submitChecks(batch, height, model);
   }
 
-  private void submitChecks(List<Read> reads, long height, QueryAnswers answers) {
+  private void submitChecks(List<Read> reads, long height, CallModel model) {
     Stream<Read> stream =
         reads.size() < MIN_PARALLEL_BATCH_SIZE ? reads.stream() : reads.parallelStream();
-    for (Check check : stream.map(read -> prepareCheck(read, height, answers)).toList()) {
+    for (Check check : stream.map(read -> prepareCheck(read, height, model)).toList()) {
       checks.submitCheck(check.task, check.weight);
     }
   }
 
-  private Check prepareCheck(Read read, long height, QueryAnswers answers) {
+  private Check prepareCheck(Read read, long height, CallModel model) {
     try {
-      QueryAnswers.Answer answer =
-          answers.prepareAnswer(findings.getFunctionName(read.name), read.arguments);
-      return new Check(() -> checkRead(read, height, answer), answer.recordCount());
+      CallModel.Answer answer =
+          model.prepareAnswer(findings.getFunctionName(read.name), read.arguments);
+      return new Check(() -> checkRead(read, height, answer, model), answer.recordCount());
     } catch (BadDataException e) {
       return new Check(() -> reportUncheckedRead(read, height, e), 1);
     }
   }
 
-  private void checkRead(Read read, long height, QueryAnswers.Answer answer) {
+  private void checkRead(Read read, long height, CallModel.Answer answer, CallModel model) {
     try {
       JsonNode expected = answer.formatter().get();
-      if (AnswerDigest.digestAnswer(expected) != read.answerDigest
-          && QueryAnswers.listSizeLimitedPages(expected).stream()
-              .noneMatch(page -> AnswerDigest.digestAnswer(page) == read.answerDigest)) {
+      if (answerDigest.digestAnswer(expected) != read.answerDigest
+          && model.listSizeLimitedPages(expected).stream()
+              .noneMatch(page -> answerDigest.digestAnswer(page) == read.answerDigest)) {
         findings.addFailure(read.name, height, describeMismatch(read, expected));
       }
     } catch (BadDataException | IndexOutOfBoundsException e) {

@@ -17,7 +17,6 @@ record RecordedCall(
     CallName name,
     String caller,
     long requestDigest,
-    boolean hasMemo,
     boolean hasReference,
     boolean isCancellation,
     Kind outcome,
@@ -38,7 +37,6 @@ record RecordedCall(
         input.readFixed64(),
         input.readBool(),
         input.readBool(),
-        input.readBool(),
         Kind.forNumber(input.readUInt32()),
         input.readBool(),
         JoinKey.readFrom(input),
@@ -52,7 +50,7 @@ record RecordedCall(
     name.writeTo(output);
     output.writeStringNoTag(caller);
     output.writeFixed64NoTag(requestDigest);
-    output.writeBoolNoTag(hasMemo);
+
     output.writeBoolNoTag(hasReference);
     output.writeBoolNoTag(isCancellation);
     output.writeUInt32NoTag(outcome.getNumber());

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.index;
 
+import org.wuhollow.audit.model.IndexModel;
 import org.wuhollow.audit.state.StateView;
 
 /**
@@ -9,6 +10,7 @@ import org.wuhollow.audit.state.StateView;
  * @param blockChanges holds the changes by the current block
  */
 record InvariantComparison(
+    IndexModel model,
     int contractId,
     IndexManifest manifest,
     StateView state,
@@ -23,7 +25,7 @@ record InvariantComparison(
   @Override
   public void onBlockEnd(long height) {
     if (height == manifest.minHeight()) {
-      var sums = new InvariantSums();
+      var sums = new InvariantSums(model);
       state.forEachRowInParallel(contractId, sums::addRow);
       sums.addAsExpected(difference, height);
     } else if (height > manifest.minHeight() && height <= manifest.height()) {

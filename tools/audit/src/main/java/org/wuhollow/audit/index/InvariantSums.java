@@ -6,13 +6,18 @@ import java.math.BigInteger;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.audit.grain.GrainIndexEntries;
+import org.wuhollow.audit.model.IndexModel;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.validate.AppliedChange;
 
 /** Sums what the records of one contract add to its invariants. Thread-safe. */
 final class InvariantSums {
   private final Map<String, BigInteger> sumsByName = new ConcurrentHashMap<>();
+  private final IndexModel model;
+
+  InvariantSums(IndexModel model) {
+    this.model = model;
+  }
 
   void addRow(byte[] key, StateValue value) {
     addAmount(new String(key, UTF_8), value, 1);
@@ -42,8 +47,7 @@ final class InvariantSums {
   }
 
   private void addAmount(String key, @Nullable StateValue value, int sign) {
-    GrainIndexEntries.Amount amount =
-        value == null ? null : GrainIndexEntries.findInvariantAmount(key, value);
+    IndexModel.Amount amount = value == null ? null : model.findInvariantAmount(key, value);
     if (amount != null) {
       sumsByName.merge(
           amount.name(),

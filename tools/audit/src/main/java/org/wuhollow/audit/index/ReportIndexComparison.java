@@ -22,8 +22,9 @@ import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Header;
-import org.wuhollow.audit.grain.GrainIndexEntries;
 import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.model.ContractModel;
+import org.wuhollow.audit.model.IndexModel;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.AppliedChange;
@@ -44,6 +45,8 @@ public final class ReportIndexComparison implements AuditObserver, Closeable {
 
   private record Monitor(Location location, UnchangedHeights heights) {}
 
+  private final String contractName;
+  private final IndexModel model;
   private final ByteString networkId;
   private final Findings findings;
   private final long maxHeapBytes;
@@ -54,7 +57,10 @@ public final class ReportIndexComparison implements AuditObserver, Closeable {
   private StateView state = ReplayState.createEmpty();
   private long height;
 
-  public ReportIndexComparison(ByteString networkId, Findings findings, long maxHeapBytes) {
+  public ReportIndexComparison(
+      ContractModel contractModel, ByteString networkId, Findings findings, long maxHeapBytes) {
+    contractName = contractModel.getContractName();
+    model = contractModel.getIndexModel();
     this.networkId = networkId;
     this.findings = findings;
     this.maxHeapBytes = maxHeapBytes;
@@ -111,7 +117,7 @@ public final class ReportIndexComparison implements AuditObserver, Closeable {
       Location location = monitor.location;
       if (!getBlockChanges(location).isZero()
           && monitor.heights.contains(height)
-          && isOfGrain(location)) {
+          && isModeled(location)) {
         findings.addFailure(
             location.peer,
             height,
@@ -127,8 +133,10 @@ public final class ReportIndexComparison implements AuditObserver, Closeable {
       try {
         if (generation.lastHeight > height) {
           reportUncompared(location, "it includes blocks above " + height);
-        } else if (!isOfGrain(location)) {
-          reportUncompared(location, "the audit implements only the indexes of the grain contract");
+        } else if (!isModeled(location)) {
+          reportUncompared(
+              location,
+              "the audit implements only the indexes of the " + contractName + " contract");
         } else if (!generation.comparison.matchesReplay()) {
           findings.addFailure(
               location.peer,
@@ -161,7 +169,7 @@ public final class ReportIndexComparison implements AuditObserver, Closeable {
         return;
       }
       int version = fields.readInt();
-      if (version != GrainIndexEntries.INDEXER_VERSION) {
+      if (version != model.getIndexerVersion()) {
         reportUncompared(location, "the audit does not implement its indexer version " + version);
       } else if (isMonitor) {
         var _ = getBlockChanges(location);
@@ -185,10 +193,12 @@ public final class ReportIndexComparison implements AuditObserver, Closeable {
     }
     GenerationComparison comparison =
         switch (location.kind) {
-          case "terms" -> new TermComparison(location.contractId, manifest, state, maxHeapBytes);
-          case "totals" -> new TotalsComparison(location.contractId, manifest);
+          case "terms" ->
+              new TermComparison(model, location.contractId, manifest, state, maxHeapBytes);
+          case "totals" -> new TotalsComparison(model, location.contractId, manifest);
           default ->
               new InvariantComparison(
+                  model,
                   location.contractId,
                   manifest,
                   state,
@@ -239,15 +249,15 @@ public final class ReportIndexComparison implements AuditObserver, Closeable {
   }
 
   private InvariantSums getBlockChanges(Location location) {
-    return blockChangesByContractId.computeIfAbsent(location.contractId, _ -> new InvariantSums());
+    return blockChangesByContractId.computeIfAbsent(
+        location.contractId, _ -> new InvariantSums(model));
   }
 
-  private boolean isOfGrain(Location location) {
+  private boolean isModeled(Location location) {
     return configuration.getContractsList().stream()
         .anyMatch(
             contract ->
-                contract.getId() == location.contractId
-                    && contract.getName().equals(GrainIndexEntries.CONTRACT_NAME));
+                contract.getId() == location.contractId && contract.getName().equals(contractName));
   }
 
   private void reportUncompared(Location location, String reason) {

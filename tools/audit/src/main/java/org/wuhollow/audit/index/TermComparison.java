@@ -3,7 +3,7 @@ package org.wuhollow.audit.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import org.wuhollow.audit.grain.GrainIndexEntries;
+import org.wuhollow.audit.model.IndexModel;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.AppliedChange;
@@ -14,6 +14,7 @@ import org.wuhollow.audit.validate.ValidatedTransaction;
  * a peer checks each against the state.
  */
 final class TermComparison implements GenerationComparison {
+  private final IndexModel model;
   private final int contractId;
   private final IndexManifest manifest;
   private final StateView state;
@@ -22,8 +23,10 @@ final class TermComparison implements GenerationComparison {
   private final HashFile expectedPostings;
   private boolean isStateScanned;
 
-  TermComparison(int contractId, IndexManifest manifest, StateView state, long maxHeapBytes)
+  TermComparison(
+      IndexModel model, int contractId, IndexManifest manifest, StateView state, long maxHeapBytes)
       throws IOException {
+    this.model = model;
     this.contractId = contractId;
     this.manifest = manifest;
     this.state = state;
@@ -69,7 +72,7 @@ final class TermComparison implements GenerationComparison {
   /** The peer reads later writes from the blocks. */
   private void addExpectedRow(byte[] key, StateValue value) {
     if (value.version() / StateValue.VERSIONS_PER_BLOCK <= manifest.height()) {
-      for (String term : GrainIndexEntries.listTerms(new String(key, UTF_8), value)) {
+      for (String term : model.listTerms(new String(key, UTF_8), value)) {
         expectedPostings.addHash(IndexFiles.hashPosting(term, key));
       }
     }

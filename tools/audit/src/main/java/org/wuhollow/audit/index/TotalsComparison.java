@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.format.Result;
-import org.wuhollow.audit.grain.GrainIndexEntries;
+import org.wuhollow.audit.model.IndexModel;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.validate.AppliedChange;
 import org.wuhollow.audit.validate.Transaction;
@@ -21,7 +21,7 @@ import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
 
 /**
- * Compares an index of totals: the movements of stock by interval, and the reserved postings with
+ * Compares an index of totals: the changes of integers by interval, and the reserved postings with
  * which the peer follows each balance.
  */
 final class TotalsComparison implements GenerationComparison {
@@ -29,6 +29,7 @@ final class TotalsComparison implements GenerationComparison {
   private static final String REPLACED_PREFIX = "\0replaced/";
   private static final BigInteger NO_INTEGER = BigInteger.ONE.shiftLeft(Long.SIZE);
 
+  private final IndexModel model;
   private final int contractId;
   private final IndexManifest manifest;
   private final SumDifference difference = new SumDifference();
@@ -42,7 +43,8 @@ final class TotalsComparison implements GenerationComparison {
   private long intervalStartMs;
   private boolean isMinTimeTooLow;
 
-  TotalsComparison(int contractId, IndexManifest manifest) {
+  TotalsComparison(IndexModel model, int contractId, IndexManifest manifest) {
+    this.model = model;
     this.contractId = contractId;
     this.manifest = manifest;
   }
@@ -106,7 +108,7 @@ final class TotalsComparison implements GenerationComparison {
   private void addChange(
       String function, Result.KeyEntry entry, AppliedChange change, long position) {
     String key = new String(entry.key(), UTF_8);
-    if (!key.startsWith(GrainIndexEntries.BALANCE_PREFIX)) {
+    if (!model.hasTotals(key)) {
       return;
     }
     String keyName =
@@ -117,7 +119,7 @@ final class TotalsComparison implements GenerationComparison {
       // The peer sums a transaction's deltas in 64 bits.
       BigInteger delta = BigInteger.valueOf(after.subtract(before).longValue());
       addToValue(keyName, delta);
-      addTotal("", GrainIndexEntries.computeTotalAmount(key, function, delta));
+      addTotal("", model.computeTotalAmount(key, function, delta));
       return;
     }
     boolean isWrite = entry.change() instanceof Result.Write;
@@ -129,7 +131,7 @@ final class TotalsComparison implements GenerationComparison {
         difference.addExpectedAmount(
             REPLACED_PREFIX + keyName, position, before.add(BigInteger.ONE));
       } else {
-        addTotal("\0missing/", GrainIndexEntries.computeTotalAmount(key, function, null));
+        addTotal("\0missing/", model.computeTotalAmount(key, function, null));
       }
     }
     BigInteger replaced =
@@ -139,9 +141,7 @@ final class TotalsComparison implements GenerationComparison {
     BigInteger written = isWrite ? after : BigInteger.ZERO;
     boolean isKnown = !replaced.equals(NO_INTEGER) && !written.equals(NO_INTEGER);
     addTotal(
-        "",
-        GrainIndexEntries.computeTotalAmount(
-            key, function, isKnown ? written.subtract(replaced) : null));
+        "", model.computeTotalAmount(key, function, isKnown ? written.subtract(replaced) : null));
     addToValue(keyName, after.subtract(valuesByKey.getOrDefault(keyName, BigInteger.ZERO)));
     difference.addExpectedAmount("\0writes/" + keyName, 0, BigInteger.ONE);
     writtenKeys.add(keyName);
@@ -159,7 +159,7 @@ final class TotalsComparison implements GenerationComparison {
     difference.addExpectedAmount("\0value/" + keyName, 0, amount);
   }
 
-  private void addTotal(String namePrefix, GrainIndexEntries.Amount amount) {
+  private void addTotal(String namePrefix, IndexModel.Amount amount) {
     difference.addExpectedAmount(
         namePrefix + amount.name(), intervalStartMs, BigInteger.valueOf(amount.value()));
   }

@@ -6,6 +6,7 @@ import org.wuhollow.audit.format.Authorization;
 import org.wuhollow.audit.format.Bundle;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.format.Result;
+import org.wuhollow.audit.format.Secrets;
 
 /**
  * A well-formed transaction.
@@ -18,4 +19,8 @@ public record Transaction(
     Proposal proposal,
     Authorization authorization,
     Bundle.@Nullable Session session,
-    @Nullable Result result) {}
+    @Nullable Result result) {
+  public Secrets getSecrets() {
+    return result == null ? Secrets.NONE : result.secrets();
+  }
+}

@@ -25,6 +25,7 @@ import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Authorization;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Proposal;
+import org.wuhollow.audit.format.Secrets;
 import org.wuhollow.audit.validate.AppliedChange;
 import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
@@ -450,7 +451,8 @@ class HistoryCheckerTest {
             org.wuhollow.audit.format.Result.Kind.EXECUTION,
             0,
             Long.MAX_VALUE,
-            0);
+            0,
+            Secrets.NONE);
     ledger.add(
         new ValidatedTransaction(
             LEDGER_HEIGHT,

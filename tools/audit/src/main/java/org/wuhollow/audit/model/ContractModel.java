@@ -1,0 +1,27 @@
+package org.wuhollow.audit.model;
+
+import java.util.ServiceLoader;
+import org.wuhollow.audit.state.StateView;
+import org.wuhollow.protocol.Configuration;
+
+/** A second implementation of what a contract's transactions, indexes and queries must yield. */
+public interface ContractModel {
+  /** Returns the model that the class path provides as a service. */
+  static ContractModel loadModel() {
+    return ServiceLoader.load(ContractModel.class, ContractModel.class.getClassLoader())
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("the class path provides no ContractModel"));
+  }
+
+  String getContractName();
+
+  ContractInvariants createInvariants();
+
+  IndexModel getIndexModel();
+
+  /** Returns the name of the field of answers that {@link CallModel} does not compute. */
+  String getDisplayField();
+
+  /** The result holds until the next configuration. */
+  CallModel createCallModel(StateView state, Configuration configuration);
+}
