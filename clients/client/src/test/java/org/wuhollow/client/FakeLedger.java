@@ -52,6 +52,7 @@ final class FakeLedger {
   NetworkConfiguration configuration = TestConfigurations.GENESIS;
   long height;
   long blockIntervalMs = BLOCK_INTERVAL_MS;
+  OrganizationSet overridableGuards = OrganizationSet.EMPTY;
   long identityVersion = Versions.INITIAL;
   long referenceHorizon;
   int blockCapacity = 2_000;
@@ -186,7 +187,10 @@ final class FakeLedger {
         if (result.contractVersion() != contract.getVersion()) {
           return;
         }
-        assertThat(endorsers.containsAll(result.requiredOrganizations())).isTrue();
+        assertThat(
+                configuration.findMissingEndorser(
+                    result.requiredOrganizations(), result.overridableOrganizations(), endorsers))
+            .isZero();
         assertThat(configuration.isSatisfied(contract.getPolicy(), endorsers)).isTrue();
       }
       flag = applyTransaction(proposal, result, index);

@@ -466,13 +466,14 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
             counter.version(),
             new Change.Write(value, null));
     return new TransactionResult(
-        contract.getVersion(),
-        ledger.identityVersion,
-        OrganizationSet.of(proposal.organizationId(), guardId),
-        List.of(entry),
-        List.of(),
-        List.of(),
-        ByteString.copyFromUtf8(Long.toString(counter.value() + 1)));
+            contract.getVersion(),
+            ledger.identityVersion,
+            OrganizationSet.of(proposal.organizationId(), guardId),
+            List.of(entry),
+            List.of(),
+            List.of(),
+            ByteString.copyFromUtf8(Long.toString(counter.value() + 1)))
+        .withOverridableOrganizations(ledger.overridableGuards);
   }
 
   private static Failure.Builder createFailure(Failure.Code code) {

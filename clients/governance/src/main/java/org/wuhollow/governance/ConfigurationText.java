@@ -205,7 +205,8 @@ public final class ConfigurationText {
               + index
               + ", parameters "
               + function.getParameterNamesList()
-              + formatSecretParameters(function));
+              + formatSecretParameters(function)
+              + (function.getAllowsSuspended() ? ", also for suspended members" : ""));
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import org.wuhollow.core.config.EncryptionRules;
 import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 
@@ -27,6 +28,7 @@ final class ValueChecks {
   /** Checks only what differs from {@code current}, so that an old bad value blocks no update. */
   static void checkNewValues(Configuration current, Configuration next) {
     checkIgnoredEncryption(current, next);
+    checkIgnoredDisputeFields(current, next);
     List<NodeDefinition> nodes = new ArrayList<>(next.getOrderersList());
     nodes.addAll(next.getPeersList());
     nodes.removeAll(Set.copyOf(current.getOrderersList()));
@@ -77,6 +79,25 @@ final class ValueChecks {
       throw new IllegalArgumentException(
           "encryption keys and secret parameters need rules version "
               + RulesFeature.SECRETS.getRulesVersion()
+              + "; first approve 'wuhollow config propose upgrade'");
+    }
+  }
+
+  /** Earlier rules ignore these fields, and signers with the previous release cannot see them. */
+  private static void checkIgnoredDisputeFields(Configuration current, Configuration next) {
+    boolean hasNewValue =
+        next.getLimits().getMinGracePeriodSeconds()
+                != current.getLimits().getMinGracePeriodSeconds()
+            || next.getLimits().getMinDisputePeriodSeconds()
+                != current.getLimits().getMinDisputePeriodSeconds()
+            || next.getContractsList().stream()
+                .filter(contract -> !current.getContractsList().contains(contract))
+                .flatMap(contract -> contract.getFunctionsList().stream())
+                .anyMatch(FunctionDefinition::getAllowsSuspended);
+    if (hasNewValue && !RulesFeature.OVERRIDABLE_GUARDS.isActiveUnder(next.getRulesVersion())) {
+      throw new IllegalArgumentException(
+          "minimum periods and functions for suspended members need rules version "
+              + RulesFeature.OVERRIDABLE_GUARDS.getRulesVersion()
               + "; first approve 'wuhollow config propose upgrade'");
     }
   }

@@ -25,6 +25,12 @@ import org.wuhollow.protocol.SignedConfigurationUpdate;
 
 /** A validated configuration of one network, indexed for look-up. Immutable. */
 public final class NetworkConfiguration {
+  /**
+   * The ID of no member. As a derived guard or a required organization, it stands for a majority of
+   * the members. Among a key's stored guards, it makes all guards of that key overridable.
+   */
+  public static final int MAJORITY_ID = Integer.MAX_VALUE;
+
   public static final int GENESIS_FORMAT_VERSION = 1;
   public static final int RULES_VERSION = 4;
 
@@ -406,6 +412,9 @@ public final class NetworkConfiguration {
 
   /** Returns the name, or a description by ID of an organization that is not a member. */
   public String getOrganizationName(int id) {
+    if (id == MAJORITY_ID) {
+      return "a majority of the members";
+    }
     Organization organization = findOrganization(id);
     return organization == null ? "organization #" + id : organization.getName();
   }
@@ -455,9 +464,37 @@ public final class NetworkConfiguration {
     return Objects.requireNonNull(guardRules[contractId], "contractId is not in the configuration");
   }
 
-  /** Returns false if a suspension bars the member from creating transactions of the contract. */
-  public boolean mayTransact(int organizationId, int contractId) {
-    return suspensions.mayTransact(organizationId, contractId);
+  /** Returns false if a suspension bars the member from calling the function. */
+  public boolean mayTransact(int organizationId, int contractId, int functionId) {
+    if (suspensions.mayTransact(organizationId, contractId)) {
+      return true;
+    }
+    ContractDefinition contract = findContract(contractId);
+    return hasFeature(RulesFeature.OVERRIDABLE_GUARDS)
+        && contract != null
+        && functionId < contract.getFunctionsCount()
+        && contract.getFunctions(functionId).getAllowsSuspended();
+  }
+
+  /**
+   * Returns the lowest ID of {@code required} that {@code signers} lacks, or else that of {@code
+   * overridable} unless they are a majority, or else 0.
+   */
+  public int findMissingEndorser(
+      OrganizationSet required, OrganizationSet overridable, OrganizationSet signers) {
+    int missingId = signers.findMissing(required);
+    if (missingId != 0 && missingId != MAJORITY_ID) {
+      return missingId;
+    }
+    missingId = missingId != 0 ? missingId : signers.findMissing(overridable);
+    return missingId == 0 || isMajority(signers) ? 0 : missingId;
+  }
+
+  /** Unlike in a policy, a suspension does not lower the number of signers that this takes. */
+  private boolean isMajority(OrganizationSet signers) {
+    return hasFeature(RulesFeature.OVERRIDABLE_GUARDS)
+        && 2 * signers.toList().stream().filter(id -> !suspensions.isSuspended(id)).count()
+            > message.getOrganizationsCount();
   }
 
   public OrganizationSet getActiveOrganizationIds() {

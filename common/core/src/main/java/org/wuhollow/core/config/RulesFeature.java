@@ -8,6 +8,9 @@ package org.wuhollow.core.config;
 public enum RulesFeature {
   SUSPENSIONS(2),
 
+  /** Also guards that only a majority satisfies, and functions that suspended members can call. */
+  OVERRIDABLE_GUARDS(4),
+
   /** A header is valid only with the signatures of a quorum, not with f + 1. */
   QUORUM_HEADERS(3),
 

@@ -5,6 +5,7 @@ import static org.wuhollow.core.transaction.TransactionResult.MEMBERS_VERSION_BI
 import static org.wuhollow.core.transaction.TransactionResult.NOT_AFTER_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NOT_BEFORE_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NO_TRAILER;
+import static org.wuhollow.core.transaction.TransactionResult.OVERRIDABLE_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.REJECTION_TRAILER;
 import static org.wuhollow.core.transaction.TransactionResult.SECRETS_BIT;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.RulesFeature;
 
 /**
  * A well-formed result as offsets into {@code bytes}, which it keeps reachable. This is the only
@@ -33,6 +35,7 @@ public final class ResultView {
   private long identityVersion;
   private long membersVersion;
   private OrganizationSet requiredOrganizations = OrganizationSet.EMPTY;
+  private OrganizationSet overridableOrganizations = OrganizationSet.EMPTY;
   private List<RangeRead> ranges = List.of();
 
   /** Where the events start; the return value follows them. */
@@ -82,6 +85,10 @@ public final class ResultView {
 
   public OrganizationSet requiredOrganizations() {
     return requiredOrganizations;
+  }
+
+  public OrganizationSet overridableOrganizations() {
+    return overridableOrganizations;
   }
 
   public List<RangeRead> ranges() {
@@ -137,7 +144,8 @@ public final class ResultView {
     }
     int optionBits =
         (rulesVersion < 3 ? 0 : MEMBERS_VERSION_BIT)
-            | (rulesVersion < ResultSecrets.MIN_RULES_VERSION ? 0 : SECRETS_BIT);
+            | (rulesVersion < ResultSecrets.MIN_RULES_VERSION ? 0 : SECRETS_BIT)
+            | (RulesFeature.OVERRIDABLE_GUARDS.isActiveUnder(rulesVersion) ? OVERRIDABLE_BIT : 0);
     int trailer =
         rulesVersion == 1 || reader.getRemaining() == 0
             ? NO_TRAILER
@@ -152,6 +160,10 @@ public final class ResultView {
         (trailer & SECRETS_BIT) == 0
             ? ResultSecrets.NONE
             : ResultSecrets.decode(reader, proposal, this);
+    overridableOrganizations =
+        (trailer & OVERRIDABLE_BIT) == 0
+            ? OrganizationSet.EMPTY
+            : readOverridableOrganizations(reader);
     reader.requireEnd();
     if (kind != ResultKind.EXECUTION
         && (eventCount > 0
@@ -160,6 +172,15 @@ public final class ResultView {
       throw new MalformedDataException(
           "a result of kind " + kind + " has effects or does not fit its proposal");
     }
+  }
+
+  private OrganizationSet readOverridableOrganizations(ByteReader reader) {
+    OrganizationSet organizations = OrganizationSet.decode(reader);
+    if (organizations.isEmpty() || kind != ResultKind.EXECUTION || !secrets.isEmpty()) {
+      throw new MalformedDataException(
+          "overridable_organizations is empty, or is in a record or a result with secrets");
+    }
+    return organizations;
   }
 
   private boolean isRecordWellFormed(ProposalFields proposal, int rulesVersion) {
@@ -191,7 +212,8 @@ public final class ResultView {
         kind,
         timeBounds,
         membersVersion,
-        secrets);
+        secrets,
+        overridableOrganizations);
   }
 
   private void readKeys(ByteReader reader, int rulesVersion) {

@@ -13,6 +13,7 @@ import org.wuhollow.core.config.OrganizationSet;
  *
  * @param keys strictly ascending by state key
  * @param membersVersion that of the configuration under which the endorser ran
+ * @param overridableOrganizations those that must endorse unless a majority of the members does
  */
 public record TransactionResult(
     int contractVersion,
@@ -25,7 +26,8 @@ public record TransactionResult(
     ResultKind kind,
     TimeBounds timeBounds,
     long membersVersion,
-    ResultSecrets secrets) {
+    ResultSecrets secrets,
+    OrganizationSet overridableOrganizations) {
   static final int NO_TRAILER = 0;
   static final int NOT_BEFORE_BIT = 1;
   static final int NOT_AFTER_BIT = 2;
@@ -33,6 +35,35 @@ public record TransactionResult(
   static final int CANCELLATION_TRAILER = 8;
   static final int MEMBERS_VERSION_BIT = 16;
   static final int SECRETS_BIT = 32;
+  static final int OVERRIDABLE_BIT = 64;
+
+  /** Creates a result without overridable organizations. */
+  public TransactionResult(
+      int contractVersion,
+      long identityVersion,
+      OrganizationSet requiredOrganizations,
+      List<KeyEntry> keys,
+      List<RangeRead> ranges,
+      List<Event> events,
+      ByteString returnValue,
+      ResultKind kind,
+      TimeBounds timeBounds,
+      long membersVersion,
+      ResultSecrets secrets) {
+    this(
+        contractVersion,
+        identityVersion,
+        requiredOrganizations,
+        keys,
+        ranges,
+        events,
+        returnValue,
+        kind,
+        timeBounds,
+        membersVersion,
+        secrets,
+        OrganizationSet.EMPTY);
+  }
 
   /** Creates a result without secrets, for the members of the genesis. */
   public TransactionResult(
@@ -124,14 +155,25 @@ public record TransactionResult(
             kind,
             timeBounds,
             version,
-            secrets);
+            secrets,
+            overridableOrganizations);
   }
 
+  /** A majority cannot check a secret, so with one, the overridable organizations are required. */
   public TransactionResult withSecrets(ResultSecrets newSecrets) {
+    return withTrailer(newSecrets, overridableOrganizations);
+  }
+
+  /** See {@link #withSecrets}. */
+  public TransactionResult withOverridableOrganizations(OrganizationSet organizations) {
+    return withTrailer(secrets, organizations);
+  }
+
+  private TransactionResult withTrailer(ResultSecrets newSecrets, OrganizationSet overridable) {
     return new TransactionResult(
         contractVersion,
         identityVersion,
-        requiredOrganizations,
+        newSecrets.isEmpty() ? requiredOrganizations : requiredOrganizations.union(overridable),
         keys,
         ranges,
         events,
@@ -139,7 +181,8 @@ public record TransactionResult(
         kind,
         timeBounds,
         membersVersion,
-        newSecrets);
+        newSecrets,
+        newSecrets.isEmpty() ? overridable : OrganizationSet.EMPTY);
   }
 
   /** Encodes every value in full. */
@@ -166,6 +209,7 @@ public record TransactionResult(
         };
     trailer |= membersVersion == 0 ? 0 : MEMBERS_VERSION_BIT;
     trailer |= secrets.isEmpty() ? 0 : SECRETS_BIT;
+    trailer |= overridableOrganizations.isEmpty() ? 0 : OVERRIDABLE_BIT;
     if (trailer != NO_TRAILER) {
       writer.writeByte(trailer);
     }
@@ -180,6 +224,9 @@ public record TransactionResult(
     }
     if (!secrets.isEmpty()) {
       secrets.encode(writer);
+    }
+    if (!overridableOrganizations.isEmpty()) {
+      overridableOrganizations.encode(writer);
     }
     return writer.toByteString();
   }

@@ -125,12 +125,12 @@ class UpdateRulesTest {
   @Test
   void suspendedMemberCountsInNoPolicyAndOnlyManagesIdentities() {
     suspendMember(5);
-    assertThat(network.mayTransact(5, 1)).isFalse();
-    assertThat(network.mayTransact(5, 0)).isTrue();
+    assertThat(network.mayTransact(5, 1, 0)).isFalse();
+    assertThat(network.mayTransact(5, 0, 0)).isTrue();
     assertThat(network.isSatisfied(Policies.requireAny(3), OrganizationSet.of(1, 2, 5))).isFalse();
     next.clearSuspensions();
     assertRefused("do not satisfy", 101, 102, 105);
-    assertThat(network.applyUpdate(signUpdate(101, 102, 103)).mayTransact(5, 1)).isTrue();
+    assertThat(network.applyUpdate(signUpdate(101, 102, 103)).mayTransact(5, 1, 0)).isTrue();
   }
 
   @Test

@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.RangeRead;
@@ -22,6 +24,7 @@ final class StatefulValidator {
   private final StateOverlay overlay;
   private final StateSnapshot snapshot;
   private final BlockDecisions decisions;
+  private final NetworkConfiguration configuration;
   private final Limits limits;
   private final boolean isVersion1;
   private final boolean rechecksRejections;
@@ -36,6 +39,7 @@ final class StatefulValidator {
     this.overlay = overlay;
     this.snapshot = snapshot;
     this.decisions = decisions;
+    configuration = block.configuration();
     rechecksRejections = block.configuration().getRulesVersion() >= 3;
     limits = block.configuration().getLimits();
     isVersion1 = block.configuration().getRulesVersion() == 1;
@@ -199,14 +203,16 @@ final class StatefulValidator {
     return failure;
   }
 
-  private static @Nullable Verdict checkGuards(Candidate candidate, Slice slice) {
+  private @Nullable Verdict checkGuards(Candidate candidate, Slice slice) {
     OrganizationSet required = slice.getRequiredOrganizations(candidate);
     for (int i = 0; i < candidate.keyCount; i++) {
       int keyIndex = candidate.firstKeyIndex + i;
       if (i == candidate.missingGuardIndex
           || (slice.getOperations().isChanged(keyIndex)
               && !required.containsAll(slice.getKeys().getGuards(keyIndex)))) {
-        return new Verdict(ValidityFlag.GUARD_MISSING, i);
+        return configuration.hasFeature(RulesFeature.OVERRIDABLE_GUARDS)
+            ? OverridableGuards.checkGuards(candidate, slice, configuration)
+            : new Verdict(ValidityFlag.GUARD_MISSING, i);
       }
     }
     return null;

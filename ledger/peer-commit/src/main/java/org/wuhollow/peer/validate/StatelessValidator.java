@@ -261,11 +261,14 @@ final class StatelessValidator {
     if (!required.contains(proposal.organizationId())) {
       return new Verdict(ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId());
     }
-    if (!endorsers.containsAll(required)) {
-      return new Verdict(ValidityFlag.ENDORSEMENT_MISSING, endorsers.findMissing(required));
+    int missingId =
+        configuration.findMissingEndorser(required, result.overridableOrganizations(), endorsers);
+    if (missingId != 0) {
+      return new Verdict(ValidityFlag.ENDORSEMENT_MISSING, missingId);
     }
     if (!configuration.isSatisfied(contract.getPolicy(), endorsers)
-        || !configuration.mayTransact(proposal.organizationId(), contract.getId())) {
+        || !configuration.mayTransact(
+            proposal.organizationId(), contract.getId(), proposal.functionId())) {
       return Verdict.of(ValidityFlag.POLICY_UNSATISFIED);
     }
     return checkChangedKeys(proposal, result);

@@ -144,7 +144,8 @@ final class ProposalRun {
 
   private EncodedResult runContract(StateReader state, ReadBudget budget) {
     ContractDefinition contract = FunctionRunner.resolveContract(proposal, false, configuration);
-    if (!configuration.mayTransact(proposal.organizationId(), contract.getId())) {
+    if (!configuration.mayTransact(
+        proposal.organizationId(), contract.getId(), proposal.functionId())) {
       throw new RequestFailure(
           Failure.Code.UNAUTHORIZED,
           configuration.getOrganizationName(proposal.organizationId()) + " is suspended");

@@ -14,6 +14,7 @@ public record Result(
     int contractVersion,
     long identityVersion,
     List<Integer> requiredOrganizations,
+List<Integer> overridableOrganizations,
     List<KeyEntry> keys,
     List<RangeRead> ranges,
     Events events,
@@ -30,7 +31,8 @@ public record Result(
   private static final int BOUNDS_BIT = 0x10;
   private static final int MEMBERS_VERSION_BIT = 16;
   private static final int SECRETS_BIT = 32;
-  private static final int MIN_POINTED_ARGUMENT_BYTES = 16;
+  private static final int OVERRIDABLE_BIT = 64;
+private static final int MIN_POINTED_ARGUMENT_BYTES = 16;
 
   /** What the result records. */
   public enum Kind {
@@ -86,12 +88,13 @@ public record Result(
     long notAfterMs = Long.MAX_VALUE;
     int membersVersion = 0;
     Secrets secrets = Secrets.NONE;
+List<Integer> overridable = List.of();
     if (rulesVersion > 1 && decoder.hasRemaining()) {
       int trailer = decoder.readByte();
       int options =
           trailer
               & ((rulesVersion > 2 ? MEMBERS_VERSION_BIT : 0)
-                  | (rulesVersion > 3 ? SECRETS_BIT : 0));
+                  | (rulesVersion > 3 ? SECRETS_BIT | OVERRIDABLE_BIT : 0));
       trailer -= options;
       require(
           (trailer >= (options != 0 ? 0 : 1) && trailer <= (rulesVersion == 2 ? 4 : 7))
@@ -112,7 +115,9 @@ public record Result(
       if ((options & SECRETS_BIT) != 0) {
         secrets = Secrets.decode(decoder, proposal, keys);
       }
-      if (trailer >= 4) {
+      if ((options & OVERRIDABLE_BIT) != 0) { overridable = decoder.readIds();
+require(!overridable.isEmpty() && trailer < 4 && (options & SECRETS_BIT) == 0, "overridable_organizations is empty, or is in a record or a result with secrets"); }
+if (trailer >= 4) {
         kind = trailer < 8 ? Kind.REJECTION : Kind.REFERENCE_CANCELLATION;
         boolean isConditional = kind == Kind.REJECTION && rulesVersion > 2;
         require(isConditional || (keys.isEmpty() && ranges.isEmpty()), "a record has conditions");
@@ -132,8 +137,7 @@ public record Result(
         new Result(
             contractVersion,
             identityVersion,
-            required,
-            keys,
+            required, overridable, keys,
             ranges,
             events,
             returnValue,
@@ -150,7 +154,9 @@ public record Result(
     return result;
   }
 
-  private static Events readEvents(Decoder decoder) {
+  public boolean listsOrganization(int id) { return requiredOrganizations.contains(id) || overridableOrganizations.contains(id); }
+
+private static Events readEvents(Decoder decoder) {
     int count = decoder.readInt();
     if (count == 0) {
       return Events.NONE;

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.validate;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -9,11 +10,16 @@ import org.wuhollow.protocol.ValidityFlag;
  * @param verdict VALID if it goes on to stage 2
  * @param transaction null if it is malformed or its bundle failed
  * @param unguardedKeyIndex the first changed key with a derived guard that is not among the
- *     required organizations, or -1
+ *     required or overridable organizations, or -1
+ * @param overridingKeyIndexes the earlier keys with a derived guard that is only among the latter
  */
-public record Candidate(Verdict verdict, @Nullable Transaction transaction, int unguardedKeyIndex) {
+public record Candidate(
+    Verdict verdict,
+    @Nullable Transaction transaction,
+    int unguardedKeyIndex,
+    Set<Integer> overridingKeyIndexes) {
   static Candidate reject(ValidityFlag flag, int subject, @Nullable Transaction transaction) {
-    return new Candidate(new Verdict(flag, subject), transaction, -1);
+    return new Candidate(new Verdict(flag, subject), transaction, -1, Set.of());
   }
 
   static Candidate reject(ValidityFlag flag, @Nullable Transaction transaction) {

@@ -142,10 +142,20 @@ public final class Epoch {
         .anyMatch(entry -> entry.getOrganizationId() == organizationId);
   }
 
-  boolean mayTransact(int organizationId, int contractId) {
+  /** Suspended members count among all members, but not among the signers. */
+  boolean isMajority(Set<Integer> signerIds) {
+    return configuration.getRulesVersion() > 3
+        && signerIds.stream().filter(id -> !isSuspended(id)).count() > organizations.size() / 2;
+  }
+
+  boolean mayTransact(int organizationId, ContractDefinition contract, int functionId) {
     for (Suspension entry : listSuspensions()) {
       if (entry.getOrganizationId() == organizationId) {
-        return entry.getMayTransact() || contractId == 0;
+        return entry.getMayTransact()
+            || contract.getId() == 0
+            || (configuration.getRulesVersion() > 3
+                && functionId < contract.getFunctionsCount()
+                && contract.getFunctions(functionId).getAllowsSuspended());
       }
     }
     return true;

@@ -30,6 +30,7 @@ import org.wuhollow.protocol.ValidityFlag;
 /** Stage 2: the checks that run in block order, and the changes of valid transactions. */
 public final class StatefulValidator {
   static final int IDENTITY_CONTRACT_ID = 0;
+  public static final int MAJORITY_ID = Integer.MAX_VALUE;
   private static final long VERSIONS_PER_BLOCK = 65_536;
 
   /** A candidate with the locations of its keys, which are null if stage 2 reads none. */
@@ -289,7 +290,7 @@ public final class StatefulValidator {
     }
     verdict =
         verdict.isValid()
-            ? checkGuards(result, values, located.candidate.unguardedKeyIndex())
+            ? checkGuards(result, values, located.candidate, block.getRulesVersion() > 3)
             : verdict;
     return verdict.isValid() ? checkDeltas(result, values) : verdict;
   }
@@ -398,20 +399,49 @@ public final class StatefulValidator {
   }
 
   private static Verdict checkGuards(
-      Result result, List<@Nullable StateValue> values, int unguardedKeyIndex) {
-    List<Integer> required = result.requiredOrganizations();
+      Result result,
+      List<@Nullable StateValue> values,
+      Candidate candidate,
+      boolean allowsOverrides) {
     for (int i = 0; i < values.size(); i++) {
       Result.Change change = result.keys().get(i).change();
-      boolean lacksStoredGuard = change != null && !required.containsAll(getGuards(values.get(i)));
+      if (change == null) {
+        continue;
+      }
+      List<Integer> stored = getGuards(values.get(i));
+      boolean isOverridable = stored.contains(MAJORITY_ID);
+      boolean lacksDerivedGuard =
+          i == candidate.unguardedKeyIndex()
+              || (!isOverridable && candidate.overridingKeyIndexes().contains(i));
       boolean lacksNewGuard =
           change instanceof Result.Write write
               && write.guards() != null
-              && !required.containsAll(write.guards());
-      if (i == unguardedKeyIndex || lacksStoredGuard || lacksNewGuard) {
+              && lacksGuard(
+                  result,
+                  write.guards(),
+                  allowsOverrides,
+                  isOverridable && write.guards().contains(MAJORITY_ID));
+      if (lacksDerivedGuard
+          || lacksNewGuard
+          || lacksGuard(result, stored, allowsOverrides, isOverridable)) {
         return new Verdict(ValidityFlag.GUARD_MISSING, i);
       }
     }
     return Verdict.VALID;
+  }
+
+  private static boolean lacksGuard(
+      Result result, List<Integer> guards, boolean skipsMarker, boolean isOverridable) {
+    for (Integer id : guards) {
+      boolean isListed =
+          isOverridable
+              ? result.listsOrganization(id)
+              : result.requiredOrganizations().contains(id);
+      if (!isListed && !(skipsMarker && id == MAJORITY_ID)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Verdict checkDeltas(Result result, List<@Nullable StateValue> values) {

@@ -145,7 +145,7 @@ public final class StatelessValidator {
       return validateResult(block, transaction, result, endorserIds);
     }
     return endorserIds.contains(proposal.organizationId())
-        ? new Candidate(Verdict.VALID, transaction, -1)
+        ? new Candidate(Verdict.VALID, transaction, -1, Set.of())
         : Candidate.reject(
             ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId(), transaction);
   }
@@ -185,12 +185,19 @@ public final class StatelessValidator {
       return Candidate.reject(ValidityFlag.ENDORSEMENT_MISSING, creatorId, transaction);
     }
     for (int organizationId : result.requiredOrganizations()) {
-      if (!endorserIds.contains(organizationId)) {
+      if (organizationId == StatefulValidator.MAJORITY_ID
+          ? !epoch.isMajority(endorserIds)
+          : !endorserIds.contains(organizationId)) {
+        return Candidate.reject(ValidityFlag.ENDORSEMENT_MISSING, organizationId, transaction);
+      }
+    }
+    for (int organizationId : result.overridableOrganizations()) {
+      if (!endorserIds.contains(organizationId) && !epoch.isMajority(endorserIds)) {
         return Candidate.reject(ValidityFlag.ENDORSEMENT_MISSING, organizationId, transaction);
       }
     }
     if (!epoch.isSatisfied(contract.getPolicy(), endorserIds)
-        || !epoch.mayTransact(creatorId, contract.getId())) {
+        || !epoch.mayTransact(creatorId, contract, transaction.proposal().functionId())) {
       return Candidate.reject(ValidityFlag.POLICY_UNSATISFIED, transaction);
     }
     boolean mayDelete =
@@ -201,6 +208,8 @@ public final class StatelessValidator {
   private static Candidate validateKeys(
       ContractDefinition contract, Transaction transaction, Result result, boolean mayDelete) {
     int unguardedKeyIndex = -1;
+    Set<Integer> overridingKeyIndexes =
+        result.overridableOrganizations().isEmpty() ? Set.of() : new HashSet<>();
     for (int i = 0; i < result.keys().size(); i++) {
       Result.KeyEntry entry = result.keys().get(i);
       List<Integer> guards =
@@ -209,10 +218,14 @@ public final class StatelessValidator {
         return Candidate.reject(ValidityFlag.KEY_UNWRITABLE, i, transaction);
       }
       if (unguardedKeyIndex < 0 && !result.requiredOrganizations().containsAll(guards)) {
-        unguardedKeyIndex = i;
+        if (guards.stream().allMatch(result::listsOrganization)) {
+          overridingKeyIndexes.add(i);
+        } else {
+          unguardedKeyIndex = i;
+        }
       }
     }
-    return new Candidate(Verdict.VALID, transaction, unguardedKeyIndex);
+    return new Candidate(Verdict.VALID, transaction, unguardedKeyIndex, overridingKeyIndexes);
   }
 
   /** Returns null if {@code key} matches no guard rule. */

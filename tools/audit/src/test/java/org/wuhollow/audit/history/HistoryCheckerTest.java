@@ -446,6 +446,7 @@ class HistoryCheckerTest {
             List.of(),
             List.of(),
             List.of(),
+            List.of(),
             org.wuhollow.audit.format.Result.Events.NONE,
             new byte[0],
             org.wuhollow.audit.format.Result.Kind.EXECUTION,

@@ -20,7 +20,8 @@ import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.Policy;
 
 /**
- * Completes a result's required organizations to a set that satisfies the contract's policy. One
+ * Completes a result's required organizations to a set that satisfies the contract's policy, and
+ * that holds its overridable organizations or, if one of them does not endorse, a majority. One
  * instance serves one round, so all its transactions share the same few witnesses.
  */
 final class WitnessSelector {
@@ -32,7 +33,11 @@ final class WitnessSelector {
   record Endorsers(List<Integer> foreignIds, @Nullable RetryCause overload) {}
 
   private record Need(
-      int contractId, OrganizationSet required, List<Integer> refusingIds, int avoidedId) {}
+      int contractId,
+      OrganizationSet required,
+      OrganizationSet overridable,
+      List<Integer> refusingIds,
+      int avoidedId) {}
 
   private static final Endorsers NO_ENDORSERS = new Endorsers(List.of(), null);
 
@@ -75,6 +80,7 @@ final class WitnessSelector {
         new Need(
             attempt.operation.getCall().contractId(),
             attempt.result.requiredOrganizations(),
+            attempt.result.overridableOrganizations(),
             attempt.operation.getRefusingOrganizationIds(),
             avoidedId);
     return selections.computeIfAbsent(need, this::selectWithinLimits);
@@ -126,10 +132,9 @@ final class WitnessSelector {
   }
 
   private OrganizationSet computeEndorsers(Need need, List<Integer> overloadedIds) {
-    Policy policy =
-        Objects.requireNonNull(configuration.findContract(need.contractId())).getPolicy();
-    if (configuration.isSatisfied(policy, need.required())) {
-      return need.required();
+    OrganizationSet parties = selectParties(need, overloadedIds);
+    if (isSufficient(need, parties)) {
+      return parties;
     }
     SequencedSet<Integer> candidateIds = new LinkedHashSet<>(getRankedIds());
     Stream.concat(need.refusingIds().stream(), Stream.of(need.avoidedId()))
@@ -143,22 +148,49 @@ final class WitnessSelector {
     List<Integer> witnessIds = new ArrayList<>();
     for (int id : candidateIds) {
       witnessIds.add(id);
-      if (configuration.isSatisfied(policy, addWitnesses(need, witnessIds))) {
+      if (isSufficient(need, addWitnesses(parties, witnessIds))) {
         break;
       }
     }
     // A policy that names organizations has no use for most of those passed on the way.
     for (int index = witnessIds.size() - 1; index >= 0; index--) {
       Integer id = witnessIds.remove(/* index */ index);
-      if (!configuration.isSatisfied(policy, addWitnesses(need, witnessIds))) {
+      if (!isSufficient(need, addWitnesses(parties, witnessIds))) {
         witnessIds.add(index, id);
       }
     }
-    return addWitnesses(need, witnessIds);
+    return addWitnesses(parties, witnessIds);
   }
 
-  private static OrganizationSet addWitnesses(Need need, List<Integer> witnessIds) {
-    return need.required().union(OrganizationSet.copyOf(witnessIds));
+  /** Returns the required members, and the overridable ones if all can be expected to endorse. */
+  private OrganizationSet selectParties(Need need, List<Integer> overloadedIds) {
+    if (need.required().contains(NetworkConfiguration.MAJORITY_ID)) {
+      return OrganizationSet.copyOf(
+          need.required().toList().stream()
+              .filter(id -> id != NetworkConfiguration.MAJORITY_ID)
+              .toList());
+    }
+    for (int id : need.overridable().toArray()) {
+      if (id == need.avoidedId()
+          || need.refusingIds().contains(id)
+          || overloadedIds.contains(id)
+          || configuration.findOrganization(id) == null
+          || !topology.getGroup(id).checkAvailability()) {
+        return need.required();
+      }
+    }
+    return need.required().union(need.overridable());
+  }
+
+  private boolean isSufficient(Need need, OrganizationSet endorsers) {
+    Policy policy =
+        Objects.requireNonNull(configuration.findContract(need.contractId())).getPolicy();
+    return configuration.isSatisfied(policy, endorsers)
+        && configuration.findMissingEndorser(need.required(), need.overridable(), endorsers) == 0;
+  }
+
+  private static OrganizationSet addWitnesses(OrganizationSet parties, List<Integer> witnessIds) {
+    return parties.union(OrganizationSet.copyOf(witnessIds));
   }
 
   private List<Integer> getRankedIds() {
