@@ -31,6 +31,12 @@ public interface ContractContext {
    */
   List<Organization> listFormerOrganizations();
 
+  /** Returns whether the members have suspended this one. */
+  boolean isSuspended(int organizationId);
+
+  /** Returns the limits that the members have set for agreements. */
+  MinimumPeriods getMinimumPeriods();
+
   /** Returns the time that the caller states. Endorsers accept a skew of five minutes. */
   long getTimestampMs();
 
@@ -61,7 +67,11 @@ public interface ContractContext {
   /** Writes a value and keeps the key's stored guards. */
   void put(String key, byte[] value);
 
-  /** Writes a value and replaces the key's stored guards. Old and new guards must endorse. */
+  /**
+   * Writes a value and replaces the key's stored guards. Old and new guards must endorse, unless
+   * {@link GuardRule#MAJORITY_ID} is among the old ones and a majority endorses. A majority
+   * replaces the new guards only if that ID is among them too.
+   */
   void put(String key, byte[] value, Collection<Integer> guards);
 
   /** Deletes a value and its stored guards. */

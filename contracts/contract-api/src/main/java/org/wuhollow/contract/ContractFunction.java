@@ -10,13 +10,15 @@ import java.util.Set;
  * @param parameterNames arguments are stored by index, so a new version may only append
  * @param isQuery true if the function only reads, and is answered by one peer
  * @param secretParameterNames see {@link #withSecretParameters}
+ * @param allowsSuspended see {@link #withSuspendedCallers}
  */
 public record ContractFunction(
     String name,
     List<String> parameterNames,
     boolean isQuery,
     Handler handler,
-    Set<String> secretParameterNames) {
+    Set<String> secretParameterNames,
+    boolean allowsSuspended) {
   public static final int MAX_PARAMETER_COUNT = 64;
 
   /** The code of a function. */
@@ -52,7 +54,7 @@ public record ContractFunction(
   /** Creates a function without secret parameters. */
   public ContractFunction(
       String name, List<String> parameterNames, boolean isQuery, Handler handler) {
-    this(name, parameterNames, isQuery, handler, Set.of());
+    this(name, parameterNames, isQuery, handler, Set.of(), false);
   }
 
   public static ContractFunction ofTransaction(
@@ -70,6 +72,14 @@ public record ContractFunction(
    * public again.
    */
   public ContractFunction withSecretParameters(String... names) {
-    return new ContractFunction(name, parameterNames, isQuery, handler, Set.of(names));
+    return new ContractFunction(
+        name, parameterNames, isQuery, handler, Set.of(names), allowsSuspended);
+  }
+
+  /**
+   * Returns this transaction as one that suspended members can call too, to protect their assets.
+   */
+  public ContractFunction withSuspendedCallers() {
+    return new ContractFunction(name, parameterNames, isQuery, handler, secretParameterNames, true);
   }
 }

@@ -9,6 +9,13 @@ import java.util.List;
  *     that must endorse every change of the key, its creation included
  */
 public record GuardRule(String keyType, List<Integer> organizationSegments) {
+  /**
+   * The ID of no member. Among a key's stored guards, it makes all guards of that key overridable:
+   * the endorsements of a majority of all members can replace theirs. In a key's guard segment, it
+   * requires such a majority.
+   */
+  public static final int MAJORITY_ID = Integer.MAX_VALUE;
+
   private static final String DEBIT_SUFFIX = "-debit";
 
   public GuardRule {

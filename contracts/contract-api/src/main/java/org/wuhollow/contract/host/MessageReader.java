@@ -15,6 +15,7 @@ import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.spi.BlockTimeBounds;
 import org.wuhollow.contract.spi.Change;
@@ -81,7 +82,8 @@ public final class MessageReader {
                     readList(this::readText),
                     input.readBoolean(),
                     handler,
-                    Set.copyOf(readList(this::readText)))));
+                    Set.copyOf(readList(this::readText)),
+                    input.readBoolean())));
   }
 
   /** The rows of the result's ranges have no guards or values. */
@@ -90,7 +92,7 @@ public final class MessageReader {
         readList(
             () ->
                 new SimulationResult.KeyAccess(
-                    readBytes(), input.readLong(), readChange(), readBounds())),
+                    readBytes(), input.readLong(), readChange(), readBounds(), readGuards())),
         readList(this::readRange),
         readList(() -> new SimulationResult.Event(readText(), readBytes())),
         readList(this::readInt),
@@ -128,7 +130,11 @@ public final class MessageReader {
 
   OrganizationDirectory readOrganizations() throws IOException {
     Decoder<Organization> decoder = () -> new Organization(readInt(), readText(), readRoles());
-    return new OrganizationDirectory(readList(decoder), readList(decoder));
+    return new OrganizationDirectory(
+        readList(decoder),
+        readList(decoder),
+        readList(this::readInt),
+        new MinimumPeriods(input.readLong(), input.readLong()));
   }
 
   Invocation readInvocation(OrganizationDirectory organizations, SecretVault secrets)
@@ -168,12 +174,15 @@ public final class MessageReader {
         readList(() -> new StateReader.Row(readBytes(), input.readLong(), List.of(), new byte[0])));
   }
 
+  private @Nullable List<Integer> readGuards() throws IOException {
+    return input.readBoolean() ? readList(this::readInt) : null;
+  }
+
   private @Nullable Change readChange() throws IOException {
     int kind = input.readUnsignedByte();
     return switch (kind) {
       case MessageWriter.NO_CHANGE -> null;
-      case MessageWriter.WRITE ->
-          new Change.Write(readBytes(), input.readBoolean() ? readList(this::readInt) : null);
+      case MessageWriter.WRITE -> new Change.Write(readBytes(), readGuards());
       case MessageWriter.DELETE -> new Change.Delete();
       case MessageWriter.ADD ->
           new Change.Add(

@@ -45,6 +45,9 @@ public final class MessageWriter {
         };
     writeList(organizations.listOrganizations(), encoder);
     writeList(organizations.listFormerOrganizations(), encoder);
+    writeList(organizations.listSuspendedIds(), output::writeInt);
+    output.writeLong(organizations.getMinimumPeriods().graceMs());
+    output.writeLong(organizations.getMinimumPeriods().disputeMs());
     output.flush();
   }
 
@@ -93,6 +96,7 @@ public final class MessageWriter {
           writeList(function.parameterNames(), this::writeText);
           output.writeBoolean(function.isQuery());
           writeList(function.secretParameterNames(), this::writeText);
+          output.writeBoolean(function.allowsSuspended());
         });
     output.flush();
   }
@@ -120,6 +124,7 @@ public final class MessageWriter {
           output.writeLong(access.readVersion());
           writeChange(access.change());
           writeBounds(access.readBounds());
+          writeGuards(access.overridableGuards());
         });
     writeList(
         result.ranges(),
@@ -157,11 +162,7 @@ public final class MessageWriter {
       case Change.Write write -> {
         output.writeByte(WRITE);
         writeBytes(write.value());
-        List<Integer> guards = write.guards();
-        output.writeBoolean(guards != null);
-        if (guards != null) {
-          writeList(guards, output::writeInt);
-        }
+        writeGuards(write.guards());
       }
       case Change.Delete unused -> output.writeByte(DELETE);
       case Change.Add add -> {
@@ -174,6 +175,13 @@ public final class MessageWriter {
               output.writeLong(delta.maximum());
             });
       }
+    }
+  }
+
+  private void writeGuards(@Nullable List<Integer> guards) throws IOException {
+    output.writeBoolean(guards != null);
+    if (guards != null) {
+      writeList(guards, output::writeInt);
     }
   }
 

@@ -6,14 +6,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.DeltaRejection;
+import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.spi.SimulationResult.ReadBounds;
 
 /** One key within a simulation: its row in the snapshot and the transaction's change so far. */
 final class KeyState {
+  private static final Integer MAJORITY_ID = GuardRule.MAJORITY_ID;
+
   private final String key;
   private final StateReader.@Nullable Row row;
   private boolean isRead;
@@ -103,20 +107,56 @@ final class KeyState {
     value = sum;
   }
 
-  /** Adds the old and new stored guards to {@code organizationIds} if the key is changed. */
+  /** Adds the old and new stored guards that no majority can replace, if the key is changed. */
   void collectGuards(Set<Integer> organizationIds) {
-    if (change != null) {
-      organizationIds.addAll(guards);
-      if (row != null) {
-        organizationIds.addAll(row.guards());
-      }
+    if (change == null || staysOverridable()) {
+      return;
     }
+    organizationIds.addAll(omitMajorityId(guards));
+    if (!isOverridable()) {
+      organizationIds.addAll(getOldGuards());
+    }
+  }
+
+  private @Nullable List<Integer> selectOverridableGuards() {
+    if (change == null || !isOverridable()) {
+      return null;
+    }
+    return omitMajorityId(
+        Stream.concat(
+                getOldGuards().stream(), staysOverridable() ? guards.stream() : Stream.empty())
+            .distinct()
+            .toList());
+  }
+
+  private List<Integer> getOldGuards() {
+    return row == null ? List.of() : row.guards();
+  }
+
+  private boolean isOverridable() {
+    return hasMajorityId(getOldGuards());
+  }
+
+  private boolean staysOverridable() {
+    return isOverridable() && hasMajorityId(guards);
+  }
+
+  private static boolean hasMajorityId(List<Integer> ids) {
+    return ids.contains(MAJORITY_ID);
+  }
+
+  private static List<Integer> omitMajorityId(List<Integer> ids) {
+    return hasMajorityId(ids) ? ids.stream().filter(id -> !id.equals(MAJORITY_ID)).toList() : ids;
   }
 
   SimulationResult.KeyAccess toAccess(byte[] encodedKey) {
     long version = row == null ? 0 : row.version();
     return new SimulationResult.KeyAccess(
-        encodedKey, isRead ? version : SimulationResult.NOT_READ, change, selectReadBounds());
+        encodedKey,
+        isRead ? version : SimulationResult.NOT_READ,
+        change,
+        selectReadBounds(),
+        selectOverridableGuards());
   }
 
   /**

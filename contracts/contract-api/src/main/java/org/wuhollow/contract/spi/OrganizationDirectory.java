@@ -6,15 +6,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.contract.Organization;
 
-/** The organizations of one configuration, and those that left before it. */
+/** What contracts see of one configuration: mainly its members, and those that left before it. */
 public final class OrganizationDirectory {
   private final Map<Integer, Organization> organizationsById = new HashMap<>();
   private final Map<String, Organization> organizationsByName = new HashMap<>();
 
   private final List<Organization> sortedOrganizations;
   private final List<Organization> formerOrganizations;
+  private final List<Integer> suspendedIds;
+  private final MinimumPeriods minimumPeriods;
 
   public OrganizationDirectory(Collection<Organization> organizations) {
     this(organizations, List.of());
@@ -22,6 +25,16 @@ public final class OrganizationDirectory {
 
   public OrganizationDirectory(
       Collection<Organization> organizations, Collection<Organization> formerOrganizations) {
+    this(organizations, formerOrganizations, List.of(), MinimumPeriods.UNSET);
+  }
+
+  public OrganizationDirectory(
+      Collection<Organization> organizations,
+      Collection<Organization> formerOrganizations,
+      Collection<Integer> suspendedIds,
+      MinimumPeriods minimumPeriods) {
+    this.suspendedIds = List.copyOf(suspendedIds);
+    this.minimumPeriods = minimumPeriods;
     Comparator<Organization> order = Comparator.comparingInt(Organization::id);
     sortedOrganizations = organizations.stream().sorted(order).toList();
     this.formerOrganizations = formerOrganizations.stream().sorted(order).toList();
@@ -45,5 +58,13 @@ public final class OrganizationDirectory {
 
   public Optional<Organization> findByName(String name) {
     return Optional.ofNullable(organizationsByName.get(name));
+  }
+
+  public List<Integer> listSuspendedIds() {
+    return suspendedIds;
+  }
+
+  public MinimumPeriods getMinimumPeriods() {
+    return minimumPeriods;
   }
 }

@@ -20,6 +20,7 @@ import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.Secrets;
 import org.wuhollow.contract.SnapshotKeys;
@@ -135,6 +136,16 @@ public final class Simulation implements ContractContext {
   @Override
   public List<Organization> listFormerOrganizations() {
     return invocation.organizations().listFormerOrganizations();
+  }
+
+  @Override
+  public boolean isSuspended(int organizationId) {
+    return invocation.organizations().listSuspendedIds().contains(organizationId);
+  }
+
+  @Override
+  public MinimumPeriods getMinimumPeriods() {
+    return invocation.organizations().getMinimumPeriods();
   }
 
   @Override

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys ascending as unsigned bytes
  * @param requiredOrganizations ascending IDs: the caller's organization, those that the function
- *     required, and the old and new stored guards of changed keys. Derived guards are not included.
+ *     required, and the old and new stored guards of changed keys. Derived and overridable guards
+ *     are not included.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record SimulationResult(
@@ -49,9 +50,21 @@ public record SimulationResult(
    * @param readVersion 0 for an absent key, or {@link #NOT_READ}
    * @param change null for a key that is only read
    * @param readBounds null if the function relies on no range of the key's integer
+   * @param overridableGuards null unless the key is changed and its guards are overridable; then
+   *     the old and new stored guards that a majority can replace, as it can the derived ones
    */
   public record KeyAccess(
-      byte[] key, long readVersion, @Nullable Change change, @Nullable ReadBounds readBounds) {
+      byte[] key,
+      long readVersion,
+      @Nullable Change change,
+      @Nullable ReadBounds readBounds,
+      @Nullable List<Integer> overridableGuards) {
+    /** Creates an access without overridable guards. */
+    public KeyAccess(
+        byte[] key, long readVersion, @Nullable Change change, @Nullable ReadBounds readBounds) {
+      this(key, readVersion, change, readBounds, null);
+    }
+
     /** Creates an access without read bounds. */
     public KeyAccess(byte[] key, long readVersion, @Nullable Change change) {
       this(key, readVersion, change, null);

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,6 +18,7 @@ import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.StateEntry;
@@ -36,6 +38,9 @@ import org.wuhollow.contract.spi.SimulationResult;
  * Arguments are written as on the command line: {@code "name=value"}. Not thread-safe.
  */
 public final class ContractHarness {
+  /** The name of {@link GuardRule#MAJORITY_ID}. */
+  public static final String MAJORITY_NAME = "(majority)";
+
   private static final int MAX_RANGE_ROWS = 10_000;
   private static final int TRANSACTION_ID_BYTES = 32;
   private static final long INITIAL_VERSION = 1;
@@ -45,9 +50,11 @@ public final class ContractHarness {
    * A committed transaction.
    *
    * @param requiredEndorsers names of the organizations that must endorse it; the contract's policy
-   *     can ask for more
+   *     can ask for more. {@link #MAJORITY_NAME} stands for a majority.
+   * @param overridableEndorsers names of the others that must endorse unless a majority does
    */
-  public record Outcome(Set<String> requiredEndorsers, SimulationResult result) {}
+  public record Outcome(
+      Set<String> requiredEndorsers, Set<String> overridableEndorsers, SimulationResult result) {}
 
   private final ContractDescriptor descriptor;
   private final Contract contract;
@@ -55,6 +62,8 @@ public final class ContractHarness {
   private final MemorySecrets secrets;
   private final List<Organization> organizations = new ArrayList<>();
   private final List<Organization> formerOrganizations = new ArrayList<>();
+  private final List<Integer> suspendedIds = new ArrayList<>();
+  private MinimumPeriods minimumPeriods = MinimumPeriods.UNSET;
   private Instant time = Instant.parse("2030-01-01T00:00:00Z");
   private long invocationCount;
 
@@ -88,6 +97,15 @@ public final class ContractHarness {
     formerOrganizations.add(caller.organization());
   }
 
+  /** Suspends the caller's organization, but still lets it transact. */
+  public void suspendOrganization(Caller caller) {
+    suspendedIds.add(caller.organization().id());
+  }
+
+  public void setMinimumPeriods(MinimumPeriods minimumPeriods) {
+    this.minimumPeriods = minimumPeriods;
+  }
+
   /** Sets the timestamp of later invocations. It starts at 2030-01-01T00:00:00Z. */
   public void setTime(Instant time) {
     this.time = time;
@@ -113,12 +131,20 @@ public final class ContractHarness {
         evaluator.runSimulation(
             () -> runFunction(caller, function, arguments, MAX_RANGE_ROWS, evaluator));
     Set<Integer> required = new TreeSet<>(result.requiredOrganizations());
+    Set<Integer> overridable = new TreeSet<>();
     for (SimulationResult.KeyAccess access : result.keys()) {
       if (access.change() != null) {
-        required.addAll(deriveGuards(new String(access.key(), UTF_8)));
+        Set<Integer> ids =
+            access.overridableGuards() == null || evaluator.hasSecretEffects()
+                ? required
+                : overridable;
+        ids.addAll(deriveGuards(new String(access.key(), UTF_8)));
+        ids.addAll(Objects.requireNonNullElse(access.overridableGuards(), List.of()));
       }
     }
-    Outcome outcome = new Outcome(toNames(required), result);
+    overridable.removeAll(required);
+    formerOrganizations.forEach(former -> overridable.remove(former.id()));
+    Outcome outcome = new Outcome(toNames(required), toNames(overridable), result);
     requireAttestable(caller, functionName, arguments, result, required);
     for (SimulationResult.KeyAccess access : result.keys()) {
       if (access.change() != null) {
@@ -202,10 +228,15 @@ public final class ContractHarness {
         .map(row -> new StateEntry(key, row.value(), row.guards()));
   }
 
-  /** Returns the names of the organizations without which nobody can change {@code key} now. */
+  /**
+   * Returns the names of the organizations that guard {@code key} now, overridable ones included.
+   */
   public Set<String> getGuards(String key) {
     Set<Integer> guards = new TreeSet<>(deriveGuards(key));
-    findEntry(key).ifPresent(entry -> guards.addAll(entry.guards()));
+    findEntry(key).stream()
+        .flatMap(entry -> entry.guards().stream())
+        .filter(id -> id != GuardRule.MAJORITY_ID)
+        .forEach(guards::add);
     return toNames(guards);
   }
 
@@ -268,7 +299,9 @@ public final class ContractHarness {
                 organizations.stream()
                     .filter(organization -> !formerOrganizations.contains(organization))
                     .toList(),
-                formerOrganizations),
+                formerOrganizations,
+                suspendedIds,
+                minimumPeriods),
             maxRangeRows,
             vault);
     return Simulation.run(function, invocation, state);
@@ -309,6 +342,10 @@ public final class ContractHarness {
   private Set<String> toNames(Set<Integer> organizationIds) {
     Set<String> names = new TreeSet<>();
     for (int id : organizationIds) {
+      if (id == GuardRule.MAJORITY_ID) {
+        names.add(MAJORITY_NAME);
+        continue;
+      }
       if (id > organizations.size() || formerOrganizations.contains(organizations.get(id - 1))) {
         throw new IllegalStateException("organization " + id + " must endorse, but does not exist");
       }

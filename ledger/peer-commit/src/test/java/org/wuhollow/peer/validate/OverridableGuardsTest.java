@@ -130,7 +130,8 @@ class OverridableGuardsTest {
     assertThat(
             commitAfterCreation(
                 _ -> {},
-                createUpdate().setResult(ByteString.fromHex(fields + "20" + secrets)),createUpdate().setResult(ByteString.fromHex(fields + "40" + "0103")),
+                createUpdate().setResult(ByteString.fromHex(fields + "20" + secrets)),
+                createUpdate().setResult(ByteString.fromHex(fields + "40" + "0103")),
                 createUpdate().setResult(ByteString.fromHex(fields + "60" + secrets + "0103"))))
         .containsExactly(VALID, VALID, VALID, MALFORMED);
   }

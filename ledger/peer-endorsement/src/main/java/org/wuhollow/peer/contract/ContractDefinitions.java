@@ -52,6 +52,7 @@ public final class ContractDefinitions {
                                 .map(function.parameterNames()::indexOf)
                                 .sorted()
                                 .toList())
+                        .setAllowsSuspended(function.allowsSuspended())
                         .setIsQuery(function.isQuery())));
     return definition;
   }

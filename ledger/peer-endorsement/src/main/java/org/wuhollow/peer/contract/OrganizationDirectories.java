@@ -4,12 +4,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.Suspension;
 
 /** Converts the configurations of a network to the organizations that a contract sees. */
 public final class OrganizationDirectories {
@@ -20,15 +23,23 @@ public final class OrganizationDirectories {
    * that of {@code latest}.
    */
   public static OrganizationDirectory createDirectory(NetworkConfiguration latest, long number) {
-    List<Organization> members = listMembers(latest.getGenesis().getConfiguration());
+    Configuration configuration = latest.getGenesis().getConfiguration();
     Map<Integer, Organization> formerMembersById = new HashMap<>();
     for (SignedConfigurationUpdate signed :
         latest.listUpdates().subList(0, Math.toIntExact(number))) {
-      members.forEach(member -> formerMembersById.put(member.id(), member));
-      members = listMembers(UpdateRules.parseUpdate(signed.getUpdate()).getConfiguration());
+      listMembers(configuration).forEach(member -> formerMembersById.put(member.id(), member));
+      configuration = UpdateRules.parseUpdate(signed.getUpdate()).getConfiguration();
     }
+    List<Organization> members = listMembers(configuration);
     members.forEach(member -> formerMembersById.remove(member.id()));
-    return new OrganizationDirectory(members, formerMembersById.values());
+    Limits limits = configuration.getLimits();
+    return new OrganizationDirectory(
+        members,
+        formerMembersById.values(),
+        configuration.getSuspensionsList().stream().map(Suspension::getOrganizationId).toList(),
+        new MinimumPeriods(
+            1_000 * Integer.toUnsignedLong(limits.getMinGracePeriodSeconds()),
+            1_000 * Integer.toUnsignedLong(limits.getMinDisputePeriodSeconds())));
   }
 
   private static List<Organization> listMembers(Configuration configuration) {

@@ -10,6 +10,7 @@ import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.Event;
@@ -37,13 +38,25 @@ final class ResultConverter {
     GuardRules rules = configuration.getGuardRules(contract.getId());
     OrganizationSet required = OrganizationSet.copyOf(simulation.requiredOrganizations());
     List<KeyEntry> keys = convertKeys(simulation, contract.getId());
-    for (KeyEntry entry : keys) {
-      if (entry.change() != null) {
-        required = required.union(deriveGuards(rules, entry.stateKey()));
+    OrganizationSet overridable = OrganizationSet.EMPTY;
+    int keyIndex = 0;
+    for (SimulationResult.KeyAccess access : simulation.keys()) {
+      if (access.change() != null) {
+        OrganizationSet guards = deriveGuards(rules, keys.get(keyIndex).stateKey());
+        if (access.overridableGuards() == null) {
+          required = required.union(guards);
+        } else {
+          overridable =
+              overridable.union(guards).union(OrganizationSet.copyOf(access.overridableGuards()));
+        }
       }
+      keyIndex += isStored(access) ? 1 : 0;
     }
     for (int i = 0; i < required.size(); i++) {
-      if (configuration.findOrganization(required.get(i)) == null) {
+      boolean isMajority =
+          required.get(i) == NetworkConfiguration.MAJORITY_ID
+              && configuration.hasFeature(RulesFeature.OVERRIDABLE_GUARDS);
+      if (!isMajority && configuration.findOrganization(required.get(i)) == null) {
         throw new RequestFailure(
             Failure.Code.REJECTED,
             "the transaction needs the endorsement of organization #"
@@ -70,7 +83,8 @@ final class ResultConverter {
         ResultKind.EXECUTION,
         convertTimeBounds(simulation),
         configuration.getMembersVersion(),
-        ResultSecrets.NONE);
+        ResultSecrets.NONE,
+        overridable);
   }
 
   /** Leaves out the keys that are neither read nor changed. */
@@ -84,11 +98,17 @@ final class ResultConverter {
               access.readVersion(),
               convertChange(access.change()),
               bounds == null ? null : new ReadBounds(bounds.minimum(), bounds.maximum()));
-      if (entry.change() != null || entry.isRead() || bounds != null) {
+      if (isStored(access)) {
         keys.add(entry);
       }
     }
     return keys;
+  }
+
+  private static boolean isStored(SimulationResult.KeyAccess access) {
+    return access.change() != null
+        || access.readVersion() != SimulationResult.NOT_READ
+        || access.readBounds() != null;
   }
 
   static List<RangeRead> convertRanges(SimulationResult simulation, int contractId) {

@@ -62,6 +62,37 @@ class ContractProcessTest {
     }
   }
 
+  public static final class GuardingContract implements Contract {
+    @Override
+    public ContractDescriptor getDescriptor() {
+      return new ContractDescriptor(
+          "guards",
+          1,
+          "AnyOf(1)",
+          List.of(GuardRule.of("row", 1)),
+          List.of(
+              ContractFunction.ofTransaction(
+                      "put_rows",
+                      context -> {
+                        context.put("row/1/a", new byte[0], List.of(3, GuardRule.MAJORITY_ID));
+                        context.put("row/1/b", new byte[0], List.of(4));
+                      })
+                  .withSuspendedCallers()));
+    }
+  }
+
+  private static final class OverridableStateReader implements StateReader {
+    @Override
+    public Row get(byte[] key) {
+      return new Row(key, 1, List.of(2, GuardRule.MAJORITY_ID), key);
+    }
+
+    @Override
+    public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
+      return List.of();
+    }
+  }
+
   private static final class RejectingStateReader implements StateReader {
     @Override
     public @Nullable Row get(byte[] key) {
@@ -124,6 +155,21 @@ class ContractProcessTest {
                       new RejectingStateReader()))
           .isInstanceOf(ContractFailedException.class)
           .hasMessageContaining("513 bytes");
+    }
+  }
+
+  @Test
+  void overridableGuardsPassThroughThePipe(@TempDir Path directory) throws IOException {
+    try (var process =
+        new ContractProcess(ContractJars.writeJar(directory, GuardingContract.class))) {
+      assertThat(process.awaitDescriptor().functions().getFirst().allowsSuspended()).isTrue();
+
+      var result =
+          process.runFunction(0, ContractJars.createInvocation(), new OverridableStateReader());
+
+      assertThat(result.requiredOrganizations()).containsExactly(1, 4);
+      assertThat(result.keys().stream().map(access -> access.overridableGuards()))
+          .containsExactly(List.of(2, 3), List.of(2));
     }
   }
 }

@@ -14,7 +14,7 @@ public record Result(
     int contractVersion,
     long identityVersion,
     List<Integer> requiredOrganizations,
-List<Integer> overridableOrganizations,
+    List<Integer> overridableOrganizations,
     List<KeyEntry> keys,
     List<RangeRead> ranges,
     Events events,
@@ -32,7 +32,7 @@ List<Integer> overridableOrganizations,
   private static final int MEMBERS_VERSION_BIT = 16;
   private static final int SECRETS_BIT = 32;
   private static final int OVERRIDABLE_BIT = 64;
-private static final int MIN_POINTED_ARGUMENT_BYTES = 16;
+  private static final int MIN_POINTED_ARGUMENT_BYTES = 16;
 
   /** What the result records. */
   public enum Kind {
@@ -88,7 +88,7 @@ private static final int MIN_POINTED_ARGUMENT_BYTES = 16;
     long notAfterMs = Long.MAX_VALUE;
     int membersVersion = 0;
     Secrets secrets = Secrets.NONE;
-List<Integer> overridable = List.of();
+    List<Integer> overridable = List.of();
     if (rulesVersion > 1 && decoder.hasRemaining()) {
       int trailer = decoder.readByte();
       int options =
@@ -115,9 +115,13 @@ List<Integer> overridable = List.of();
       if ((options & SECRETS_BIT) != 0) {
         secrets = Secrets.decode(decoder, proposal, keys);
       }
-      if ((options & OVERRIDABLE_BIT) != 0) { overridable = decoder.readIds();
-require(!overridable.isEmpty() && trailer < 4 && (options & SECRETS_BIT) == 0, "overridable_organizations is empty, or is in a record or a result with secrets"); }
-if (trailer >= 4) {
+      if ((options & OVERRIDABLE_BIT) != 0) {
+        overridable = decoder.readIds();
+        require(
+            !overridable.isEmpty() && trailer < 4 && (options & SECRETS_BIT) == 0,
+            "overridable_organizations is empty, or is in a record or a result with secrets");
+      }
+      if (trailer >= 4) {
         kind = trailer < 8 ? Kind.REJECTION : Kind.REFERENCE_CANCELLATION;
         boolean isConditional = kind == Kind.REJECTION && rulesVersion > 2;
         require(isConditional || (keys.isEmpty() && ranges.isEmpty()), "a record has conditions");
@@ -137,7 +141,9 @@ if (trailer >= 4) {
         new Result(
             contractVersion,
             identityVersion,
-            required, overridable, keys,
+            required,
+            overridable,
+            keys,
             ranges,
             events,
             returnValue,
@@ -154,9 +160,11 @@ if (trailer >= 4) {
     return result;
   }
 
-  public boolean listsOrganization(int id) { return requiredOrganizations.contains(id) || overridableOrganizations.contains(id); }
+  public boolean listsOrganization(int id) {
+    return requiredOrganizations.contains(id) || overridableOrganizations.contains(id);
+  }
 
-private static Events readEvents(Decoder decoder) {
+  private static Events readEvents(Decoder decoder) {
     int count = decoder.readInt();
     if (count == 0) {
       return Events.NONE;
