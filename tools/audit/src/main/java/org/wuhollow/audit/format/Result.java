@@ -14,6 +14,7 @@ public record Result(
     int contractVersion,
     long identityVersion,
     List<Integer> requiredOrganizations,
+    List<Integer> overridableOrganizations,
     List<KeyEntry> keys,
     List<RangeRead> ranges,
     Events events,
@@ -21,12 +22,16 @@ public record Result(
     Kind kind,
     long notBeforeMs,
     long notAfterMs,
-    int membersVersion) {
+    int membersVersion,
+    Secrets secrets) {
   public static final long NOT_READ = -1;
 
   private static final int MAX_KEY_BYTES = 512;
   private static final int READ_BIT = 0x08;
   private static final int BOUNDS_BIT = 0x10;
+  private static final int MEMBERS_VERSION_BIT = 16;
+  private static final int SECRETS_BIT = 32;
+  private static final int OVERRIDABLE_BIT = 64;
   private static final int MIN_POINTED_ARGUMENT_BYTES = 16;
 
   /** What the result records. */
@@ -82,12 +87,17 @@ public record Result(
     long notBeforeMs = 0;
     long notAfterMs = Long.MAX_VALUE;
     int membersVersion = 0;
+    Secrets secrets = Secrets.NONE;
+    List<Integer> overridable = List.of();
     if (rulesVersion > 1 && decoder.hasRemaining()) {
       int trailer = decoder.readByte();
-      boolean hasMembersVersion = rulesVersion > 2 && trailer >= 16;
-      trailer -= hasMembersVersion ? 16 : 0;
+      int options =
+          trailer
+              & ((rulesVersion > 2 ? MEMBERS_VERSION_BIT : 0)
+                  | (rulesVersion > 3 ? SECRETS_BIT | OVERRIDABLE_BIT : 0));
+      trailer -= options;
       require(
-          (trailer >= (hasMembersVersion ? 0 : 1) && trailer <= (rulesVersion == 2 ? 4 : 7))
+          (trailer >= (options != 0 ? 0 : 1) && trailer <= (rulesVersion == 2 ? 4 : 7))
               || trailer == 8,
           "the trailer is unknown");
       if ((trailer & 1) != 0) {
@@ -98,9 +108,18 @@ public record Result(
         notAfterMs = decoder.readUvarint();
         require(notAfterMs < Long.MAX_VALUE, "not_after_ms is 2^63-1");
       }
-      if (hasMembersVersion) {
+      if ((options & MEMBERS_VERSION_BIT) != 0) {
         membersVersion = decoder.readInt();
         require(membersVersion > 0, "members_version is 0");
+      }
+      if ((options & SECRETS_BIT) != 0) {
+        secrets = Secrets.decode(decoder, proposal, keys);
+      }
+      if ((options & OVERRIDABLE_BIT) != 0) {
+        overridable = decoder.readIds();
+        require(
+            !overridable.isEmpty() && trailer < 4 && (options & SECRETS_BIT) == 0,
+            "overridable_organizations is empty, or is in a record or a result with secrets");
       }
       if (trailer >= 4) {
         kind = trailer < 8 ? Kind.REJECTION : Kind.REFERENCE_CANCELLATION;
@@ -108,6 +127,7 @@ public record Result(
         require(isConditional || (keys.isEmpty() && ranges.isEmpty()), "a record has conditions");
         require(
             events.count == 0
+                && secrets.payments().isEmpty()
                 && keys.stream().allMatch(key -> key.change == null || key.change instanceof Add),
             "a record has effects");
         require(
@@ -122,6 +142,7 @@ public record Result(
             contractVersion,
             identityVersion,
             required,
+            overridable,
             keys,
             ranges,
             events,
@@ -129,13 +150,18 @@ public record Result(
             kind,
             notBeforeMs,
             notAfterMs,
-            membersVersion);
+            membersVersion,
+            secrets);
     for (int i = 1; i < result.keys.size(); i++) {
       require(
           Arrays.compareUnsigned(result.keys.get(i - 1).key, result.keys.get(i).key) < 0,
           "keys are not strictly ascending");
     }
     return result;
+  }
+
+  public boolean listsOrganization(int id) {
+    return requiredOrganizations.contains(id) || overridableOrganizations.contains(id);
   }
 
   private static Events readEvents(Decoder decoder) {
