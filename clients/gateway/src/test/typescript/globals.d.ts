@@ -20,6 +20,7 @@ interface FieldSchema {
   format?: string;
   enum?: string[];
   "x-member"?: string;
+  "x-secret"?: boolean;
 }
 interface OpenApiOperation {
   summary: string;

@@ -1,7 +1,7 @@
 import { fetchJson } from "./api.js";
 import { describeChanges } from "./changes.js";
 import { createElement, createLink } from "./dom.js";
-import { formatLabel, formatNumber, formatTime, truncateText } from "./format.js";
+import { CONFIDENTIAL, formatLabel, formatNumber, formatTime, truncateText } from "./format.js";
 import {
   createBadge,
   createCard,
@@ -153,6 +153,16 @@ async function fetchTransaction({ parameters: { id, key, height, index }, signal
   return fetchJson(`/v1/transactions/${encodeURIComponent(found.transaction_id)}`, {}, signal);
 }
 
+/** @param {Schemas["TransactionContent"]} content @returns {[string, string][]} */
+function describeArguments(content) {
+  return Object.entries(content.arguments).map(([name, value]) => [
+    name,
+    value !== null && content.secret_arguments?.includes(name)
+      ? `${value} (${CONFIDENTIAL})`
+      : (value ?? CONFIDENTIAL),
+  ]);
+}
+
 /** @param {PageContext} context */
 export async function renderTransaction(context) {
   const transaction = await fetchTransaction(context);
@@ -160,7 +170,8 @@ export async function renderTransaction(context) {
     throw new Error(transaction?.explanation ?? "The block has no such transaction.");
   }
   const { content, flag } = transaction;
-  const { warehouse = content.organization, serial } = content.arguments;
+  const serial = content.arguments.serial ?? undefined;
+  const warehouse = content.arguments.warehouse ?? content.organization;
   return [
     createHeader(
       formatOperation(content, flag),
@@ -183,7 +194,7 @@ export async function renderTransaction(context) {
     createElement(
       "div",
       { class: "columns" },
-      createCard("Arguments", createDetails(Object.entries(content.arguments))),
+      createCard("Arguments", createDetails(describeArguments(content))),
       createCard(
         flag === "VALID" ? "Changes" : "Changes that were not applied",
         describeChanges(content, false),

@@ -28,6 +28,8 @@ export function createField({ name, schema, isRequired, value }, session, isFilt
     {},
     createElement("span", { class: !isFilter && !isRequired && "optional" }, formatLabel(name)),
     control,
+    schema["x-secret"] &&
+      createElement("small", { class: "secret" }, "Confidential: only the parties can read it."),
     !isFilter && schema.description && createElement("small", {}, schema.description),
   );
 }

@@ -4,6 +4,8 @@ export const DECIMAL_FIELD_NAMES = new Set(
   shipped adjusted corrected closing receipted shortfall site_shortfall price balance amount limit
   principal repayment repaid outstanding`.split(/\s+/),
 );
+/** Stands for an amount that the organization may not read, which the API gives as null. */
+export const CONFIDENTIAL = "confidential";
 export const TIME_FIELD_NAMES = new Set(["expires", "maturity"]);
 
 /**
@@ -20,9 +22,9 @@ export function formatWeight(quantity, unit = "") {
   return `${formatNumber(quantity.replace(/\.000$/, ""))} ${unit}`.trim();
 }
 
-/** @param {string} amount @param {string} currency */
+/** @param {string | null} amount @param {string} currency */
 export function formatMoney(amount, currency) {
-  return `${formatNumber(amount)} ${currency}`;
+  return amount === null ? `${CONFIDENTIAL} (${currency})` : `${formatNumber(amount)} ${currency}`;
 }
 
 /** @param {string | undefined} time */
@@ -47,7 +49,9 @@ export function hasPassed(time, referenceTimeMs = Date.now()) {
 
 /** @param {Schemas["Offer"]} offer */
 export function formatOffer({ price, currency, buyer, bank, account, expires }) {
-  const terms = `${formatMoney(price, currency)} to ${buyer}, payable to account ${account} at ${bank}`;
+  const money =
+    price === null ? `a confidential price in ${currency}` : formatMoney(price, currency);
+  const terms = `${money} to ${buyer}, payable to account ${account} at ${bank}`;
   return `${terms}, ${hasPassed(expires) ? "expired" : "until"} ${formatTime(expires)}`;
 }
 

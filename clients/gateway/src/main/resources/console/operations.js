@@ -96,7 +96,9 @@ export async function renderOperations({ operations }) {
   return [
     createHeader(
       "Operations",
-      cards.length ? "Every member can read what you submit." : "This token allows no operations.",
+      cards.length
+        ? "Every member can read what you submit, except the fields marked confidential."
+        : "This token allows no operations.",
     ),
     ...cards,
   ];

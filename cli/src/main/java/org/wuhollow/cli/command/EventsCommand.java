@@ -95,9 +95,13 @@ final class EventsCommand implements Callable<Integer> {
       throw new UsageException("--count and --to-height must not be negative");
     }
     var filter = new EventFilter(contracts, functions, organizations, keyPrefixes, eventNames);
-    try (LedgerReader reader = clientOptions.openReader(identityOption);
-        EventStream stream = reader.openEvents(resolveStart(reader), filter)) {
-      printEvents(stream, TransactionDocuments.createDecoding(reader::getConfiguration));
+    try (LedgerReader reader = clientOptions.openReader(identityOption)) {
+      TransactionDocuments documents =
+          TransactionDocuments.createDecoding(reader::getConfiguration);
+      try (EventStream stream =
+          documents.configureReader(reader).openEvents(resolveStart(reader), filter)) {
+        printEvents(stream, documents);
+      }
     }
     return ExitCodes.SUCCESS;
   }

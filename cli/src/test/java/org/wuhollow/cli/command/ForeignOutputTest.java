@@ -16,6 +16,7 @@ import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.LedgerEvent;
+import org.wuhollow.client.reader.RevealedSecrets;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.gateway.api.TransactionDocuments;
@@ -125,9 +126,11 @@ final class ForeignOutputTest {
             "identity",
             "enroll",
             Map.of("memo", text),
+            List.of(),
             "",
             List.of(),
             List.of(new TransactionContent.ContractEvent("name", bytes)),
-            bytes));
+            bytes,
+            RevealedSecrets.NONE));
   }
 }

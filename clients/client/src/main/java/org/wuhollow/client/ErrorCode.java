@@ -12,6 +12,10 @@ public enum ErrorCode {
   REFERENCE_REUSED,
   /** The contract threw an unexpected exception, or exceeded its time or memory. */
   CONTRACT_FAILED,
+  /**
+   * An account that only other members can read, such as one between banks, does not cover a debit.
+   */
+  FUNDS_UNAVAILABLE,
   /** Other transactions kept changing the keys until the retry budget or the timeout ran out. */
   CONFLICT,
   /** The network or this client has more work than it can finish in time. */

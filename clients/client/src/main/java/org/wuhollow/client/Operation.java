@@ -94,9 +94,10 @@ public final class Operation {
     return listener;
   }
 
+  /** Omits the values of the arguments, which can be secret. */
   @Override
   public String toString() {
     return "%s.%s%s by %s, reference \"%s\""
-        .formatted(contract(), function(), arguments(), identity(), reference);
+        .formatted(contract(), function(), arguments().keySet(), identity(), reference);
   }
 }

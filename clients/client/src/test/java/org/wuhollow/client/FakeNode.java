@@ -2,6 +2,7 @@ package org.wuhollow.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.client.internal.runtime.EventLoop;
 
@@ -14,6 +15,7 @@ abstract class FakeNode<Q, R> {
   boolean isPaused;
 
   int requestCount;
+  Consumer<Q> requestObserver = _ -> {};
 
   final EventLoop loop;
   private final List<Session> sessions = new ArrayList<>();
@@ -78,6 +80,7 @@ abstract class FakeNode<Q, R> {
           () -> {
             if (isOpen && !isPaused) {
               requestCount++;
+              requestObserver.accept(request);
               handleRequest(request, this);
             }
           });

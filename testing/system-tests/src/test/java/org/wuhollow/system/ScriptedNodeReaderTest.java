@@ -45,6 +45,7 @@ import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.NodeHead;
 import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.ReportQuery;
+import org.wuhollow.client.reader.RevealedSecrets;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
@@ -223,10 +224,21 @@ final class ScriptedNodeReaderTest {
               GrainKeys.buildAccountKey(1, leaverId, "USD", "main"),
               TransactionContent.KeyChange.Kind.ADD,
               ByteString.EMPTY,
-              5);
+              5L);
       var content =
           new TransactionContent(
-              ID, "", "", "grain", "", Map.of(), "", List.of(deposit), List.of(), ByteString.EMPTY);
+              ID,
+              "",
+              "",
+              "grain",
+              "",
+              Map.of(),
+              List.of(),
+              "",
+              List.of(deposit),
+              List.of(),
+              ByteString.EMPTY,
+              RevealedSecrets.NONE);
       assertThat(
               TransactionDocuments.createDecoding(laterReader::getConfiguration)
                   .describeContent(content)

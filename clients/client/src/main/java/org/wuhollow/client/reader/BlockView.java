@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.wuhollow.core.block.StoredTransaction;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.StoredBlock;
@@ -14,7 +16,12 @@ import org.wuhollow.protocol.StoredBlock;
  * access, since it can then take fifty times its size.
  */
 public record BlockView(BlockSummary summary, List<TransactionView> transactions) {
-  static BlockView decode(NetworkConfiguration configuration, StoredBlock block) {
+  static BlockView decode(
+      NetworkConfiguration configuration,
+      StoredBlock block,
+      Function<List<StoredTransaction>, IntFunction<RevealedSecrets>> revealer) {
+    List<StoredTransaction> transactions = StoredTransaction.decodeAll(block);
+    IntFunction<RevealedSecrets> secrets = revealer.apply(transactions);
     BlockSummary summary = BlockSummary.decode(block);
     Map<Integer, Integer> subjectsByIndex = new HashMap<>();
     block
@@ -25,12 +32,13 @@ public record BlockView(BlockSummary summary, List<TransactionView> transactions
         summary,
         Collections.unmodifiableList(
             Lists.transform(
-                StoredTransaction.decodeAll(block),
+                transactions,
                 stored ->
                     TransactionView.decode(
                         configuration,
                         summary.height(),
                         stored,
-                        subjectsByIndex.getOrDefault(stored.index(), 0)))));
+                        subjectsByIndex.getOrDefault(stored.index(), 0),
+                        secrets.apply(stored.index())))));
   }
 }

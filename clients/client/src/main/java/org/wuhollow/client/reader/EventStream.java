@@ -1,12 +1,14 @@
 package org.wuhollow.client.reader;
 
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ErrorCode;
@@ -33,8 +35,11 @@ public final class EventStream implements AutoCloseable {
   /** The update or the file of a rotated key can arrive after the peers' first refusal. */
   private static final long KEY_ROTATION_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private static final Duration REVEAL_TIMEOUT = Duration.ofSeconds(5);
+
   private final PeerCaller caller;
   private final EventFilter filter;
+  private final SecretLocator locator;
   private EventCursor receivedCursor;
   private int pendingEventCount;
   private int peerIndex;
@@ -50,7 +55,8 @@ public final class EventStream implements AutoCloseable {
   private int denialCount;
   private long firstDenialNanos;
 
-  EventStream(PeerCaller caller, EventCursor cursor, EventFilter filter) {
+  EventStream(PeerCaller caller, EventCursor cursor, EventFilter filter, SecretLocator locator) {
+    this.locator = locator;
     this.caller = caller;
     this.filter = filter;
     receivedCursor = cursor;
@@ -155,24 +161,13 @@ public final class EventStream implements AutoCloseable {
       // The update can remove this peer, which then sends no further block.
       caller.refreshInBackground();
     }
-    int startIndex = header.height() == receivedCursor.height() ? receivedCursor.index() + 1 : 0;
-    List<Supplier<LedgerEvent>> events = new ArrayList<>();
-    for (StoredTransaction stored :
-        StoredTransaction.decodeRange(block, startIndex, block.getFlags().size())) {
-      BundleEntry.Transaction entry = stored.findValidEntry();
-      if (entry != null) {
-        // A decoded transaction can take fifty times its size.
-        Supplier<LedgerEvent> decoder =
-            () ->
-                new LedgerEvent(
-                    new EventCursor(header.height(), stored.index()),
-                    header.timeMs(),
-                    TransactionContent.decode(
-                        configuration, entry.salt(), entry.proposal(), entry.result()));
-        if (filter.equals(EventFilter.ALL) || filter.matches(decoder.get().content())) {
-          events.add(decoder);
-        }
-      }
+    List<Supplier<LedgerEvent>> events;
+    try {
+      events = listEvents(source, configuration, header, block);
+    } catch (StatusRuntimeException e) {
+      // Without its secrets, an event would show the organization's own amounts as unreadable.
+      handleEnd(peer, e.getStatus());
+      return false;
     }
     source.addEvents(events);
     pendingEventCount = events.size();
@@ -184,6 +179,48 @@ public final class EventStream implements AutoCloseable {
     failureCount = 0;
     idleStartNanos = System.nanoTime();
     return true;
+  }
+
+  /** Returns decoders, since a decoded transaction can take fifty times its size. */
+  private List<Supplier<LedgerEvent>> listEvents(
+      BlockSubscription source,
+      NetworkConfiguration configuration,
+      BlockHeader header,
+      StoredBlock block) {
+    int startIndex = header.height() == receivedCursor.height() ? receivedCursor.index() + 1 : 0;
+    List<StoredTransaction> matches =
+        StoredTransaction.decodeRange(block, startIndex, block.getFlags().size()).stream()
+            .filter(stored -> stored.findValidEntry() != null)
+            .filter(
+                stored ->
+                    filter.equals(EventFilter.ALL)
+                        || filter.matches(
+                            decodeContent(configuration, stored, RevealedSecrets.NONE)))
+            .toList();
+    IntFunction<RevealedSecrets> secrets =
+        new SecretRevealer(
+                caller.getOrganizationId(),
+                locator,
+                request ->
+                    SecretRevealer.requestValueKeys(
+                        caller.getSharedChannel(source.getPeer()), REVEAL_TIMEOUT, request))
+            .revealTransactions(configuration, matches);
+    return matches.stream()
+        .<Supplier<LedgerEvent>>map(
+            stored ->
+                () ->
+                    new LedgerEvent(
+                        new EventCursor(header.height(), stored.index()),
+                        header.timeMs(),
+                        decodeContent(configuration, stored, secrets.apply(stored.index()))))
+        .toList();
+  }
+
+  private static TransactionContent decodeContent(
+      NetworkConfiguration configuration, StoredTransaction stored, RevealedSecrets secrets) {
+    BundleEntry.Transaction entry = Objects.requireNonNull(stored.entry());
+    return TransactionContent.decode(
+        configuration, entry.salt(), entry.proposal(), entry.result(), secrets);
   }
 
   private void handleEnd(NodeDefinition peer, Status status) {

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.client.ClientIdentity;
@@ -26,6 +27,7 @@ import org.wuhollow.client.Query;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.AttestationRequest;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -54,9 +56,20 @@ public final class LedgerReader implements AutoCloseable {
   private final PeerCaller caller;
   private final ByteString genesis;
   private final Runnable onClose;
+  private final SecretLocator locator;
 
   private LedgerReader(
       LedgerClient client, PeerCaller caller, ByteString genesis, Runnable onClose) {
+    this(client, caller, genesis, onClose, SecretLocator.NONE);
+  }
+
+  private LedgerReader(
+      LedgerClient client,
+      PeerCaller caller,
+      ByteString genesis,
+      Runnable onClose,
+      SecretLocator locator) {
+    this.locator = locator;
     this.client = client;
     this.caller = caller;
     this.genesis = genesis;
@@ -120,7 +133,21 @@ public final class LedgerReader implements AutoCloseable {
    * Returns a view that reads as {@code identity} over the same connections, and needs no closing.
    */
   public LedgerReader withIdentity(ClientIdentity identity) {
-    return new LedgerReader(client, new PeerCaller(caller, identity), genesis, () -> {});
+    return new LedgerReader(client, new PeerCaller(caller, identity), genesis, () -> {}, locator);
+  }
+
+  /**
+   * Returns a view that also reveals the secrets in changed records, and needs no closing. Secret
+   * arguments, payments and messages need no locator.
+   */
+  public LedgerReader withSecretLocator(SecretLocator recordLocator) {
+    return new LedgerReader(client, caller, genesis, () -> {}, recordLocator);
+  }
+
+  /** Reveals the organization's secrets in a result, such as that of a simulation. */
+  public RevealedSecrets revealSecrets(TransactionResult result, Duration timeout) {
+    return SecretRevealer.createWithFailover(caller, locator, timeout)
+        .revealResult(caller.getConfiguration(result.membersVersion()), result);
   }
 
   /** Returns the latest configuration verified so far, which covers every block that was read. */
@@ -242,7 +269,7 @@ public final class LedgerReader implements AutoCloseable {
   public Optional<BlockView> findBlock(long height) {
     return height < 1 || (height > fetchHeight() && height > caller.fetchHighestHeight())
         ? Optional.empty()
-        : Optional.of(fetchBlock(height));
+        : Optional.of(fetchBlock(height, index -> true));
   }
 
   /**
@@ -289,7 +316,11 @@ public final class LedgerReader implements AutoCloseable {
   /** Returns the copy of the transaction that has its {@linkplain #findVerdict verdict}. */
   public Optional<TransactionView> findTransaction(Hash transactionId) {
     return findVerdict(transactionId)
-        .map(status -> fetchBlock(status.getHeight()).transactions().get(status.getIndex()));
+        .map(
+            status ->
+                fetchBlock(status.getHeight(), index -> index == status.getIndex())
+                    .transactions()
+                    .get(status.getIndex()));
   }
 
   /** Asks all orderers and peers at once, and waits up to 3 s for each. */
@@ -311,7 +342,7 @@ public final class LedgerReader implements AutoCloseable {
     } catch (LedgerException e) {
       filter.checkNames(caller.refreshConfiguration());
     }
-    return new EventStream(caller, cursor, filter);
+    return new EventStream(caller, cursor, filter, locator);
   }
 
   /** Returns a proof file that shows that the transaction is valid. See {@link ProofVerifier}. */
@@ -354,10 +385,18 @@ public final class LedgerReader implements AutoCloseable {
     onClose.run();
   }
 
-  private BlockView fetchBlock(long height) {
+  private BlockView fetchBlock(long height, IntPredicate isRevealed) {
     StoredBlock block = fetchBlocks(height, height, Function.identity()).getFirst();
     BlockHeader header = BlockHeader.decode(block.getBlock().getSignedHeader().getHeader());
-    return BlockView.decode(caller.getBlockConfiguration(header), block);
+    NetworkConfiguration configuration = caller.getBlockConfiguration(header);
+    SecretRevealer revealer = SecretRevealer.createWithFailover(caller, locator, DEFAULT_TIMEOUT);
+    return BlockView.decode(
+        configuration,
+        block,
+        transactions ->
+            revealer.revealTransactions(
+                configuration,
+                transactions.stream().filter(stored -> isRevealed.test(stored.index())).toList()));
   }
 
   /** Maps each block as it arrives, so that the range need not fit in memory. */

@@ -96,6 +96,15 @@ final class PeerCaller {
     return attachCredential(transport.getChannel(peers.get(peerIndex).getId()));
   }
 
+  /** Unlike a subscription's channel, this one has no unread blocks that fill its window. */
+  Channel getSharedChannel(NodeDefinition ownPeer) {
+    try {
+      return attachCredential(transport.getChannel(ownPeer.getId()));
+    } catch (IllegalArgumentException peerWasRemoved) {
+      throw Status.UNAVAILABLE.withDescription(peerWasRemoved.getMessage()).asRuntimeException();
+    }
+  }
+
   Channel attachCredential(Channel channel) {
     return credential == null ? channel : credential.getCredential().attachTo(channel);
   }

@@ -174,7 +174,8 @@ public final class ProofVerifier {
             configuration,
             transaction.getSalt(),
             transaction.getProposal(),
-            transaction.getResult());
+            transaction.getResult(),
+            RevealedSecrets.NONE);
     Proposal proposal = Proposal.decode(transaction.getProposal());
     boolean isIdentityCall =
         proposal.contractId() == ConfigurationDefaults.IDENTITY_CONTRACT.getId();

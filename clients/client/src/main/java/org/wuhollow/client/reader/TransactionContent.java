@@ -1,17 +1,16 @@
 package org.wuhollow.client.reader;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.transaction.Change;
-import org.wuhollow.core.transaction.Delta;
-import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
-import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
@@ -19,7 +18,10 @@ import org.wuhollow.protocol.FunctionDefinition;
 /**
  * What a transaction asked for, and what it changed or, if it is invalid, would have changed.
  *
+ * @param arguments the value of a secret one is null unless the reader's organization may read it
+ * @param secretArguments the names of the arguments that are encrypted
  * @param reference empty if it has none
+ * @param secrets decrypts the values in the changed records that a {@link SecretLocator} found
  */
 public record TransactionContent(
     Hash id,
@@ -27,18 +29,21 @@ public record TransactionContent(
     String identity,
     String contract,
     String function,
-    Map<String, String> arguments,
+    Map<String, @Nullable String> arguments,
+    List<String> secretArguments,
     String reference,
     List<KeyChange> changes,
     List<ContractEvent> events,
-    ByteString returnValue) {
+    ByteString returnValue,
+    RevealedSecrets secrets) {
   /**
    * The change of one of the contract's keys.
    *
    * @param value empty unless the kind is {@code WRITE}
-   * @param amount the sum of the deltas if the kind is {@code ADD}, and otherwise 0
+   * @param amount the sum of the deltas and payments if the kind is {@code ADD}, and otherwise 0.
+   *     It is null for payments that the reader's organization may not read.
    */
-  public record KeyChange(String key, Kind kind, ByteString value, long amount) {
+  public record KeyChange(String key, Kind kind, ByteString value, @Nullable Long amount) {
     /** How the key changed. */
     public enum Kind {
       WRITE,
@@ -55,7 +60,8 @@ public record TransactionContent(
       NetworkConfiguration configuration,
       ByteString salt,
       ByteString proposalBytes,
-      ByteString resultBytes) {
+      ByteString resultBytes,
+      RevealedSecrets secrets) {
     Proposal proposal = Proposal.decode(proposalBytes);
     ContractDefinition contract = configuration.findContract(proposal.contractId());
     FunctionDefinition function =
@@ -64,6 +70,12 @@ public record TransactionContent(
             : FunctionDefinition.newBuilder().setName("#" + proposal.functionId()).build();
     TransactionResult result =
         resultBytes.isEmpty() ? null : TransactionResult.decode(proposal, resultBytes);
+    Map<String, @Nullable String> secretArguments =
+        revealArguments(
+            proposal, function, result == null ? ResultSecrets.NONE : result.secrets(), secrets);
+    Map<String, @Nullable String> arguments =
+        new LinkedHashMap<>(proposal.getNamedArguments(function));
+    arguments.putAll(secretArguments);
     return new TransactionContent(
         Proposal.computeTransactionId(
             configuration.getNetworkId(), Proposal.computeNonce(salt), proposalBytes),
@@ -71,39 +83,50 @@ public record TransactionContent(
         proposal.identity(),
         contract == null ? "#" + proposal.contractId() : contract.getName(),
         proposal.isReferenceCall() ? "cancel_reference" : function.getName(),
-        proposal.getNamedArguments(function),
+        arguments,
+        List.copyOf(secretArguments.keySet()),
         proposal.reference().toStringUtf8(),
         // The deltas of a rejection are its conditions.
-        result == null || result.kind() != ResultKind.EXECUTION ? List.of() : listChanges(result),
+        result == null || result.kind() != ResultKind.EXECUTION
+            ? List.of()
+            : listChanges(result, secrets),
         result == null
             ? List.of()
             : result.events().stream()
                 .map(event -> new ContractEvent(event.name().toStringUtf8(), event.payload()))
                 .toList(),
-        result == null ? ByteString.EMPTY : result.returnValue());
+        result == null ? ByteString.EMPTY : result.returnValue(),
+        secrets);
   }
 
-  /** Returns the changes of a result, such as that of a simulation. */
+  /** Returns the changes of a result, such as that of a simulation, without its secret amounts. */
   public static List<KeyChange> listChanges(TransactionResult result) {
-    List<KeyChange> changes = new ArrayList<>();
-    for (KeyEntry entry : result.keys()) {
-      Change change = entry.change();
-      if (change != null) {
-        String key = StateKeys.getContractKey(entry.stateKey()).toStringUtf8();
-        changes.add(
-            switch (change) {
-              case Change.Write write -> new KeyChange(key, KeyChange.Kind.WRITE, write.value(), 0);
-              case Change.Delete unused ->
-                  new KeyChange(key, KeyChange.Kind.DELETE, ByteString.EMPTY, 0);
-              case Change.Add add ->
-                  new KeyChange(
-                      key,
-                      KeyChange.Kind.ADD,
-                      ByteString.EMPTY,
-                      add.deltas().stream().mapToLong(Delta::amount).sum());
-            });
+    return listChanges(result, RevealedSecrets.NONE);
+  }
+
+  /** {@code secrets} come from {@link LedgerReader#revealSecrets}. */
+  public static List<KeyChange> listChanges(TransactionResult result, RevealedSecrets secrets) {
+    return KeyChanges.listChanges(result, secrets);
+  }
+
+  private static Map<String, @Nullable String> revealArguments(
+      Proposal proposal,
+      FunctionDefinition function,
+      ResultSecrets values,
+      RevealedSecrets secrets) {
+    Map<String, @Nullable String> arguments = new LinkedHashMap<>();
+    for (int index = 0;
+        index < Math.min(proposal.arguments().size(), function.getParameterNamesCount());
+        index++) {
+      if (proposal.arguments().get(index).filter(SecretValue::isSecretArgument).isPresent()) {
+        arguments.put(
+            function.getParameterNames(index),
+            values
+                .findArgument(index)
+                .flatMap(value -> secrets.findText(value.encode()))
+                .orElse(null));
       }
     }
-    return changes;
+    return arguments;
   }
 }

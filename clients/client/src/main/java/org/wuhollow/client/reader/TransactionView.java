@@ -23,7 +23,11 @@ public record TransactionView(
     String explanation,
     Optional<TransactionContent> content) {
   static TransactionView decode(
-      NetworkConfiguration configuration, long height, StoredTransaction stored, int flagSubject) {
+      NetworkConfiguration configuration,
+      long height,
+      StoredTransaction stored,
+      int flagSubject,
+      RevealedSecrets secrets) {
     BundleEntry.Transaction entry = stored.entry();
     TransactionContent content;
     TransactionResult result;
@@ -32,7 +36,7 @@ public record TransactionView(
           entry == null
               ? null
               : TransactionContent.decode(
-                  configuration, entry.salt(), entry.proposal(), entry.result());
+                  configuration, entry.salt(), entry.proposal(), entry.result(), secrets);
       result =
           entry == null || entry.isCancellation()
               ? null
@@ -41,11 +45,15 @@ public record TransactionView(
       content = null;
       result = null;
     }
+    Optional<String> message =
+        result != null && stored.flag() == ValidityFlag.REJECTED
+            ? secrets.findText(result.returnValue())
+            : Optional.empty();
     return new TransactionView(
         height,
         stored.index(),
         stored.flag(),
-        FlagDescriber.describe(stored.flag(), flagSubject, result, configuration),
+        message.orElse(FlagDescriber.describe(stored.flag(), flagSubject, result, configuration)),
         Optional.ofNullable(content));
   }
 }

@@ -73,9 +73,7 @@ class BlockViewTest {
       ValidityFlag.MALFORMED_VALUE
     };
 
-    BlockView decoded =
-        BlockView.decode(
-            TestConfigurations.GENESIS, createBlock(flags, List.of(malformedBundle, bundle)));
+    BlockView decoded = decodeBlock(createBlock(flags, List.of(malformedBundle, bundle)));
 
     assertThat(decoded.summary().transactionCount()).isEqualTo(5);
     assertThat(decoded.summary().invalidCount()).isEqualTo(5);
@@ -113,7 +111,8 @@ class BlockViewTest {
                     TestConfigurations.GENESIS,
                     ByteString.copyFrom(new byte[Proposal.SALT_BYTES]),
                     proposal,
-                    result)
+                    result,
+                    RevealedSecrets.NONE)
                 .changes())
         .isEmpty();
   }
@@ -134,21 +133,19 @@ class BlockViewTest {
     byte[] flags = new byte[transactionCount];
     Arrays.fill(flags, (byte) ValidityFlag.VALID_VALUE);
     StoredBlock block = createBlock(flags, List.of(bundle));
-    assertThat(
-            BlockView.decode(TestConfigurations.GENESIS, block)
-                .transactions()
-                .getLast()
-                .content()
-                .orElseThrow()
-                .events())
+    assertThat(decodeBlock(block).transactions().getLast().content().orElseThrow().events())
         .hasSameSizeAs(events);
 
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    BlockView decoded = BlockView.decode(TestConfigurations.GENESIS, block);
+    BlockView decoded = decodeBlock(block);
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
         .isLessThan(4L * bundle.size());
     assertThat(decoded.summary().transactionCount()).isEqualTo(transactionCount);
+  }
+
+  private static BlockView decodeBlock(StoredBlock block) {
+    return BlockView.decode(TestConfigurations.GENESIS, block, _ -> _ -> RevealedSecrets.NONE);
   }
 
   private static StoredBlock createBlock(byte[] flags, List<ByteString> bundles) {

@@ -53,7 +53,8 @@ public final class ApiRoutes {
     InstantSource clock = InstantSource.system();
     this.organization = organization;
     this.client = client;
-    this.reader = reader;
+    this.reader =
+        TransactionDocuments.createDecoding(client::getConfiguration).configureReader(reader);
     this.health = health;
     this.metrics = metrics;
     authenticator =
@@ -66,7 +67,15 @@ public final class ApiRoutes {
   }
 
   public Router createRouter(MemoryBudget requestMemory) throws IOException {
-    new ContractCalls(client, authenticator, metrics).addRoutes(tokenRouter, requestMemory);
+    new ContractCalls(
+            client,
+            (operation, result) ->
+                reader
+                    .withIdentity(operation.identity())
+                    .revealSecrets(result, operation.timeout()),
+            authenticator,
+            metrics)
+        .addRoutes(tokenRouter, requestMemory);
     addReadRoutes();
     addGovernanceRoutes();
     addPublicRoutes();

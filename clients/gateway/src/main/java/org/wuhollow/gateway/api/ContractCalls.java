@@ -1,5 +1,6 @@
 package org.wuhollow.gateway.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,9 @@ import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
+import org.wuhollow.client.Simulation;
+import org.wuhollow.client.reader.RevealedSecrets;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.Endpoint;
@@ -39,15 +43,26 @@ final class ContractCalls {
     }
   }
 
+  /** Blocks until a peer has revealed the secrets of an operation's simulated result. */
+  interface PreviewRevealer {
+    RevealedSecrets revealSecrets(Operation operation, TransactionResult result);
+  }
+
   private final LedgerClient client;
+  private final PreviewRevealer revealer;
   private final Authenticator authenticator;
   private final ResultEncoder resultEncoder = new ResultEncoder();
   private final TransactionDocuments documents;
   private final GatewayMetrics metrics;
 
-  ContractCalls(LedgerClient client, Authenticator authenticator, GatewayMetrics metrics) {
+  ContractCalls(
+      LedgerClient client,
+      PreviewRevealer revealer,
+      Authenticator authenticator,
+      GatewayMetrics metrics) {
     this.authenticator = authenticator;
     this.client = client;
+    this.revealer = revealer;
     this.documents = TransactionDocuments.createDecoding(client::getConfiguration);
     this.metrics = metrics;
   }
@@ -146,13 +161,24 @@ final class ContractCalls {
   private void previewTransaction(Call call, Consumer<Response> consumer) {
     Operation operation = call.toOperation();
     respondWhenDone(
-        checkTokenAfter(client.simulate(operation), call.caller()),
-        simulation ->
-            Response.ofJson(
-                documents
-                    .describePreview(call.contract(), simulation)
-                    .put("digest", PreviewCondition.computeDigest(operation, simulation.result()))),
+        checkTokenAfter(
+            client
+                .simulate(operation)
+                .thenApplyAsync(
+                    simulation -> describePreview(operation, simulation),
+                    Thread::startVirtualThread),
+            call.caller()),
+        Response::ofJson,
         consumer);
+  }
+
+  private ObjectNode describePreview(Operation operation, Simulation simulation) {
+    return documents
+        .describePreview(
+            operation.contract(),
+            simulation,
+            revealer.revealSecrets(operation, simulation.result()))
+        .put("digest", PreviewCondition.computeDigest(operation, simulation.result()));
   }
 
   /** A read can wait for a Min-Height above a revocation. A rejection discloses state too. */

@@ -48,6 +48,9 @@ final class ContractOperations {
     function
         .getParameterNamesList()
         .forEach(name -> properties.set(name, createParameterSchema(name, annotation)));
+    for (int index : function.getSecretParametersList()) {
+      properties.withObjectProperty(function.getParameterNames(index)).put("x-secret", true);
+    }
     function.getParameterNamesList().stream()
         .filter(name -> isRequired(name, annotation))
         .forEach(body.putArray("required")::add);

@@ -13,9 +13,11 @@ import java.util.ServiceLoader;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Response;
 import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.FunctionDefinition;
 
 /** The fixed operations of {@code openapi.yaml}, plus one for each function of each contract. */
 final class OpenApiDocument {
@@ -26,10 +28,25 @@ final class OpenApiDocument {
 
   synchronized Response getResponse(NetworkConfiguration configuration) {
     if (configuration.getNumber() != configurationNumber) {
-      response = Response.ofJson(buildDocument(configuration.getContracts()));
+      response =
+          Response.ofJson(
+              buildDocument(
+                  configuration.getContracts().stream()
+                      .map(contract -> omitIgnoredSecrets(contract, configuration))
+                      .toList()));
       configurationNumber = configuration.getNumber();
     }
     return response;
+  }
+
+  /** Under rules without secrets, the document must not promise that an argument is encrypted. */
+  private static ContractDefinition omitIgnoredSecrets(
+      ContractDefinition contract, NetworkConfiguration configuration) {
+    ContractDefinition.Builder builder = contract.toBuilder();
+    if (!configuration.hasFeature(RulesFeature.SECRETS)) {
+      builder.getFunctionsBuilderList().forEach(FunctionDefinition.Builder::clearSecretParameters);
+    }
+    return builder.build();
   }
 
   static ObjectNode buildDocument(List<ContractDefinition> contracts) {

@@ -1,14 +1,20 @@
 package org.wuhollow.gateway.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.Operation;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Payment;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.TimeBounds;
@@ -23,6 +29,9 @@ import org.wuhollow.gateway.http.Problem;
  * <p>A digest has one half for the effects, and one for the call and the state that it read. Either
  * may match, since effects also differ by what a contract derives from the transaction's ID and
  * timestamp.
+ *
+ * <p>Neither half depends on a ciphertext, which differs in each attempt, or on a debit key, which
+ * each payment from the account changes. Equal arguments and reads give equal secret amounts.
  */
 final class PreviewCondition implements AttemptListener {
   private static final int HALF_LENGTH = 32;
@@ -44,7 +53,7 @@ final class PreviewCondition implements AttemptListener {
   }
 
   static String computeDigest(Operation operation, TransactionResult result) {
-    return hashEffects(result) + hashReads(operation, result);
+    return hashEffects(operation, result) + hashReads(operation, result);
   }
 
   @Override
@@ -56,7 +65,7 @@ final class PreviewCondition implements AttemptListener {
   public boolean acceptsResult(TransactionResult result) {
     isViolated =
         result.kind() == ResultKind.EXECUTION
-            && !digest.startsWith(hashEffects(result))
+            && !digest.startsWith(hashEffects(operation, result))
             && !digest.endsWith(hashReads(operation, result));
     return !isViolated;
   }
@@ -65,11 +74,16 @@ final class PreviewCondition implements AttemptListener {
     return isViolated;
   }
 
-  private static String hashEffects(TransactionResult result) {
+  private static String hashEffects(Operation operation, TransactionResult result) {
     List<KeyEntry> changes =
         result.keys().stream()
             .filter(entry -> entry.change() != null)
-            .map(entry -> new KeyEntry(entry.stateKey(), KeyEntry.NOT_READ, entry.change()))
+            .map(
+                entry ->
+                    new KeyEntry(
+                        entry.stateKey(),
+                        KeyEntry.NOT_READ,
+                        maskArguments(entry.change(), result.secrets())))
             .toList();
     return hashResult(
         new TransactionResult(
@@ -79,22 +93,73 @@ final class PreviewCondition implements AttemptListener {
             changes,
             List.of(),
             result.events(),
-            result.returnValue(),
+            result.secrets().isEmpty() ? result.returnValue() : encodeSecrets(operation, result),
             result.kind(),
             TimeBounds.UNBOUNDED,
             result.membersVersion(),
             ResultSecrets.NONE));
   }
 
-  /** Omits absent keys, which can derive from the ID. One that appears later adds a read. */
-  private static String hashReads(Operation operation, TransactionResult result) {
+  /** Replaces the ciphertext of each secret argument in a record by its index and readers. */
+  private static @Nullable Change maskArguments(@Nullable Change change, ResultSecrets secrets) {
+    if (!(change instanceof Change.Write write) || secrets.isEmpty()) {
+      return change;
+    }
+    String record = write.value().toString(ISO_8859_1);
+    for (ResultSecrets.Value value : secrets.values()) {
+      record = record.replace(value.secret().encode().toString(ISO_8859_1), identifyValue(value));
+    }
+    return new Change.Write(ByteString.copyFrom(record, ISO_8859_1), write.guards());
+  }
+
+  /**
+   * A stored value keeps its commitment. A computed one does not, and so leaves only the reads to
+   * match.
+   */
+  private static String identifyValue(ResultSecrets.Value value) {
+    return value.argumentIndex() == ResultSecrets.Value.NO_ARGUMENT
+        ? value.secret().commitment().toHex()
+        : "argument " + value.argumentIndex() + " for " + value.secret().header().listReaderIds();
+  }
+
+  /** Returns the plain arguments, the payments and the return value. */
+  private static ByteString encodeSecrets(Operation operation, TransactionResult result) {
+    var writer =
+        new ByteWriter().writeBytes(encodeCall(operation)).writeBytes(result.returnValue());
+    for (Payment payment : result.secrets().payments()) {
+      String amount =
+          payment.isPublic()
+              ? Long.toString(payment.publicUnits())
+              : identifyValue(result.secrets().values().get(payment.valueIndex()));
+      for (Payment.Leg leg : payment.legs()) {
+        writer
+            .writeBytes(ByteString.copyFromUtf8(amount))
+            .writeBytes(result.keys().get(leg.keyIndex()).stateKey());
+      }
+    }
+    return writer.toByteString();
+  }
+
+  private static ByteString encodeCall(Operation operation) {
     ObjectNode call =
         Json.createObject()
             .put("contract", operation.contract())
             .put("function", operation.function());
     new TreeMap<>(operation.arguments()).forEach(call.putObject("arguments")::put);
+    return ByteString.copyFromUtf8(call.toString());
+  }
+
+  /** Omits absent keys, which can derive from the ID. One that appears later adds a read. */
+  private static String hashReads(Operation operation, TransactionResult result) {
+    List<KeyEntry> debitKeys =
+        result.secrets().payments().stream()
+            .flatMap(payment -> payment.legs().stream())
+            .filter(Payment.Leg::isDebit)
+            .map(leg -> result.keys().get(leg.keyIndex()))
+            .toList();
     List<KeyEntry> reads =
         result.keys().stream()
+            .filter(entry -> !debitKeys.contains(entry))
             .filter(
                 entry ->
                     entry.readBounds() != null
@@ -111,7 +176,7 @@ final class PreviewCondition implements AttemptListener {
             reads,
             result.ranges(),
             List.of(),
-            ByteString.copyFromUtf8(call.toString()),
+            encodeCall(operation),
             result.kind(),
             TimeBounds.UNBOUNDED,
             result.membersVersion(),

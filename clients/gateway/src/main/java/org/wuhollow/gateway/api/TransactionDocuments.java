@@ -1,16 +1,23 @@
 package org.wuhollow.gateway.api;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.Simulation;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.RevealedSecrets;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.RecordFormatter;
@@ -57,6 +64,24 @@ public final class TransactionDocuments {
         });
   }
 
+  /** Returns a view of {@code reader} that reveals the secrets of the records that this decodes. */
+  public LedgerReader configureReader(LedgerReader reader) {
+    return reader.withSecretLocator(this::listSecrets);
+  }
+
+  private List<ByteString> listSecrets(String contract, String key, ByteString value) {
+    List<ByteString> secrets = new ArrayList<>();
+    var _ =
+        formatterLookup
+            .apply(contract)
+            .formatValue(
+                key,
+                value.toByteArray(),
+                names,
+                new RecordSecretReader(RevealedSecrets.NONE, secrets::add));
+    return secrets;
+  }
+
   public ObjectNode describeContent(TransactionContent content) {
     ObjectNode json =
         Json.createObject()
@@ -66,10 +91,13 @@ public final class TransactionDocuments {
             .put("contract", content.contract())
             .put("function", content.function());
     content.arguments().forEach(json.putObject("arguments")::put);
+    if (!content.secretArguments().isEmpty()) {
+      content.secretArguments().forEach(json.putArray("secret_arguments")::add);
+    }
     if (!content.reference().isEmpty()) {
       json.put("reference", content.reference());
     }
-    putChanges(json, content.contract(), content.changes());
+    putChanges(json, content.contract(), content.changes(), content.secrets());
     // A tree of all events could take a hundred times the size of the transaction.
     json.putPOJO(
         "events",
@@ -80,14 +108,18 @@ public final class TransactionDocuments {
     return Json.putResult(json, content.returnValue());
   }
 
-  ObjectNode describePreview(String contract, Simulation simulation) {
+  ObjectNode describePreview(String contract, Simulation simulation, RevealedSecrets secrets) {
     ObjectNode json = Json.createObject().put("height", Long.toString(simulation.height()));
-    putChanges(json, contract, TransactionContent.listChanges(simulation.result()));
+    putChanges(
+        json, contract, TransactionContent.listChanges(simulation.result(), secrets), secrets);
     return Json.putResult(json, simulation.result().returnValue());
   }
 
   private void putChanges(
-      ObjectNode json, String contract, List<TransactionContent.KeyChange> changes) {
+      ObjectNode json,
+      String contract,
+      List<TransactionContent.KeyChange> changes,
+      RevealedSecrets secrets) {
     RecordFormatter formatter = formatterLookup.apply(contract);
     ArrayNode items = json.putArray("changes");
     for (TransactionContent.KeyChange change : changes) {
@@ -101,15 +133,32 @@ public final class TransactionDocuments {
         case WRITE -> {
           byte[] value = change.value().toByteArray();
           formatter
-              .formatValue(change.key(), value, names)
+              .formatValue(change.key(), value, names, new RecordSecretReader(secrets, _ -> {}))
               .ifPresentOrElse(valueSetter, () -> item.put("value_base64", value));
         }
         case ADD -> {
-          item.put("amount", Long.toString(change.amount()));
-          formatter.formatDelta(change.key(), change.amount(), names).ifPresent(valueSetter);
+          Long amount = change.amount();
+          item.put("amount", amount == null ? null : amount.toString());
+          formatDelta(formatter, change.key(), amount).ifPresent(valueSetter);
         }
         case DELETE -> {}
       }
+    }
+  }
+
+  /** An unreadable payment still names its account. */
+  private Optional<String> formatDelta(
+      RecordFormatter formatter, String key, @Nullable Long amount) {
+    return amount != null
+        ? formatter.formatDelta(key, amount, names)
+        : formatter.formatDelta(key, 0, names).map(TransactionDocuments::clearDelta);
+  }
+
+  private static String clearDelta(String value) {
+    try {
+      return Json.MAPPER.readValue(value, ObjectNode.class).putNull("delta").toString();
+    } catch (JsonProcessingException e) {
+      throw new IllegalStateException("formatDelta returned no JSON object", e);
     }
   }
 }

@@ -27,6 +27,7 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
+import org.wuhollow.client.reader.RevealedSecrets;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Authenticator;
@@ -82,7 +83,7 @@ public final class WarmUp {
     Authenticator authenticator = new Authenticator(store, _ -> identity, InstantSource.system());
     ServerLimits limits = ServerLimits.createDefaults();
     Router router = new Router();
-    new ContractCalls(createStubClient(), authenticator, metrics)
+    new ContractCalls(createStubClient(), (_, _) -> RevealedSecrets.NONE, authenticator, metrics)
         .addRoutes(new TokenRouter(router, authenticator), limits.requestMemory());
     try (HttpServer server =
         new HttpServer(

@@ -298,7 +298,7 @@ components:
           type: string
           enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict,
             effects_changed, too_large, unsupported_media_type, rejected, cancelled, idempotency_key_reused,
-            internal_error, not_implemented, contract_failed, overloaded, unavailable, unresolved]
+            internal_error, not_implemented, contract_failed, funds_unavailable, overloaded, unavailable, unresolved]
         detail: {type: string}
         idempotency_key: {type: string}
         settled: {type: boolean, description: "For a transaction: whether this is its key's final outcome."}
@@ -535,7 +535,9 @@ components:
           additionalProperties: true
           description: The decoded record. For add, it names the record and has the delta in the units of arguments.
         value_base64: {type: string, description: "The record, if its contract does not decode it."}
-        amount: {type: string, description: "For add, the stored integer's change, such as cents."}
+        amount:
+          type: [string, "null"]
+          description: For add, the change in the smallest unit, such as cents. Null for a payment that your organization may not read.
     Preview:
       allOf:
         - $ref: "#/components/schemas/QueryAnswer"
@@ -555,7 +557,11 @@ components:
             identity: {type: string}
             contract: {type: string}
             function: {type: string}
-            arguments: {type: object, additionalProperties: {type: string}}
+            arguments:
+              type: object
+              description: A secret argument is null unless your organization may read it.
+              additionalProperties: {type: [string, "null"]}
+            secret_arguments: {type: array, items: {type: string}, description: The names of the encrypted arguments.}
             reference: {type: string}
             changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
             events:

@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.protocol.ValidityFlag;
 
 /** Explains a validity flag in a user's terms. */
@@ -38,7 +39,7 @@ public final class FlagDescriber {
       case REJECTED ->
           result == null
               ? "the contract rejected the operation"
-              : result.returnValue().toStringUtf8();
+              : describeRejection(result.returnValue());
       case REFERENCE_CONTENDED ->
           "another transaction of the block had the same reference, and did not settle it";
       case REFERENCE_CANCELLED -> "the caller cancelled the reference";
@@ -74,6 +75,12 @@ public final class FlagDescriber {
       case KEY_UNWRITABLE -> key + " matches no guard rule of the contract, or cannot be deleted";
       case VALIDITY_FLAG_UNSPECIFIED, UNRECOGNIZED -> "the flag is unknown to this release";
     };
+  }
+
+  private static String describeRejection(ByteString message) {
+    return SecretValue.hasMarker(message)
+        ? "the contract rejected the operation; only the caller's organization can read why"
+        : message.toStringUtf8();
   }
 
   private static String describeRange(int index, @Nullable TransactionResult result) {

@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.engine;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,10 +23,12 @@ import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.submission.ContractCall;
 import org.wuhollow.client.internal.submission.Outcomes;
+import org.wuhollow.client.internal.submission.SealedCall;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.secret.Opening;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.EndorseRequest;
@@ -284,12 +287,15 @@ final class ReadService {
       }
       surveyTimeMs = topology.getHeightSurvey().getCompletedStartTimeMs();
       configurationNumber = topology.getConfiguration().getNumber();
+      SealedCall sealed = SealedCall.create(contractCall, topology.getConfiguration());
       proposal =
-          contractCall.createProposal(
-              topology.getOrganizationId(),
-              loop.getWallClockMs(),
-              topology.computeExpiryHeight(),
-              0);
+          sealed
+              .call()
+              .createProposal(
+                  topology.getOrganizationId(),
+                  loop.getWallClockMs(),
+                  topology.computeExpiryHeight(),
+                  0);
       Hash networkId = topology.getConfiguration().getNetworkId();
       Hash nonce = new Hash(0, 0, 0, 0);
       ByteString bytes = proposal.encode();
@@ -302,6 +308,7 @@ final class ReadService {
                   selectSigner(contractCall, topology.getConfiguration())
                       .signingKey()
                       .sign(SignatureDomain.PROPOSAL, networkId, id))
+              .addAllOpenings(Lists.transform(sealed.openings(), Opening::toMessage))
               .setIsSimulation(true);
       return topology
           .createRequest()
@@ -330,7 +337,8 @@ final class ReadService {
       } else if (executed.expiryHeight() <= response.getHeight()) {
         // A new client has only now learned the height.
         start();
-      } else if (needsNewSignature(outcome.getFailure(), response, configurationNumber)) {
+      } else if (response.getConfigurationNumber() > configurationNumber) {
+        // An update can have replaced the admin key, or made a parameter secret.
         follower.refresh(call::isOpen, this::start);
       } else if (needsHeightSurvey(outcome.getFailure(), call, surveyTimeMs)) {
         topology.getHeightSurvey().surveyPeers(this::start);

@@ -11,7 +11,8 @@ public final class Failures {
 
   public static ErrorCode toErrorCode(Failure failure) {
     return switch (failure.getCode()) {
-      case FUNDS_UNAVAILABLE, REJECTED -> ErrorCode.REJECTED;
+      case REJECTED -> ErrorCode.REJECTED;
+      case FUNDS_UNAVAILABLE -> ErrorCode.FUNDS_UNAVAILABLE;
       case INVALID_REQUEST -> ErrorCode.INVALID_REQUEST;
       case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;
       case CONTRACT_FAILED -> ErrorCode.CONTRACT_FAILED;

@@ -1,6 +1,7 @@
 package org.wuhollow.client.internal.submission;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.GuardRules;
@@ -12,6 +13,7 @@ import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.SignedProposal;
 
 /** One transaction of an operation, with the result that the client's own organization endorsed. */
@@ -24,6 +26,12 @@ final class Attempt {
   final TransactionResult result;
   final Hash leafHash;
 
+  /** The message of a rejection whose record has it encrypted; otherwise empty. */
+  final String rejectionMessage;
+
+  /** The encrypted values that other organizations need to compute the result. */
+  private final ByteString secrets;
+
   /**
    * While the attempt is pending: the bundle that is resubmitted for it, or for its cancellation.
    */
@@ -33,23 +41,25 @@ final class Attempt {
 
   private @Nullable SignedProposal endorsementMessage;
 
-  /** Throws {@link MalformedDataException} if {@code resultBytes} is not a result. */
-  Attempt(OpenOperation operation, SaltedProposal proposal, ByteString resultBytes) {
+  /** Throws {@link MalformedDataException} if {@code outcome} has no result. */
+  Attempt(OpenOperation operation, SaltedProposal proposal, ProposalOutcome outcome) {
     this(
         operation,
         proposal,
-        resultBytes,
-        TransactionResult.decode(proposal.content(), resultBytes));
+        outcome,
+        TransactionResult.decode(proposal.content(), outcome.getResult()));
   }
 
   private Attempt(
       OpenOperation operation,
       SaltedProposal proposal,
-      ByteString resultBytes,
+      ProposalOutcome outcome,
       TransactionResult result) {
     this.operation = operation;
     this.proposal = proposal;
-    this.resultBytes = resultBytes;
+    this.resultBytes = outcome.getResult();
+    this.secrets = outcome.getSecrets();
+    this.rejectionMessage = outcome.getRejectionMessage();
     this.result = result;
     this.leafHash = proposal.computeLeafHash(resultBytes);
   }
@@ -66,8 +76,9 @@ final class Attempt {
             .identity()
             .selectSigningKey(configuration, proposal.content().organizationId());
     SaltedProposal signed =
-        SaltedProposal.create(proposal.content(), proposal.salt(), networkId, identityKey, null);
-    return new Attempt(operation, signed, ByteString.EMPTY, result);
+        SaltedProposal.create(
+            proposal.content(), List.of(), proposal.salt(), networkId, identityKey, null);
+    return new Attempt(operation, signed, ProposalOutcome.getDefaultInstance(), result);
   }
 
   /** Returns the proposal as other organizations get it. */
@@ -80,6 +91,7 @@ final class Attempt {
               .setRecordsRejection(result.kind() == ResultKind.REJECTION)
               .setIsRejectionContended(result.kind() == ResultKind.REJECTION)
               .setExpectedLeafHash(leafHash.toByteString())
+              .setSecrets(secrets)
               .build();
     }
     return endorsementMessage;
@@ -114,7 +126,7 @@ final class Attempt {
 
   /** Counts the copies in the arguments, the messages, the bundle and its cancellation. */
   long estimateRetainedBytes() {
-    return OVERHEAD_BYTES + 4L * proposal.bytes().size() + 3L * resultBytes.size();
+    return OVERHEAD_BYTES + 4L * proposal.bytes().size() + 3L * resultBytes.size() + secrets.size();
   }
 
   boolean isPending() {

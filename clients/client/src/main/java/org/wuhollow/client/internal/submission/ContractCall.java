@@ -13,7 +13,9 @@ import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Query;
+import org.wuhollow.core.config.EncryptionRules;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
@@ -51,6 +53,29 @@ public record ContractCall(
         ByteString.EMPTY);
   }
 
+  /** Returns the ascending indexes of the present arguments that are secret. */
+  List<Integer> listSecretIndexes(NetworkConfiguration configuration) {
+    ContractDefinition contract = configuration.findContract(contractId);
+    if (contract == null || functionId >= contract.getFunctionsCount()) {
+      return List.of();
+    }
+    List<Integer> indexes = new ArrayList<>(0);
+    for (int index :
+        EncryptionRules.getSecretParameters(
+            configuration.getMessage(), contract.getFunctions(functionId))) {
+      if (index < arguments.size() && arguments.get(index).isPresent()) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
+  }
+
+  /** Omits the arguments, which can be secret. */
+  @Override
+  public String toString() {
+    return "function " + functionId + " of contract " + contractId + " by " + identity;
+  }
+
   public boolean isInstalled(NetworkConfiguration configuration) {
     ContractDefinition contract = configuration.findContract(contractId);
     return contract != null && !contract.getCodeHash().isEmpty();
@@ -78,7 +103,11 @@ public record ContractCall(
     List<List<T>> groups = new ArrayList<>();
     long byteCount = 0;
     for (T item : items) {
-      long proposalBytes = FIXED_PROPOSAL_BYTES + callGetter.apply(item).countValueBytes();
+      ContractCall call = callGetter.apply(item);
+      long proposalBytes =
+          FIXED_PROPOSAL_BYTES
+              + call.countValueBytes()
+              + (long) SecretValue.ARGUMENT_BYTES * call.listSecretIndexes(configuration).size();
       byteCount += proposalBytes;
       if (groups.isEmpty()
           || groups.getLast().size() >= limits.getMaxBundleTransactions()

@@ -5,8 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.OperationTrace.Event;
 import org.wuhollow.client.OperationTrace.Stage;
+import org.wuhollow.client.Outcome;
 import org.wuhollow.client.internal.routing.Failures;
 import org.wuhollow.client.internal.routing.Peer;
 import org.wuhollow.client.internal.routing.PeerCall;
@@ -282,7 +284,9 @@ final class EndorsementCollector {
       int position = 0;
       for (int index : indexes.stream().toArray()) {
         ProposalOutcome outcome = response.getEndorse().getOutcomes(position++);
-        if (outcome.hasFailure()) {
+        if (isShortOfFunds(index, outcome.getFailure(), response.getHeight())) {
+          reportUnavailableFunds(index, outcome.getFailure());
+        } else if (outcome.hasFailure()) {
           Attempt attempt = endorsedSet.getAttempt(index);
           RetryCause cause =
               interpretRefusal(attempt, peer, outcome.getFailure(), response.getHeight());
@@ -332,6 +336,31 @@ final class EndorsementCollector {
         if (isReplaceable(selector, index)) {
           dropAttempt(index, cause.toReroute());
         }
+      }
+    }
+
+    /**
+     * A peer below the execution's height can lack a confirmed credit. Its answer counts as a
+     * conflict, whose next attempt requires that height.
+     */
+    private boolean isShortOfFunds(int index, Failure failure, long height) {
+      return failure.getCode() == Failure.Code.FUNDS_UNAVAILABLE
+          && height >= executionHeight
+          && endorsedSet.getAttempt(index).result.requiredOrganizations().contains(organizationId);
+    }
+
+    private void reportUnavailableFunds(int index, Failure failure) {
+      if (incomplete.get(index)) {
+        incomplete.clear(index);
+        String message =
+            "organization "
+                + group.getName()
+                + " reports that an account does not cover the payment ("
+                + failure.getMessage()
+                + ")";
+        listener.finish(
+            endorsedSet.getAttempt(index).operation,
+            count -> new Outcome.Refused(ErrorCode.FUNDS_UNAVAILABLE, message, count));
       }
     }
 

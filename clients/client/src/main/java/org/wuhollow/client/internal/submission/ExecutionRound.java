@@ -3,6 +3,7 @@ package org.wuhollow.client.internal.submission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
@@ -80,7 +81,7 @@ final class ExecutionRound implements PeerCall.Listener {
       request.addProposals(
           proposals
               .get(index)
-              .createMessage()
+              .createExecutionMessage()
               .setOperationNumber(operations.get(index).getOperationNumber())
               .setRecordsRejection(true)
               .setIsRejectionContended(operations.get(index).isRejectionContended()));
@@ -143,8 +144,7 @@ final class ExecutionRound implements PeerCall.Listener {
       for (int index = 0; index < proposals.size(); index++) {
         ProposalOutcome outcome = endorse.getOutcomes(index);
         if (!outcome.hasFailure()) {
-          attempts.add(
-              new Attempt(operations.get(index), proposals.get(index), outcome.getResult()));
+          attempts.add(new Attempt(operations.get(index), proposals.get(index), outcome));
         }
       }
     } catch (MalformedDataException e) {
@@ -173,6 +173,10 @@ final class ExecutionRound implements PeerCall.Listener {
               () -> listener.regroup(operations, peerIndex));
       return;
     }
+    if (exposesSecret()) {
+      listener.regroup(operations, peerIndex);
+      return;
+    }
     // A new or idle client signs with an old height, and learns the current one here.
     if ((!isHeightCurrent && topology.hasHeightOf(configuration))
         || expiryHeight - response.getHeight()
@@ -199,6 +203,16 @@ final class ExecutionRound implements PeerCall.Listener {
       collector = new EndorsementCollector(context, configuration, results);
       collector.start(response.getHeight());
     }
+  }
+
+  /** The client can have learned of a contract's upgrade while a peer without it executed. */
+  private boolean exposesSecret() {
+    NetworkConfiguration latest = topology.getConfiguration();
+    return latest.getNumber() != configuration.getNumber()
+        && IntStream.range(0, operations.size())
+            .anyMatch(
+                index ->
+                    proposals.get(index).exposesSecret(operations.get(index).getCall(), latest));
   }
 
   private void recordResults(EndorsedSet results) {
@@ -293,7 +307,7 @@ final class ExecutionRound implements PeerCall.Listener {
           finishWithError(operation, ErrorCode.UNAUTHORIZED, message);
         }
       }
-      case INVALID_REQUEST, CONTRACT_FAILED ->
+      case INVALID_REQUEST, CONTRACT_FAILED, FUNDS_UNAVAILABLE ->
           finishWithError(operation, Failures.toErrorCode(failure), message);
       case REFERENCE_COMMITTED -> {
         if (!Failures.lacksHolderResult(failure)

@@ -264,7 +264,12 @@ public final class OperationCoordinator {
     } else if (ValidityFlags.takesReference(flag, NetworkConfiguration.RULES_VERSION)) {
       reportOutcome(
           operation,
-          Outcomes.createRejection(status, attempt.result, configuration, operation.orderedCount));
+          Outcomes.createRejection(
+              status,
+              attempt.result,
+              attempt.rejectionMessage,
+              configuration,
+              operation.orderedCount));
     } else {
       if (attempt.result.kind() == ResultKind.REJECTION
           && (flag == ValidityFlag.READ_CONFLICT || flag == ValidityFlag.RANGE_CONFLICT)) {
@@ -374,6 +379,15 @@ public final class OperationCoordinator {
       for (int index : indexes.stream().toArray()) {
         Attempt attempt = endorsedSet.getAttempt(index);
         MutableOperation operation = (MutableOperation) attempt.operation;
+        NetworkConfiguration latest = topology.getConfiguration();
+        if (latest.getNumber() != configurationNumber
+            && attempt.proposal.exposesSecret(operation.getCall(), latest)) {
+          // Validators would refuse it, but its block would still show the argument to everyone.
+          retry(
+              operation,
+              new RetryCause(RetryCause.Kind.REROUTE, "an argument has become secret", 0));
+          continue;
+        }
         if (!operation.testListener(AttemptListener::isAuthorized)) {
           String message = "the caller's authorization ended before the transaction was submitted";
           reportOutcome(

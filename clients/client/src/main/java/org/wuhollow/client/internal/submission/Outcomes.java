@@ -36,7 +36,8 @@ public final class Outcomes {
             : TransactionResult.decode(
                 Proposal.decode(failure.getHolderProposal()), failure.getHolderResult());
     if (holder.getFlag() != ValidityFlag.VALID) {
-      return createRejection(holder, result, configuration, orderedAttemptCount);
+      return createRejection(
+          holder, result, failure.getHolderRejectionMessage(), configuration, orderedAttemptCount);
     }
     return new Outcome.AlreadyCommitted(
         Hash.fromBytes(holder.getTransactionId()),
@@ -49,10 +50,14 @@ public final class Outcomes {
   static Outcome.Rejected createRejection(
       TransactionStatus status,
       @Nullable TransactionResult result,
+      String decryptedMessage,
       NetworkConfiguration configuration,
       int orderedAttemptCount) {
     return new Outcome.Rejected(
-        FlagDescriber.describe(status.getFlag(), status.getFlagSubject(), result, configuration),
+        status.getFlag() == ValidityFlag.REJECTED && !decryptedMessage.isEmpty()
+            ? decryptedMessage
+            : FlagDescriber.describe(
+                status.getFlag(), status.getFlagSubject(), result, configuration),
         status.getHeight(),
         status.getFlag() == ValidityFlag.REFERENCE_CANCELLED,
         orderedAttemptCount);

@@ -1,8 +1,5 @@
 package org.wuhollow.client.internal.submission;
 
-import com.google.protobuf.ByteString;
-import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,10 +18,6 @@ final class RoundSigner {
   private static final int MIN_DELEGATED_COUNT = 4;
   // Handing fewer signatures to a worker thread costs more than it saves the event loop.
   private static final int MIN_SIGNATURES_FOR_WORKERS = 8;
-
-  // The default generator serializes all threads on one lock.
-  private static final ThreadLocal<SecureRandom> RANDOM =
-      ThreadLocal.withInitial(RoundSigner::createRandom);
 
   /** One proposal per operation. */
   record SignedRound(List<SaltedProposal> proposals, @Nullable RoundSession session) {}
@@ -48,17 +41,20 @@ final class RoundSigner {
     long timestampMs = topology.getLoop().getWallClockMs();
     @Nullable Authorization[] authorizations = new Authorization[operations.size()];
     int delegatedCount = findDelegations(operations, timestampMs, authorizations);
-    byte[] salts = new byte[Proposal.SALT_BYTES * operations.size()];
-    RANDOM.get().nextBytes(salts);
+
     ParallelMapper.mapIndexes(
         topology.getLoop(),
         operations.size(),
         operations.size() - delegatedCount >= MIN_SIGNATURES_FOR_WORKERS,
         index -> {
           ContractCall call = operations.get(index).getCall();
+          SealedCall sealed = SealedCall.create(call, configuration);
           return SaltedProposal.create(
-              call.createProposal(organizationId, timestampMs, expiryHeight, checkedHeight),
-              ByteString.copyFrom(salts, Proposal.SALT_BYTES * index, Proposal.SALT_BYTES),
+              sealed
+                  .call()
+                  .createProposal(organizationId, timestampMs, expiryHeight, checkedHeight),
+              sealed.openings(),
+              RandomBytes.drawBytes(Proposal.SALT_BYTES),
               networkId,
               call.identity().selectSigningKey(configuration, organizationId),
               authorizations[index]);
@@ -97,13 +93,5 @@ final class RoundSigner {
       }
     }
     return ids.isEmpty() ? null : RoundSession.sign(delegations.getSessionKey(), networkId, ids);
-  }
-
-  private static SecureRandom createRandom() {
-    try {
-      return SecureRandom.getInstance("DRBG");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the JDK has no DRBG random number generator", e);
-    }
   }
 }

@@ -1,10 +1,14 @@
 package org.wuhollow.client.internal.submission;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.secret.Opening;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
@@ -13,6 +17,7 @@ import org.wuhollow.protocol.SignedProposal;
 /** An authorized proposal with the salt that keeps anyone else from submitting it. */
 record SaltedProposal(
     Proposal content,
+    List<Opening> openings,
     ByteString bytes,
     ByteString salt,
     ByteString nonce,
@@ -22,6 +27,7 @@ record SaltedProposal(
   /** Has {@code identityKey} sign the transaction ID, unless there is a {@code delegation}. */
   static SaltedProposal create(
       Proposal content,
+      List<Opening> openings,
       ByteString salt,
       Hash networkId,
       SigningKey identityKey,
@@ -33,7 +39,20 @@ record SaltedProposal(
         delegation != null
             ? delegation
             : new Authorization.Direct(identityKey.sign(SignatureDomain.PROPOSAL, networkId, id));
-    return new SaltedProposal(content, bytes, salt, nonce.toByteString(), id, authorization);
+    return new SaltedProposal(
+        content, openings, bytes, salt, nonce.toByteString(), id, authorization);
+  }
+
+  /** Returns the message with the openings, for a peer of the client's own organization only. */
+  SignedProposal.Builder createExecutionMessage() {
+    return createMessage().addAllOpenings(Lists.transform(openings, Opening::toMessage));
+  }
+
+  /**
+   * Returns whether {@code configuration} makes a parameter secret that this proposal has as text.
+   */
+  boolean exposesSecret(ContractCall call, NetworkConfiguration configuration) {
+    return call.listSecretIndexes(configuration).size() > openings.size();
   }
 
   SignedProposal.Builder createMessage() {
