@@ -13,6 +13,7 @@ import org.wuhollow.audit.check.Finding;
  * @param commitHash the commit hash at that height, in hexadecimal
  * @param flagCounts the number of transactions by flag name
  * @param peerHeights by peer name, the last block that was found equal to the re-validated one
+ * @param decryptedMembers the members whose confidential amounts and balances were checked
  */
 public record AuditReport(
     long checkpointHeight,
@@ -20,6 +21,7 @@ public record AuditReport(
     String commitHash,
     SortedMap<String, Long> flagCounts,
     SortedMap<String, Long> peerHeights,
+    List<String> decryptedMembers,
     List<Finding> failures,
     List<Finding> warnings) {
 
@@ -50,6 +52,11 @@ public record AuditReport(
             + currentCount
             + " up to block "
             + height);
+    lines.add(
+        "Confidential amounts checked: "
+            + (decryptedMembers.isEmpty()
+                ? "of no member"
+                : "of " + String.join(", ", decryptedMembers)));
     warnings.forEach(warning -> lines.add("WARNING " + warning));
     failures.forEach(failure -> lines.add("FAILURE " + failure));
     return lines.add(isPassed() ? "Audit passed." : "Audit failed.").toString();

@@ -30,6 +30,8 @@ import org.wuhollow.audit.index.ReportIndexComparison;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.log.StoredNode;
 import org.wuhollow.audit.model.ContractModel;
+import org.wuhollow.audit.secret.SecretChecker;
+import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.RunStore;
 import org.wuhollow.audit.validate.Epoch;
@@ -85,11 +87,12 @@ public final class Auditor {
             checkpointDirectory == null ? null : CheckpointLock.acquireLock(checkpointDirectory);
         var store = new RunStore(checkpointDirectory);
         var delegationStore = new RunStore(checkpointDirectory, "delegations-");
+        var balanceStore = new RunStore(checkpointDirectory, "balances-");
         var reportIndexes =
             new ReportIndexComparison(
                 auditor.model, auditor.networkId, auditor.findings, options.maxPassHeapBytes());
         ExecutorService executor = createExecutor()) {
-      return auditor.runChecks(store, delegationStore, reportIndexes, executor);
+      return auditor.runChecks(store, delegationStore, balanceStore, reportIndexes, executor);
     } catch (UncheckedIOException e) {
       IOException cause = Objects.requireNonNull(e.getCause());
       throw checkpointDirectory == null
@@ -103,6 +106,7 @@ public final class Auditor {
           LedgerSummary.formatHash(auditor.networkId),
           new TreeMap<>(),
           new TreeMap<>(),
+          List.of(),
           List.of(new Finding(null, 0L, String.valueOf(e.getMessage()))),
           List.of());
     }
@@ -123,6 +127,7 @@ public final class Auditor {
       for (PeerLedger peer : auditor.peers) {
         auditor.checkRequiredHeight(peer);
         auditor.checkInitialState(peer);
+        SecretChecker.verifyBalanceIndex(peer, auditor.findings);
       }
       List<LedgerSummary.State> states =
           LedgerSummary.summarizeStates(auditor.states, auditor.findings);
@@ -153,6 +158,7 @@ public final class Auditor {
   private AuditReport runChecks(
       RunStore store,
       RunStore delegationStore,
+      RunStore balanceStore,
       ReportIndexComparison reportIndexes,
       Executor executor)
       throws IOException {
@@ -171,15 +177,18 @@ public final class Auditor {
     compareGenesisCopies();
     checkBackups();
     Path checkpointDirectory = options.checkpointDirectory();
-    var invariants = model.createInvariants();
+    var opener = new SecretOpener(networkId, options.directory());
+    var secrets = new SecretChecker(opener, balanceStore, findings);
+    var invariants = model.createInvariants(opener);
     Checkpoint checkpoint =
         checkpointDirectory == null
             ? null
-            : new Checkpoint(checkpointDirectory, networkId, store, delegationStore, invariants);
+            : new Checkpoint(
+                checkpointDirectory, networkId, store, delegationStore, invariants, secrets);
     var references = new ReferenceComparison(findings);
     var indexes = new IndexComparison(findings);
     List<AuditObserver> observers =
-        new ArrayList<>(List.of(invariants, references, indexes, reportIndexes));
+        new ArrayList<>(List.of(secrets, invariants, references, indexes, reportIndexes));
     Map<PeerLedger, BlockSummaryCheck> blockSummaries = new LinkedHashMap<>();
     peers.forEach(peer -> blockSummaries.put(peer, new BlockSummaryCheck(peer, findings)));
     observers.addAll(blockSummaries.values());
@@ -216,6 +225,7 @@ public final class Auditor {
     for (PeerLedger peer : peers) {
       new IndexChecksums(peer, findings, span -> indexes.addSpan(span, startHeight)).checkIndexes();
       reportIndexes.addIndexes(peer);
+      secrets.addBalanceIndex(peer, startHeight);
     }
     var comparison =
         new PeerComparison(peers, remotePeers, startHeight, verifier, findings, executor);
@@ -243,6 +253,7 @@ public final class Auditor {
         LedgerSummary.formatHash(end.verdict().commitHash()),
         replay.getFlagCounts(),
         peerHeights,
+        secrets.listCheckedMembers(),
         findings.getFailures(),
         findings.getWarnings());
   }

@@ -22,7 +22,9 @@ import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.FieldWriter;
 import org.wuhollow.audit.format.RecordStream;
+import org.wuhollow.audit.format.Secrets;
 import org.wuhollow.audit.model.ContractInvariants;
+import org.wuhollow.audit.secret.SecretChecker;
 import org.wuhollow.audit.state.RunStore;
 
 /**
@@ -43,6 +45,7 @@ final class Checkpoint {
   private final RunStore store;
   private final RunStore delegationStore;
   private final ContractInvariants invariants;
+  private final SecretChecker secrets;
 
   /** The stores keep their runs in {@code directory}, whose lock the caller holds. */
   Checkpoint(
@@ -50,7 +53,9 @@ final class Checkpoint {
       ByteString networkId,
       RunStore store,
       RunStore delegationStore,
-      ContractInvariants invariants) {
+      ContractInvariants invariants,
+      SecretChecker secrets) {
+    this.secrets = secrets;
     this.delegationStore = delegationStore;
     this.store = store;
     this.invariants = invariants;
@@ -86,6 +91,9 @@ final class Checkpoint {
       } else {
         delegationStore.loadRuns(input, locator);
       }
+      if (hasSecrets(replay)) {
+        secrets.loadFrom(input, locator);
+      }
       return replay;
     } catch (BadDataException | InvalidPathException | IOException e) {
       throw describeFailure(directory, e);
@@ -117,6 +125,9 @@ final class Checkpoint {
       RecordStream.writeRecord(output, replay.getPosition().encode());
       replay.saveTo(output);
       delegationStore.saveRuns(output);
+      if (hasSecrets(replay)) {
+        secrets.saveTo(output);
+      }
       output.flush();
       try (InputStream written = Files.newInputStream(temporaryFile)) {
         computeDigest(written, channel.size()).writeTo(output);
@@ -134,6 +145,13 @@ final class Checkpoint {
     syncDirectory();
     store.deleteOtherRuns();
     delegationStore.deleteOtherRuns();
+    secrets.getStore().deleteOtherRuns();
+  }
+
+  /** Under earlier rules, the checkpoint has no such section, and release 0.3.0 can use it too. */
+  private static boolean hasSecrets(Replay replay) {
+    return replay.getPosition().epoch().getConfiguration().getRulesVersion()
+        >= Secrets.MIN_RULES_VERSION;
   }
 
   private void syncDirectory() throws IOException {

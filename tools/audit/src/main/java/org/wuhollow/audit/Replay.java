@@ -103,6 +103,9 @@ final class Replay {
   void flushChanges() throws IOException {
     state.flushChanges();
     delegations.rows().flushChanges();
+    for (AuditObserver observer : observers) {
+      observer.flushChanges();
+    }
   }
 
   /** Returns the counts since the genesis, by flag name. */
@@ -158,9 +161,7 @@ final class Replay {
 
   private ReadAhead.@Nullable Task<PreparedBlock> readTask(ChainReader chain, long maxHeapBytes)
       throws IOException {
-    if (passBlockCount++ > 0
-        && passHeapBytes + state.estimateHeapBytes() + delegations.rows().estimateHeapBytes()
-            >= maxHeapBytes) {
+    if (passBlockCount++ > 0 && estimateHeapBytes() >= maxHeapBytes) {
       return null;
     }
     ChainReader.ChainBlock block = chain.readBlock();
@@ -169,6 +170,13 @@ final class Replay {
       return null;
     }
     return new ReadAhead.Task<>(block.countPayloadBytes(), () -> prepareBlock(block));
+  }
+
+  private long estimateHeapBytes() {
+    return passHeapBytes
+        + state.estimateHeapBytes()
+        + delegations.rows().estimateHeapBytes()
+        + observers.stream().mapToLong(AuditObserver::estimateHeapBytes).sum();
   }
 
   private PreparedBlock prepareBlock(ChainReader.ChainBlock block) {

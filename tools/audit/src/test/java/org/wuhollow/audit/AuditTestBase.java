@@ -13,8 +13,16 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class AuditTestBase {
   static final String RECEIPT = " warehouse=elevator serial=1";
 
-  final TestNetwork network = new TestNetwork();
+  final TestNetwork network;
   @TempDir Path cluster;
+
+  AuditTestBase() {
+    this(new TestNetwork());
+  }
+
+  AuditTestBase(TestNetwork network) {
+    this.network = network;
+  }
 
   @BeforeEach
   void commitOpeningBlocks() {

@@ -11,13 +11,10 @@ import static org.wuhollow.audit.TestNetwork.ELEVATOR;
 import static org.wuhollow.audit.TestNetwork.SELLER;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.spi.SimulationResult;
@@ -26,16 +23,20 @@ import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.protocol.ValidityFlag;
 
-class GrainInvariantsTest extends AuditTestBase {
+/** The tests that apply to every version of the contract. */
+abstract class GrainInvariantsTest extends AuditTestBase {
   private static final String RECEIPT_KEY = GrainKeys.buildReceiptKey(ELEVATOR, 1);
   private static final String REQUEST_LOAN =
       "request_loan bank=bank receipts=elevator/1 principal=100 interest=5 account=main maturity=1000 loan=";
   private static final String OPEN_LOAN = "open_loan borrower=seller bank_account=main loan=";
-  private static final String OFFER =
-      "offer_trade buyer=buyer price=50 bank=bank account=main" + RECEIPT;
-  private static final String SETTLE =
+  static final String OFFER = "offer_trade buyer=buyer price=50 bank=bank account=main" + RECEIPT;
+  static final String SETTLE =
       "settle_trade price=50 account=main quantity=1000 site=ames commodity=corn grade=2 unit=lb"
           + RECEIPT;
+
+  GrainInvariantsTest(TestNetwork network) {
+    super(network);
+  }
 
   private Receipt getReceipt() {
     return Receipt.decode(network.state.get(CONTRACT_ID, RECEIPT_KEY.getBytes(UTF_8)).value());
@@ -45,7 +46,7 @@ class GrainInvariantsTest extends AuditTestBase {
    * Commits a falsified transaction that every organization endorses, and expects the audit to name
    * it.
    */
-  private void assertViolation(TestNetwork.Draft draft, String expectedMessage) throws IOException {
+  void assertViolation(TestNetwork.Draft draft, String expectedMessage) throws IOException {
     assertThat(network.commit(draft)).containsExactly(ValidityFlag.VALID);
     storePeer("only");
     assertThat(runAudit().failures())
@@ -55,7 +56,7 @@ class GrainInvariantsTest extends AuditTestBase {
         .contains(expectedMessage);
   }
 
-  private void commitLoans() {
+  void commitLoans() {
     network.commit(SELLER, REQUEST_LOAN + "L0");
     network.commit(SELLER, "withdraw_loan_request bank=bank loan=L0");
     network.commit(SELLER, REQUEST_LOAN + "L1");
@@ -175,34 +176,11 @@ class GrainInvariantsTest extends AuditTestBase {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {-1, 1})
-  void findsEnforcementDespiteAFundedTender(long offsetMs) throws IOException {
-    commitLoans();
-    network.commit(SELLER, "tender_repayment bank=bank loan=L2");
-    network.timestampMs = 1000 + Duration.ofDays(14).toMillis() + offsetMs;
-    TestNetwork.Draft draft = network.simulate(BANK, "enforce_loan loan=L2");
-    draft.keys.removeIf(access -> access.key()[0] == 'a');
-    network.commit(BANK, "deposit_cash owner=seller account=main amount=5");
-    assertViolation(draft, "its repayment is tendered");
-  }
-
   @Test
   void passesTwoTicketsWithOneCanonicalForm() throws IOException {
     String issue = "issue_receipt site=ames owner=buyer commodity=corn grade=2 gross=1 ticket=";
     network.commit(ELEVATOR, issue + "26.10 serial=2");
     network.commit(ELEVATOR, issue + "26.01 serial=3");
-    storePeer("only");
-    assertThat(runAudit().failures()).isEmpty();
-  }
-
-  @Test
-  void passesTheCollectionOfATender() throws IOException {
-    commitLoans();
-    network.commit(BANK, "deposit_cash owner=seller account=main amount=5");
-    network.commit(SELLER, "tender_repayment bank=bank loan=L2");
-    network.timestampMs = 1000;
-    network.commit(BANK, "collect_repayment borrower=seller loan=L2");
     storePeer("only");
     assertThat(runAudit().failures()).isEmpty();
   }
@@ -237,7 +215,7 @@ class GrainInvariantsTest extends AuditTestBase {
   void findsASettlementWithoutItsCashLeg() throws IOException {
     network.commit(SELLER, OFFER);
     TestNetwork.Draft draft = network.simulate(BUYER, SETTLE);
-    draft.keys.removeIf(access -> access.key()[0] == 'a');
+    draft.removeCashChanges();
     assertViolation(draft, "does not pay the seller");
   }
 
@@ -246,7 +224,7 @@ class GrainInvariantsTest extends AuditTestBase {
     commitPresentation();
     TestNetwork.Draft draft =
         network.simulate(BANK, "decide_credit credit=C1 decision=honor presentation=2");
-    draft.keys.removeIf(access -> access.key()[0] == 'a');
+    draft.removeCashChanges();
     assertViolation(draft, "does not pay the beneficiary");
   }
 
@@ -302,17 +280,17 @@ class GrainInvariantsTest extends AuditTestBase {
     network.commit(BANK, "approve_collateral_change borrower=seller loan=L2 amendment=1");
     network.commit(BANK, "release_pledge" + RECEIPT);
     network.commit(SELLER, "repay_loan bank=bank loan=L2 amount=40");
-    for (String name : List.of("1", "2")) {
-      network.commit(
-          BANK, "request_reversal owner=seller account=main amount=1 reason=typo reversal=" + name);
-      network.commit(
-          ELEVATOR,
-          "request_correction serial=1 new_serial=3 commodity=rye quantity=7 reason=typo correction="
-              + name);
-    }
+    String requestReversal =
+        "request_reversal owner=seller account=main amount=1 reason=typo reversal=";
+    String requestCorrection =
+        "request_correction serial=1 new_serial=3 commodity=rye quantity=7 reason=typo correction=";
+    network.commit(BANK, requestReversal + 1);
+    network.commit(BANK, requestReversal + 2);
     network.commit(BANK, "cancel_reversal bank=bank owner=seller reversal=1");
     network.commit(SELLER, "approve_reversal bank=bank reversal=2");
+    network.commit(ELEVATOR, requestCorrection + 1);
     network.commit(SELLER, "cancel_correction warehouse=elevator holder=seller correction=1");
+    network.commit(ELEVATOR, requestCorrection + 2);
     network.commit(SELLER, "approve_correction warehouse=elevator correction=2");
     for (String name : List.of("B1", "B2")) {
       network.commit(
@@ -354,6 +332,7 @@ class GrainInvariantsTest extends AuditTestBase {
     TestNetwork.Draft draft = network.simulate(BUYER, SETTLE + " bank=bank");
     network.commit(BANK, setLimit + 49);
     removeReads(draft);
+    network.secrets.storePrivateKey(cluster, BARGE);
     assertViolation(draft, "exceeds the limit of the buyer's bank");
   }
 
@@ -382,11 +361,11 @@ class GrainInvariantsTest extends AuditTestBase {
   void findsAPartialRepaymentWithoutCash() throws IOException {
     commitLoans();
     TestNetwork.Draft draft = network.simulate(SELLER, "repay_loan bank=bank loan=L2 amount=40");
-    draft.keys.removeIf(access -> access.key()[0] == 'a');
+    draft.removeCashChanges();
     assertViolation(draft, "the borrower does not pay");
   }
 
-  private static void removeReads(TestNetwork.Draft draft) {
+  static void removeReads(TestNetwork.Draft draft) {
     draft.keys.removeIf(access -> access.change() == null);
     draft.keys.replaceAll(
         access ->

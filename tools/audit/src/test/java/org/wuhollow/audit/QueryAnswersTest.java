@@ -17,6 +17,7 @@ import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.grain.QueryAnswers;
 import org.wuhollow.audit.history.HistoryChecker;
 import org.wuhollow.audit.model.CallModel;
+import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.HistoryEvent;
@@ -32,8 +33,7 @@ class QueryAnswersTest extends AuditTestBase {
             + ticket);
 
     CallModel.Answer answer =
-        new QueryAnswers(network.state, network.genesis.getConfiguration())
-            .prepareAnswer("get_receipt", List.of("1", "2"));
+        createAnswers().prepareAnswer(ELEVATOR, "get_receipt", List.of("1", "2"));
 
     assertThat(answer.formatter().get().path("memo").asText()).isEqualTo("insured");
   }
@@ -102,10 +102,18 @@ class QueryAnswersTest extends AuditTestBase {
             .withObservers(List.of(HistoryChecker.load(host, List.of(history), _ -> {}))));
   }
 
+  private QueryAnswers createAnswers() {
+    return new QueryAnswers(
+        network.state,
+        network.genesis.getConfiguration(),
+        new SecretOpener(network.secrets.networkId, cluster));
+  }
+
   private List<ObjectNode> listSizeLimitedPages(int fromSerial) {
     return QueryAnswers.listSizeLimitedPages(
-        new QueryAnswers(network.state, network.genesis.getConfiguration())
-            .prepareAnswer("list_receipts", List.of("1", Integer.toString(fromSerial), "100"))
+        createAnswers()
+            .prepareAnswer(
+                ELEVATOR, "list_receipts", List.of("1", Integer.toString(fromSerial), "100"))
             .formatter()
             .get());
   }

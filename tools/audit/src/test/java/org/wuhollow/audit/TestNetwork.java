@@ -31,8 +31,10 @@ import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.spi.Change;
+import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.SecretEvaluator;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
@@ -65,7 +67,8 @@ final class TestNetwork {
   private static final List<String> NAMES = List.of("elevator", "seller", "buyer", "bank", "barge");
   private static final List<String> ROLES =
       List.of("warehouse", "trader", "trader", "bank", "shipper,bank,warehouse");
-  private static final ContractDescriptor GRAIN = new GrainContract().getDescriptor();
+  private static final ContractDescriptor PUBLIC_GRAIN =
+      ContractVersions.selectVersion(new GrainContract(), 3).getDescriptor();
   private static final int ORDERER_ID = 6;
 
   /** A simulated transaction, whose fields a test can falsify before it is encoded. */
@@ -85,6 +88,13 @@ final class TestNetwork {
     List<SimulationResult.Event> events;
     byte[] returnValue = new byte[0];
     List<Integer> requiredIds;
+    final List<TestSecrets.Sealed> secretArguments = new ArrayList<>();
+    final List<SecretEvaluator.Payment> payments = new ArrayList<>();
+
+    void removeCashChanges() {
+      keys.removeIf(access -> new String(access.key(), UTF_8).startsWith("account"));
+      payments.clear();
+    }
 
     void writeValue(String key, byte[] value, List<Integer> guards) {
       byte[] encodedKey = key.getBytes(UTF_8);
@@ -98,6 +108,7 @@ final class TestNetwork {
 
   final List<StoredBlock> blocks = new ArrayList<>();
   final ReplayState state = ReplayState.createEmpty();
+  final TestSecrets secrets = new TestSecrets();
   final Genesis genesis;
   long timestampMs = 1;
 
@@ -105,36 +116,52 @@ final class TestNetwork {
   List<Integer> memberIds = ALL_IDS;
 
   private final List<KeyPair> keyPairs =
-      Stream.generate(TestNetwork::generateKeyPair).limit(NAMES.size()).toList();
+      Stream.generate(() -> generateKeyPair("Ed25519")).limit(NAMES.size()).toList();
+  private final boolean isConfidential;
+  private final ContractDescriptor grain;
   private final ByteString networkId;
   private final SequentialValidator validator;
   private ByteString blockHash;
   private long configurationNumber;
+  private int membersVersion;
   private long draftCount;
 
+  /** Runs version 3 of the contract, whose amounts are public, under rules version 1. */
   TestNetwork() {
     this(_ -> {});
   }
 
   /** {@code contractChange} alters the definition of the grain contract in the genesis. */
   TestNetwork(Consumer<ContractDefinition.Builder> contractChange) {
+    this(false, contractChange);
+  }
+
+  private TestNetwork(boolean isConfidential, Consumer<ContractDefinition.Builder> contractChange) {
+    this.isConfidential = isConfidential;
+    grain = isConfidential ? new GrainContract().getDescriptor() : PUBLIC_GRAIN;
     Configuration.Builder configuration = createConfiguration().toBuilder();
     contractChange.accept(configuration.getContractsBuilder(0));
     genesis = Genesis.newBuilder().setFormatVersion(1).setConfiguration(configuration).build();
     networkId = Digest.compute(Digest.NETWORK_ID, genesis.toByteString());
     blockHash = networkId;
+    secrets.networkId = networkId;
     validator = new SequentialValidator(networkId, genesis.getConfiguration(), state);
+  }
+
+  /** Runs the current contract under the current rules. */
+  static TestNetwork createConfidential() {
+    return new TestNetwork(true, _ -> {});
   }
 
   /** Simulates a function and its arguments, separated by spaces. */
   Draft simulate(int creatorId, String command) {
     List<String> words = List.of(command.split(" ", -1));
-    ContractFunction function = GRAIN.findFunction(words.getFirst()).orElseThrow();
+    ContractFunction function = grain.findFunction(words.getFirst()).orElseThrow();
     Draft draft = new Draft();
     draft.creatorId = creatorId;
     draft.clientKeyId = creatorId;
     draft.requiredIds = memberIds;
-    draft.functionId = GRAIN.functions().indexOf(function);
+    draft.functionId = grain.functions().indexOf(function);
     draft.timestampMs = timestampMs;
     draft.salt = ++draftCount;
     draft.arguments =
@@ -154,6 +181,8 @@ final class TestNetwork {
                     new org.wuhollow.contract.Organization(
                         id, NAMES.get(id - 1), Set.of(ROLES.get(id - 1).split(",", -1))))
             .toList();
+    var evaluator =
+        new SecretEvaluator(creatorId, function.parameterNames(), secrets.createCipher(draft));
     Invocation invocation =
         new Invocation(
             new Caller(organizations.get(creatorId - 1), "admin", Set.of()),
@@ -162,9 +191,17 @@ final class TestNetwork {
             ByteBuffer.allocate(Digest.BYTES).putLong(1000 * draftCount).array(),
             new OrganizationDirectory(
                 memberIds.stream().map(id -> organizations.get(id - 1)).toList()),
-            0);
-    SimulationResult result = Simulation.run(function, invocation, new PointReader(state));
+            0,
+            evaluator);
+    SimulationResult result =
+        evaluator.runSimulation(() -> Simulation.run(function, invocation, new PointReader(state)));
+    draft.payments.addAll(evaluator.listPayments());
     draft.keys = new ArrayList<>(result.keys());
+    draft.keys.removeIf(
+        access ->
+            access.change() == null
+                && access.readVersion() == SimulationResult.NOT_READ
+                && access.readBounds() == null);
     draft.events = result.events();
     draft.returnValue = result.returnValue();
     return draft;
@@ -179,6 +216,9 @@ final class TestNetwork {
     Encoder batch = new Encoder();
     batch.writeList(List.of(drafts), draft -> batch.writeBytes(encodeBundle(draft).toByteArray()));
     ByteString flags = appendBlock(0, batch.toByteString()).getFlags();
+    IntStream.range(0, drafts.length)
+        .filter(index -> flags.byteAt(index) == ValidityFlag.VALID_VALUE)
+        .forEach(index -> secrets.applyPayments(drafts[index].payments));
     return IntStream.range(0, flags.size())
         .mapToObj(index -> ValidityFlag.forNumber(flags.byteAt(index)))
         .toList();
@@ -207,6 +247,12 @@ final class TestNetwork {
     }
     appendBlock(1, signed.build().toByteString());
     configurationNumber++;
+    if (isConfidential
+        && !configuration
+            .getOrganizationsList()
+            .equals(genesis.getConfiguration().getOrganizationsList())) {
+      membersVersion = 1;
+    }
   }
 
   /** Stores {@code peerBlocks} in small segments, and returns the directory of the block log. */
@@ -285,20 +331,24 @@ final class TestNetwork {
     proposal.writeNumbers(draft.creatorId);
     proposal.writeBytes("admin".getBytes(UTF_8));
     proposal.writeNumbers(CONTRACT_ID, draft.functionId);
+    List<ByteString> arguments = new ArrayList<>();
+    draft.arguments.forEach(
+        text -> arguments.add(text == null ? null : ByteString.copyFromUtf8(text)));
+    draft.secretArguments.forEach(value -> arguments.set(value.argumentIndex(), value.argument()));
     proposal.writeList(
-        draft.arguments,
+        arguments,
         argument -> {
-          proposal.writeNumbers(argument == null ? 0 : argument.length() + 1);
-          proposal.writeRaw(ByteString.copyFromUtf8(Objects.requireNonNullElse(argument, "")));
+          proposal.writeNumbers(argument == null ? 0 : argument.size() + 1);
+          proposal.writeRaw(Objects.requireNonNullElse(argument, ByteString.EMPTY));
         });
     proposal.writeBytes(draft.reference.getBytes(UTF_8));
     proposal.writeNumbers(draft.timestampMs, 1000);
     return proposal.toByteString();
   }
 
-  private static ByteString encodeResult(Draft draft) {
+  private ByteString encodeResult(Draft draft) {
     Encoder result = new Encoder();
-    result.writeNumbers(GRAIN.version(), 0);
+    result.writeNumbers(grain.version(), 0);
     result.writeList(draft.requiredIds, id -> result.writeNumbers(id));
     result.writeList(draft.keys, access -> writeKeyEntry(access, result));
     result.writeNumbers(0);
@@ -309,10 +359,18 @@ final class TestNetwork {
           result.writeBytes(event.payload());
         });
     result.writeBytes(draft.returnValue);
+    boolean hasSecrets = !draft.secretArguments.isEmpty() || !draft.payments.isEmpty();
+    int trailer = (membersVersion > 0 ? 16 : 0) | (hasSecrets ? 32 : 0);
+    IntStream.of(trailer, membersVersion)
+        .filter(number -> number > 0)
+        .forEach(result::writeNumbers);
+    if (hasSecrets) {
+      TestSecrets.writeSecrets(draft, result);
+    }
     return result.toByteString();
   }
 
-  private static void writeKeyEntry(SimulationResult.KeyAccess access, Encoder result) {
+  private void writeKeyEntry(SimulationResult.KeyAccess access, Encoder result) {
     int operation =
         switch (access.change()) {
           case null -> 0;
@@ -320,11 +378,17 @@ final class TestNetwork {
           case Change.Delete _ -> 3;
           case Change.Add _ -> 4;
         };
+    boolean hasBounds = isConfidential && access.readBounds() != null;
+    operation |= hasBounds ? 16 : 0;
     result.writeBytes(access.key());
     result.writeNumbers(
         access.readVersion() == SimulationResult.NOT_READ
             ? new long[] {operation}
             : new long[] {operation | 8, access.readVersion()});
+    if (hasBounds) {
+      result.writeSigned(access.readBounds().minimum());
+      result.writeSigned(access.readBounds().maximum());
+    }
     if (access.change() instanceof Change.Write write) {
       if (write.guards() != null) {
         result.writeList(write.guards(), id -> result.writeNumbers(id));
@@ -342,7 +406,7 @@ final class TestNetwork {
   private Configuration createConfiguration() {
     Configuration.Builder configuration =
         Configuration.newBuilder()
-            .setRulesVersion(1)
+            .setRulesVersion(isConfidential ? 4 : 1)
             .setOrderingPlugin("raft")
             .setNextOrganizationId(6)
             .setNextNodeId(7);
@@ -365,6 +429,7 @@ final class TestNetwork {
           .setId(id)
           .setName(NAMES.get(id - 1))
           .addAllRoles(List.of(ROLES.get(id - 1).split(",", -1)))
+          .addAllEncryptionKeys(isConfidential ? List.of(secrets.getPublicKey(id)) : List.of())
           .addAdminKeys(getPublicKey(id));
       configuration
           .addPeersBuilder()
@@ -376,10 +441,10 @@ final class TestNetwork {
         configuration
             .addContractsBuilder()
             .setId(CONTRACT_ID)
-            .setName(GRAIN.name())
-            .setVersion(GRAIN.version());
+            .setName(grain.name())
+            .setVersion(grain.version());
     contract.getPolicyBuilder().setAnyOrganizations(3);
-    GRAIN
+    grain
         .guardRules()
         .forEach(
             rule ->
@@ -387,13 +452,18 @@ final class TestNetwork {
                     .addGuardRulesBuilder()
                     .setKeyType(rule.keyType())
                     .addAllOrganizationSegments(rule.organizationSegments()));
-    GRAIN
+    grain
         .functions()
         .forEach(
             function ->
                 contract
                     .addFunctionsBuilder()
                     .setName(function.name())
+                    .addAllSecretParameters(
+                        function.secretParameterNames().stream()
+                            .map(function.parameterNames()::indexOf)
+                            .sorted()
+                            .toList())
                     .addAllParameterNames(function.parameterNames()));
     return configuration.build();
   }
@@ -415,9 +485,9 @@ final class TestNetwork {
     }
   }
 
-  private static KeyPair generateKeyPair() {
+  static KeyPair generateKeyPair(String algorithm) {
     try {
-      return KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+      return KeyPairGenerator.getInstance(algorithm).generateKeyPair();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

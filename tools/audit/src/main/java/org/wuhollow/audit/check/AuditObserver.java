@@ -1,5 +1,6 @@
 package org.wuhollow.audit.check;
 
+import java.io.IOException;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.ValidatedTransaction;
@@ -29,4 +30,12 @@ public interface AuditObserver {
 
   /** Completes deferred checks, so that the observer retains no decoded transaction. */
   default void awaitChecks() {}
+
+  /** Estimates the heap that {@link #flushChanges} would free. */
+  default long estimateHeapBytes() {
+    return 0;
+  }
+
+  /** Called between two passes and before a checkpoint, to move data from the heap to files. */
+  default void flushChanges() throws IOException {}
 }

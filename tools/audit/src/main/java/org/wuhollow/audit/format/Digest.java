@@ -28,6 +28,9 @@ public final class Digest {
   public static final int DELEGATED_LEAF = 0x14;
   public static final int REQUEST = 0x15;
   public static final int REFERENCE_KEY = 0x16;
+  public static final int COMMITMENT = 0x22;
+  public static final int SECRET_BODY = 0x23;
+  public static final int ACCOUNT = 0x2f;
 
   /** Used only in the audit's own summary files. */
   public static final int AUDIT_SUMMARY = 0xff;

@@ -21,7 +21,7 @@ public record SecretValue(
     ByteString body,
     ByteString wraps)
     implements Amount {
-  public static final int MARKER = 0xff;
+  private static final int MARKER = 0xff;
   public static final int VALUE_KEY_BYTES = 16;
   private static final int BYTE_STRING = 255;
   private static final int MAX_DECIMALS = 18;
@@ -34,8 +34,17 @@ public record SecretValue(
     return argument.size() == 1 + Digest.BYTES && argument.byteAt(0) == (byte) MARKER;
   }
 
+  /** Decodes the form that records store. */
+  public static SecretValue decode(byte[] encoded) {
+    var decoder = new Decoder(encoded);
+    require(decoder.readByte() == MARKER, "a secret does not start with the byte 0xff");
+    SecretValue value = readEnvelope(ByteString.copyFrom(decoder.readRaw(Digest.BYTES)), decoder);
+    decoder.requireEnd();
+    return value;
+  }
+
   /** Reads the envelope of the value with {@code commitment}. */
-  public static SecretValue readEnvelope(ByteString commitment, Decoder decoder) {
+  static SecretValue readEnvelope(ByteString commitment, Decoder decoder) {
     int headerOffset = decoder.getOffset();
     int type = decoder.readByte();
     require(type <= MAX_DECIMALS || type == BYTE_STRING, "a secret has an unknown type");

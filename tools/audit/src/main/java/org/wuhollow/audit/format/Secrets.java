@@ -15,6 +15,7 @@ import java.util.function.Function;
  * @param requestTag replaces the request hash in the reference index, unless it is empty
  */
 public record Secrets(List<Value> values, List<Payment> payments, ByteString requestTag) {
+  public static final int MIN_RULES_VERSION = 4;
   public static final Secrets NONE = new Secrets(List.of(), List.of(), ByteString.EMPTY);
 
   private static final int REQUEST_TAG_BYTES = 8;
@@ -30,10 +31,12 @@ public record Secrets(List<Value> values, List<Payment> payments, ByteString req
   public record Leg(ByteString accountKey, boolean isDebit) {}
 
   public Optional<SecretValue> findArgument(int argumentIndex) {
-    return values.stream()
-        .filter(value -> argumentIndex >= 0 && value.argumentIndex == argumentIndex)
-        .map(Value::secret)
-        .findFirst();
+    for (Value value : values) {
+      if (argumentIndex >= 0 && value.argumentIndex == argumentIndex) {
+        return Optional.of(value.secret);
+      }
+    }
+    return Optional.empty();
   }
 
   static Secrets decode(Decoder decoder, Proposal proposal, List<Result.KeyEntry> keys) {

@@ -2,19 +2,27 @@ package org.wuhollow.audit.grain;
 
 import static org.wuhollow.audit.format.BadDataException.require;
 
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.wuhollow.audit.format.Amount;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.grain.GrainRecords.ConsentStatus;
 import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
+import org.wuhollow.audit.state.StateValue;
 
 /** A correction or a reversal applies once, as its issuer requested it, on its owner's approval. */
 final class CorrectionInvariant {
   private CorrectionInvariant() {}
 
   static void check(Effects effects) {
+    effects.titleChanges.forEach(change -> checkMark(effects, change));
+    effects.findChange("deposit").ifPresent(change -> checkDeposit(effects, change));
     findApproval(effects, "correction", "approve_correction")
         .ifPresent(change -> checkCorrection(effects, change));
+    if (effects.isFunction("request_reversal")) {
+      effects.findChange("reversal").ifPresent(change -> checkRequestedAmount(effects, change));
+    }
     findApproval(effects, "reversal", "approve_reversal")
         .ifPresent(change -> checkReversal(effects, change));
   }
@@ -34,10 +42,17 @@ final class CorrectionInvariant {
   /** Returns the request's new status. */
   private static ConsentStatus checkRequest(Effects effects, Effects.Change change) {
     ConsentStatus status = GrainRecords.decodeConsentStatus(change.after());
+    // The warehouse repeats the holder's cancellation to remove the receipt's mark.
+    boolean isRepeatable =
+        effects.isFunction("cancel_correction")
+            && !effects.titleChanges.isEmpty()
+            && status == ConsentStatus.CANCELLED;
+    ConsentStatus previous =
+        change.before() == null ? null : GrainRecords.decodeConsentStatus(change.before());
     require(
-        change.before() == null
+        previous == null
             ? status == ConsentStatus.REQUESTED
-            : GrainRecords.decodeConsentStatus(change.before()) == ConsentStatus.REQUESTED
+            : (previous == ConsentStatus.REQUESTED || (isRepeatable && previous == status))
                 && change.changesOnlyStatus(),
         "a request is changed, or is decided without being pending");
     boolean isByIssuer = effects.proposal.organizationId() == change.getOrganizationId(1);
@@ -50,6 +65,57 @@ final class CorrectionInvariant {
         },
         "the caller is not entitled to change the request");
     return status;
+  }
+
+  /** From version 4, a receipt names its requested correction, so that a buyer knows of it. */
+  private static void checkMark(Effects effects, Effects.TitleChange title) {
+    StateValue before = title.change().before();
+    if (!title.isReceipt() || before == null || effects.isFunction("approve_correction")) {
+      return;
+    }
+    String mark = GrainRecords.decodeReceipt(before).correction();
+    String expectedMark =
+        switch (effects.function.getName()) {
+          case "request_correction" -> effects.findArgument("correction").orElse("");
+          case "cancel_correction" -> "";
+          default -> mark;
+        };
+    require(
+        GrainRecords.decodeReceipt(title.change().after()).correction().equals(expectedMark),
+        "a receipt does not name its requested correction");
+    require(
+        mark.isEmpty()
+            || !effects.isFunction("settle_trade")
+            || effects.findArgument("despite_correction").orElse("").equals(mark),
+        "the buyer does not name the receipt's requested correction");
+  }
+
+  /** A deposit's record holds what reversals can still take back. */
+  private static void checkDeposit(Effects effects, Effects.Change deposit) {
+    Amount remainder = GrainRecords.decodeDepositRemainder(deposit.after()).amount();
+    Integer[] partyIds = {deposit.getOrganizationId(1), deposit.getOrganizationId(2)};
+    if (deposit.before() == null) {
+      require(
+          effects.isFunction("deposit_cash")
+              && effects.findSecretArgument("amount", partyIds).equals(Optional.of(remainder)),
+          "it records a deposit that it does not make");
+      return;
+    }
+    Effects.Change request =
+        effects
+            .findChange("reversal")
+            .filter(_ -> effects.isFunction("approve_reversal"))
+            .orElseThrow(() -> new BadDataException("it changes a deposit without a reversal"));
+    List<Long> units =
+        Stream.of(
+                GrainRecords.decodeDepositRemainder(deposit.before()).amount(),
+                GrainRecords.decodeReversal(request.after()).amount().amount(),
+                remainder)
+            .flatMap(amount -> effects.opener.findUnits(amount).stream())
+            .toList();
+    require(
+        units.size() < 3 || units.get(0) - units.get(1) == units.get(2),
+        "the deposit's remainder does not fall by the reversal");
   }
 
   private static void checkCorrection(Effects effects, Effects.Change request) {
@@ -75,12 +141,27 @@ final class CorrectionInvariant {
   }
 
   private static void checkReversal(Effects effects, Effects.Change request) {
-    GrainRecords.Money amount = GrainRecords.decodeReversalAmount(request.after());
-    var position =
-        new Effects.CashPosition(
-            request.getOrganizationId(1), request.getOrganizationId(2), amount.currency());
-    require(
-        effects.cashDeltas.equals(Map.of(position, -amount.minorUnits())),
+    GrainRecords.Reversal reversal = GrainRecords.decodeReversal(request.after());
+    int bankId = request.getOrganizationId(1);
+    int ownerId = request.getOrganizationId(2);
+    effects.requireExternalPayment(
+        bankId,
+        ownerId,
+        reversal.amount(),
+        -1,
         "the account does not fall by the requested amount");
+    effects.requireLeg(bankId, ownerId, reversal.amount().currency(), reversal.account(), -1);
+  }
+
+  private static void checkRequestedAmount(Effects effects, Effects.Change request) {
+    GrainRecords.SecretMoney stored = GrainRecords.decodeReversal(request.after()).amount();
+    CashInvariant.requireScale(stored);
+    effects
+        .findSecretArgument("amount", request.getOrganizationId(1), request.getOrganizationId(2))
+        .ifPresent(
+            argument ->
+                require(
+                    argument.equals(stored.amount()),
+                    "the request does not hold the argument amount"));
   }
 }

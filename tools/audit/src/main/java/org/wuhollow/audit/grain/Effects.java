@@ -10,10 +10,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.Amount;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.format.Result;
+import org.wuhollow.audit.format.SecretValue;
+import org.wuhollow.audit.format.Secrets;
+import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.AppliedChange;
@@ -48,12 +53,18 @@ final class Effects {
     }
   }
 
-  /** One owner's accounts in one currency at one bank. */
-  record CashPosition(int bankId, int ownerId, String currency) {}
+  /**
+   * One owner's accounts in one currency at one bank. A change counts multiples of {@code unit}, so
+   * that it needs no decryption.
+   */
+  record CashPosition(int bankId, int ownerId, String currency, Amount unit) {}
+
+  private static final Amount MINOR_UNIT = new Amount.Public(1);
 
   final Proposal proposal;
   final Result result;
   final FunctionDefinition function;
+  final SecretOpener opener;
   private final List<Organization> members;
   private final StateView stateAfter;
   private final boolean isVersionOne;
@@ -71,7 +82,9 @@ final class Effects {
       FunctionDefinition function,
       List<Organization> members,
       boolean isVersionOne,
-      StateView stateAfter) {
+      StateView stateAfter,
+      SecretOpener opener) {
+    this.opener = opener;
     this.isVersionOne = isVersionOne;
     this.members = members;
     this.stateAfter = stateAfter;
@@ -93,19 +106,25 @@ final class Effects {
     Change change = new Change(key, List.of(key.split("/", -1)), before, after);
     List<String> segments = change.segments;
     switch (change.getKeyType()) {
-      case "account" -> {
-        require(segments.size() == 5, "its key is malformed");
-        CashPosition position =
-            new CashPosition(
-                Integer.parseInt(segments.get(1)),
-                Integer.parseInt(segments.get(2)),
-                segments.get(3));
-        addDelta(cashDeltas, position, computeIntegerDelta(change));
-      }
+      case "account" -> addDelta(cashDeltas, parsePosition(segments), computeIntegerDelta(change));
       case "balance" ->
           addDelta(stockDeltas, key.substring("balance/".length()), computeIntegerDelta(change));
       case "receipt", "shipment" -> addTitleChange(change);
       default -> otherChanges.add(change);
+    }
+  }
+
+  void addPayment(Secrets.Payment payment) {
+    for (Secrets.Leg leg : payment.legs()) {
+      List<String> segments = List.of(leg.accountKey().toStringUtf8().split("/", -1));
+      require(segments.getFirst().equals("account"), "a payment has a leg that is no account");
+      CashPosition position = parsePosition(segments);
+      addCash(
+          cashDeltas,
+          position.bankId,
+          position.ownerId,
+          new GrainRecords.SecretMoney(position.currency, payment.amount()),
+          leg.isDebit() ? -1 : 1);
     }
   }
 
@@ -137,7 +156,52 @@ final class Effects {
   /** Checks that the cash changes are exactly one payment between two owners at a bank. */
   void requirePayment(
       int bankId, int payerId, int payeeId, GrainRecords.Money amount, String message) {
-    requirePayment(bankId, payerId, bankId, payeeId, amount, message);
+    requirePayment(
+        bankId,
+        payerId,
+        bankId,
+        payeeId,
+        new GrainRecords.SecretMoney(amount.currency(), new Amount.Public(amount.minorUnits())),
+        message);
+  }
+
+  /** Checks that the cash changes are exactly {@code sign} times {@code amount} for one owner. */
+  void requireExternalPayment(
+      int bankId, int ownerId, GrainRecords.SecretMoney amount, int sign, String message) {
+    Map<CashPosition, Long> expected = new HashMap<>();
+    addCash(expected, bankId, ownerId, amount, sign);
+    require(cashDeltas.equals(expected), message);
+  }
+
+  /** Checks the name of an account that a payment changes. Earlier versions made no payments. */
+  void requireLeg(int bankId, int ownerId, String currency, String account, int sign) {
+    String key = "account/" + bankId + "/" + ownerId + "/" + currency + "/" + account;
+    var leg = new Secrets.Leg(ByteString.copyFromUtf8(key), sign < 0);
+    List<Secrets.Payment> payments = result.secrets().payments();
+    if (!payments.isEmpty()
+        && payments.stream().noneMatch(payment -> payment.legs().contains(leg))) {
+      throw new BadDataException("it does not " + (sign < 0 ? "debit " : "credit ") + key);
+    }
+  }
+
+  /** Returns an encrypted argument, after checking that exactly {@code readerIds} can read it. */
+  Optional<Amount> findSecretArgument(String name, Integer... readerIds) {
+    Optional<Amount> argument =
+        result
+            .secrets()
+            .findArgument(function.getParameterNamesList().indexOf(name))
+            .map(Amount.class::cast);
+    argument.ifPresent(value -> requireReaders(value, readerIds));
+    return argument;
+  }
+
+  /** {@code readerIds} may repeat an ID. */
+  static void requireReaders(Amount amount, Integer... readerIds) {
+    require(
+        amount instanceof SecretValue value
+            && value.isAmount()
+            && value.listReaderIds().equals(Stream.of(readerIds).distinct().sorted().toList()),
+        "an amount is not encrypted for exactly its parties");
   }
 
   /**
@@ -148,23 +212,15 @@ final class Effects {
       int payerId,
       int payeeBankId,
       int payeeId,
-      GrainRecords.Money amount,
+      GrainRecords.SecretMoney amount,
       String message) {
     Map<CashPosition, Long> expected = new HashMap<>();
-    addDelta(
-        expected, new CashPosition(payerBankId, payerId, amount.currency()), -amount.minorUnits());
+    addCash(expected, payerBankId, payerId, amount, -1);
     if (payerBankId != payeeBankId) {
-      addDelta(
-          expected,
-          new CashPosition(payerBankId, payerBankId, amount.currency()),
-          amount.minorUnits());
-      addDelta(
-          expected,
-          new CashPosition(payeeBankId, payerBankId, amount.currency()),
-          -amount.minorUnits());
+      addCash(expected, payerBankId, payerBankId, amount, 1);
+      addCash(expected, payeeBankId, payerBankId, amount, -1);
     }
-    addDelta(
-        expected, new CashPosition(payeeBankId, payeeId, amount.currency()), amount.minorUnits());
+    addCash(expected, payeeBankId, payeeId, amount, 1);
     require(cashDeltas.equals(expected), message);
   }
 
@@ -192,7 +248,7 @@ final class Effects {
       if (key.startsWith("loan") || key.startsWith("credit")) {
         return true;
       }
-      accountCount += key.startsWith("account/") ? 1 : 0;
+      accountCount += key.startsWith("account") ? 1 : 0;
     }
     return accountCount > 2;
   }
@@ -205,6 +261,32 @@ final class Effects {
     return members.stream()
         .anyMatch(
             member -> member.getId() == organizationId && member.getRolesList().contains(role));
+  }
+
+  private static void addCash(
+      Map<CashPosition, Long> deltas,
+      int bankId,
+      int ownerId,
+      GrainRecords.SecretMoney money,
+      int sign) {
+    switch (money.amount()) {
+      case Amount.Public(long units) ->
+          addDelta(
+              deltas,
+              new CashPosition(bankId, ownerId, money.currency(), MINOR_UNIT),
+              sign * units);
+      case SecretValue secret ->
+          addDelta(deltas, new CashPosition(bankId, ownerId, money.currency(), secret), sign);
+    }
+  }
+
+  private static CashPosition parsePosition(List<String> segments) {
+    require(segments.size() == 5, "its key is malformed");
+    return new CashPosition(
+        Integer.parseInt(segments.get(1)),
+        Integer.parseInt(segments.get(2)),
+        segments.get(3),
+        MINOR_UNIT);
   }
 
   private void addTitleChange(Change change) {

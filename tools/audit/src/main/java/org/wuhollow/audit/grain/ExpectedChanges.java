@@ -73,6 +73,9 @@ final class ExpectedChanges {
     if (result == null || result.contractVersion() == 1 || isVersionOneCode) {
       return CHANGED_TYPES.get(function.getName());
     }
+    if (function.getName().equals("settle_trade") && !result.secrets().payments().isEmpty()) {
+      return "account-debit, account, receipt";
+    }
     if (function.getName().equals("adjust_stock")) {
       return "adjustment, balance";
     }

@@ -24,6 +24,7 @@ import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.FieldWriter;
 import org.wuhollow.audit.format.RecordStream;
 import org.wuhollow.audit.model.ContractInvariants;
+import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
@@ -49,12 +50,17 @@ final class GrainInvariants implements ContractInvariants {
 
   private final Map<Integer, String> organizationNames = new HashMap<>();
   private final CheckQueue checks = CheckQueue.createOrdered();
+  private final SecretOpener opener;
   private StateView state = NO_STATE;
   private Findings findings = new Findings();
   private @Nullable ContractDefinition contract;
   private List<Organization> members = List.of();
   private boolean isOpeningChecked;
   private boolean isVersionOne;
+
+  GrainInvariants(SecretOpener opener) {
+    this.opener = opener;
+  }
 
   @Override
   public void saveTo(DataOutputStream output) throws IOException {
@@ -128,7 +134,8 @@ final class GrainInvariants implements ContractInvariants {
             contract.getFunctions(functionId),
             members,
             isVersionOne,
-            needsState ? state : NO_STATE);
+            needsState ? state : NO_STATE,
+            opener);
     if (needsState) {
       reportViolation(validated, effects);
     } else {
@@ -211,6 +218,7 @@ final class GrainInvariants implements ContractInvariants {
     }
     effects.liveQuantityDeltas.forEach(this::addShortfall);
     effects.stockDeltas.forEach((stockName, delta) -> addShortfall(stockName, -delta));
+    effects.result.secrets().payments().forEach(effects::addPayment);
   }
 
   private void checkConservation(ValidatedTransaction validated, Effects effects) {

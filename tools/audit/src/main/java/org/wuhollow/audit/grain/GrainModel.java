@@ -9,6 +9,7 @@ import org.wuhollow.audit.model.CallModel;
 import org.wuhollow.audit.model.ContractInvariants;
 import org.wuhollow.audit.model.ContractModel;
 import org.wuhollow.audit.model.IndexModel;
+import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.AppliedChange;
 import org.wuhollow.audit.validate.Transaction;
@@ -22,8 +23,8 @@ public final class GrainModel implements ContractModel {
   private record GrainCalls(QueryAnswers answers, ExpectedChanges expectedChanges)
       implements CallModel {
     @Override
-    public Answer prepareAnswer(String function, List<String> arguments) {
-      return answers.prepareAnswer(function, arguments);
+    public Answer prepareAnswer(int callerId, String function, List<String> arguments) {
+      return answers.prepareAnswer(callerId, function, arguments);
     }
 
     @Override
@@ -50,8 +51,8 @@ public final class GrainModel implements ContractModel {
   }
 
   @Override
-  public ContractInvariants createInvariants() {
-    return new GrainInvariants();
+  public ContractInvariants createInvariants(SecretOpener opener) {
+    return new GrainInvariants(opener);
   }
 
   @Override
@@ -65,9 +66,15 @@ public final class GrainModel implements ContractModel {
   }
 
   @Override
-  public CallModel createCallModel(StateView state, Configuration configuration) {
+  public String getSecretField() {
+    return QueryAnswers.SECRET_FIELD;
+  }
+
+  @Override
+  public CallModel createCallModel(
+      StateView state, Configuration configuration, SecretOpener opener) {
     return new GrainCalls(
-        new QueryAnswers(state, configuration),
+        new QueryAnswers(state, configuration, opener),
         new ExpectedChanges(
             findContract(configuration).orElse(ContractDefinition.getDefaultInstance())));
   }

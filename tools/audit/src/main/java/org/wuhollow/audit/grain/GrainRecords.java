@@ -6,14 +6,17 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.Amount;
 import org.wuhollow.audit.format.Decoder;
+import org.wuhollow.audit.format.SecretValue;
 import org.wuhollow.audit.state.StateValue;
 
 /** Decodes the fields of grain values that the invariants and the history checks concern. */
 final class GrainRecords {
   private static final int DEFAULT_TOLERANCE_BASIS_POINTS = 50;
   private static final int MAX_TOLERANCE_BASIS_POINTS = 500;
-  private static final int MAX_RECEIPT_FLAGS = 15;
+  private static final int MAX_RECEIPT_FLAGS = 31;
+  private static final int CORRECTION_FLAG = 16;
   private static final int MAX_UNIT = 1;
   private static final List<String> COMMODITIES =
       List.of("corn", "soybeans", "wheat", "sorghum", "barley", "oats", "rye", "canola", "rice");
@@ -79,7 +82,14 @@ final class GrainRecords {
 
   record Money(String currency, long minorUnits) {}
 
-  record Offer(int buyerId, Money price, int bankId, String account, long expiryMs) {}
+  /** Money that version 4 of the contract encrypts. */
+  record SecretMoney(String currency, Amount amount) {}
+
+  record Reversal(SecretMoney amount, String account) {}
+
+  record Correspondent(long limit, String account, String bankAccount) {}
+
+  record Offer(int buyerId, SecretMoney price, int bankId, String account, long expiryMs) {}
 
   /** A receipt or a bill of lading. {@code bankId} is 0 unless a bank controls it. */
   record Title(
@@ -95,7 +105,13 @@ final class GrainRecords {
     }
   }
 
-  record Receipt(Title title, int flags, String ticket, List<Long> parentSerials, String text) {
+  record Receipt(
+      Title title,
+      int flags,
+      String ticket,
+      List<Long> parentSerials,
+      String text,
+      String correction) {
     boolean isPartlyRedeemed() {
       return (flags & 1) != 0;
     }
@@ -169,12 +185,15 @@ final class GrainRecords {
 
   static Receipt decodeReceipt(StateValue value) {
     Decoder decoder = openValue(value);
+    Title title = readTitle(decoder, true);
+    int flags = readAtMost(decoder, MAX_RECEIPT_FLAGS);
     return new Receipt(
-        readTitle(decoder, true),
-        readAtMost(decoder, MAX_RECEIPT_FLAGS),
+        title,
+        flags,
         decoder.readText(),
         decoder.readList(Decoder::readUvarint),
-        decoder.readText());
+        decoder.readText(),
+        (flags & CORRECTION_FLAG) == 0 ? "" : decoder.readText());
   }
 
   static Title decodeTitle(StateValue value, boolean isReceipt) {
@@ -278,14 +297,19 @@ final class GrainRecords {
                 null));
   }
 
-  static Money decodeReversalAmount(StateValue value) {
+  static Reversal decodeReversal(StateValue value) {
     Decoder decoder = openValue(value);
     decoder.readInt(); // status
-    return readMoney(decoder);
+    return new Reversal(readSecretMoney(decoder), decoder.readText());
   }
 
-  static long decodeCorrespondentLimit(StateValue value) {
-    return openValue(value).readUvarint();
+  static SecretMoney decodeDepositRemainder(StateValue value) {
+    return readSecretMoney(openValue(value));
+  }
+
+  static Correspondent decodeCorrespondent(StateValue value) {
+    Decoder decoder = openValue(value);
+    return new Correspondent(decoder.readUvarint(), decoder.readText(), decoder.readText());
   }
 
   static int decodePresentationNumber(StateValue value) {
@@ -345,9 +369,16 @@ final class GrainRecords {
     return new Money(decoder.readText(), decoder.readUvarint());
   }
 
+  private static SecretMoney readSecretMoney(Decoder decoder) {
+    String currency = decoder.readText();
+    return currency.isEmpty()
+        ? new SecretMoney(decoder.readText(), SecretValue.decode(decoder.readBytes()))
+        : new SecretMoney(currency, new Amount.Public(decoder.readUvarint()));
+  }
+
   private static Offer readOffer(Decoder decoder) {
     int buyerId = decoder.readInt();
-    Money price = readMoney(decoder);
+    SecretMoney price = readSecretMoney(decoder);
     int bankId = decoder.readInt();
     return new Offer(buyerId, price, bankId, decoder.readText(), decoder.readUvarint());
   }

@@ -20,8 +20,11 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.SecretValue;
 import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
+import org.wuhollow.audit.model.CallModel;
 import org.wuhollow.audit.model.CallModel.Answer;
+import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.protocol.Configuration;
@@ -31,6 +34,8 @@ import org.wuhollow.protocol.ContractDefinition;
 public final class QueryAnswers {
   /** A rounded conversion of the quantity, which these answers leave out. */
   public static final String DISPLAY_FIELD = "bushels";
+
+  static final String SECRET_FIELD = "price";
 
   private static final int MAX_DISPLAY_FIELD_BYTES = 40;
   private static final int MAX_PAGE_BYTES = 2 << 20;
@@ -42,10 +47,12 @@ public final class QueryAnswers {
       long serial, GrainRecords.Receipt receipt, @Nullable StateValue memo, String memoField) {}
 
   private final StateView state;
+  private final SecretOpener opener;
   private final int contractId;
   private final Map<Integer, String> organizationNames = new HashMap<>();
 
-  public QueryAnswers(StateView state, Configuration configuration) {
+  public QueryAnswers(StateView state, Configuration configuration, SecretOpener opener) {
+    this.opener = opener;
     this.state = state;
     contractId = GrainModel.findContract(configuration).map(ContractDefinition::getId).orElse(-1);
     configuration
@@ -59,15 +66,18 @@ public final class QueryAnswers {
    * @param arguments all of them, in parameter order, with the warehouse as a decimal ID
    * @throws BadDataException for another function or other arguments
    */
-  public Answer prepareAnswer(String function, List<String> arguments) {
+  public Answer prepareAnswer(int callerId, String function, List<String> arguments) {
     require(contractId >= 0, "the network has no grain contract");
     try {
       int warehouseId = Integer.parseInt(arguments.get(0));
       return switch (function) {
-        case "get_receipt" -> getReceipt(warehouseId, Long.parseLong(arguments.get(1)));
+        case "get_receipt" -> getReceipt(callerId, warehouseId, Long.parseLong(arguments.get(1)));
         case "list_receipts" ->
             listReceipts(
-                warehouseId, Long.parseLong(arguments.get(1)), Integer.parseInt(arguments.get(2)));
+                callerId,
+                warehouseId,
+                Long.parseLong(arguments.get(1)),
+                Integer.parseInt(arguments.get(2)));
         case "get_balance" -> getBalance(warehouseId, arguments.get(1), arguments.get(2));
         default -> throw new BadDataException("the audit has no model of " + function);
       };
@@ -106,10 +116,11 @@ public final class QueryAnswers {
     }
   }
 
-  private Answer getReceipt(int warehouseId, long serial) {
+  private Answer getReceipt(int callerId, int warehouseId, long serial) {
     StateValue value = state.get(contractId, buildReceiptKey(warehouseId, serial));
     StoredReceipt receipt = value == null ? null : readReceipt(warehouseId, serial, value);
-    return new Answer(1, () -> receipt == null ? null : formatReceipt(warehouseId, receipt));
+    return new Answer(
+        1, () -> receipt == null ? null : formatReceipt(callerId, warehouseId, receipt));
   }
 
   private StoredReceipt readReceipt(int warehouseId, long serial, StateValue value) {
@@ -129,7 +140,7 @@ public final class QueryAnswers {
     return new StoredReceipt(serial, receipt, memo, isOriginal ? "memo" : "legacy_memo");
   }
 
-  private Answer listReceipts(int warehouseId, long fromSerial, int limit) {
+  private Answer listReceipts(int callerId, int warehouseId, long fromSerial, int limit) {
     List<Map.Entry<Long, StateValue>> receipts = new ArrayList<>();
     // '0' is the character after '/'.
     byte[] endKey = ("receipt/" + warehouseId + "0").getBytes(UTF_8);
@@ -146,17 +157,18 @@ public final class QueryAnswers {
         receipts.stream()
             .map(entry -> readReceipt(warehouseId, entry.getKey(), entry.getValue()))
             .toList();
-    return new Answer(stored.size(), () -> formatReceipts(warehouseId, stored, limit));
+    return new Answer(stored.size(), () -> formatReceipts(callerId, warehouseId, stored, limit));
   }
 
-  private ObjectNode formatReceipts(int warehouseId, List<StoredReceipt> receipts, int limit) {
+  private ObjectNode formatReceipts(
+      int callerId, int warehouseId, List<StoredReceipt> receipts, int limit) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     ArrayNode rows = json.putArray("receipts");
     for (StoredReceipt receipt : receipts) {
       if (rows.size() == limit) {
         json.put("next_serial", Long.toString(receipt.serial()));
       } else {
-        rows.add(formatReceipt(warehouseId, receipt));
+        rows.add(formatReceipt(callerId, warehouseId, receipt));
       }
     }
     return json;
@@ -177,7 +189,7 @@ public final class QueryAnswers {
             formatGoods(warehouseId, goods, stock == null ? 0 : GrainRecords.decodeInteger(stock)));
   }
 
-  private ObjectNode formatReceipt(int warehouseId, StoredReceipt stored) {
+  private ObjectNode formatReceipt(int callerId, int warehouseId, StoredReceipt stored) {
     GrainRecords.Receipt receipt = stored.receipt();
     GrainRecords.Title title = receipt.title();
     ObjectNode json =
@@ -194,11 +206,12 @@ public final class QueryAnswers {
       json.put("partly_redeemed", true);
     }
     if (title.offer() != null) {
-      putOffer(json.putObject("offer"), title.offer());
+      putOffer(callerId, json.putObject("offer"), title.offer());
     }
     if (!receipt.parentSerials().isEmpty()) {
       receipt.parentSerials().stream().map(String::valueOf).forEach(json.putArray("parents")::add);
     }
+    putNonEmpty(json, "correction", receipt.correction());
     putNonEmpty(json, "ticket", receipt.ticket());
     putNonEmpty(json, receipt.isTextANote() ? "note" : stored.memoField(), receipt.text());
     if (stored.memo() != null) {
@@ -207,16 +220,25 @@ public final class QueryAnswers {
     return json;
   }
 
-  private void putOffer(ObjectNode json, GrainRecords.Offer offer) {
-    GrainRecords.Money price = offer.price();
+  private void putOffer(int callerId, ObjectNode json, GrainRecords.Offer offer) {
+    GrainRecords.SecretMoney price = offer.price();
     json.put("buyer", getName(offer.buyerId()))
-        .put(
-            "price",
-            BigDecimal.valueOf(price.minorUnits(), getScale(price.currency())).toPlainString())
+        .put(SECRET_FIELD, formatAmount(callerId, price))
         .put("currency", price.currency())
         .put("bank", getName(offer.bankId()))
         .put("account", offer.account())
         .put("expires", Instant.ofEpochMilli(offer.expiryMs()).toString());
+  }
+
+  /** Returns null if the caller is no reader. */
+  private @Nullable String formatAmount(int callerId, GrainRecords.SecretMoney money) {
+    if (money.amount() instanceof SecretValue value && !value.listReaderIds().contains(callerId)) {
+      return null;
+    }
+    return opener
+        .findUnits(money.amount())
+        .map(units -> BigDecimal.valueOf(units, getScale(money.currency())).toPlainString())
+        .orElse(CallModel.UNKNOWN_AMOUNT);
   }
 
   /** Returns the decimals that ISO 4217 gives the currency, or 2 if it gives none. */

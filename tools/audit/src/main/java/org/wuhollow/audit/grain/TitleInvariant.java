@@ -19,6 +19,7 @@ final class TitleInvariant {
     for (Effects.TitleChange change : effects.titleChanges) {
       try {
         checkRecord(change.after(), change.change().after());
+        TradeInvariant.checkOffer(effects, change.after());
         if (change.before() == null) {
           checkCreation(effects, change);
         } else {
@@ -130,6 +131,11 @@ final class TitleInvariant {
               after.status() == TitleStatus.CANCELLED
                   && (callerId == before.holderId()
                       || callerId == change.change().getOrganizationId(1));
+          // CorrectionInvariant checks the mark, which is all that these change.
+          case "request_correction", "cancel_correction" ->
+              callerId == change.change().getOrganizationId(1)
+                  && after.status() == before.status()
+                  && (after.offer() == null || after.equals(before));
           case "release_pledge" -> callerId == before.bankId() && before.agreement().isEmpty();
           case "enforce_loan", "collect_repayment", "decide_credit" -> callerId == before.bankId();
           // The caller is the warehouse that issues the new receipt, and the holder stays.
@@ -147,26 +153,7 @@ final class TitleInvariant {
       return false;
     }
     require(effects.proposal.timestampMs() < offer.expiryMs(), "its offer has expired");
-    int buyerBankId = offer.bankId();
-    for (Effects.CashPosition position : effects.cashDeltas.keySet()) {
-      buyerBankId = position.bankId() == offer.bankId() ? buyerBankId : position.bankId();
-    }
-    // A bank that buys for itself needs no standing consent of its own.
-    if (buyerBankId != offer.bankId() && buyerBankId != offer.buyerId()) {
-      String key =
-          "correspondent/" + buyerBankId + "/" + offer.bankId() + "/" + offer.price().currency();
-      require(
-          offer.price().minorUnits()
-              <= GrainRecords.decodeCorrespondentLimit(effects.getRecord(key)),
-          "the price exceeds the limit of the buyer's bank");
-    }
-    effects.requirePayment(
-        buyerBankId,
-        offer.buyerId(),
-        offer.bankId(),
-        before.holderId(),
-        offer.price(),
-        "the buyer does not pay the seller the offer's price");
+    TradeInvariant.checkPayment(effects, offer, before.holderId());
     return true;
   }
 }

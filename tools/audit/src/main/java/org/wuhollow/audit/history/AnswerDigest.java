@@ -8,25 +8,25 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.model.CallModel;
+import org.wuhollow.audit.model.ContractModel;
 import org.wuhollow.protocol.HistoryEvent.Result;
 
 /**
- * A 64-bit hash of a JSON answer that ignores spacing, the order of fields and one display field.
- * It detects faults, and is not collision-resistant against a forger.
+ * Two 64-bit hashes of a JSON answer that ignore spacing, the order of fields and the model's
+ * display field. They detect faults, and are not collision-resistant against a forger.
+ *
+ * @param publicHash covers, of the model's secret field, only whether it is null
+ * @param secretHash covers the texts of that field; {@link #UNKNOWN} if one of them is unknown
  */
-final class AnswerDigest {
-  static final long REJECTION = 0;
-  static final long NOT_JSON = 1;
+record AnswerDigest(long publicHash, long secretHash) {
+  private static final long UNKNOWN = -1;
+  static final AnswerDigest REJECTION = new AnswerDigest(0, 0);
+  static final AnswerDigest NOT_JSON = new AnswerDigest(1, 0);
 
   private static final JsonFactory JSON = new JsonFactory();
 
-  private final String displayField;
-
-  AnswerDigest(String displayField) {
-    this.displayField = displayField;
-  }
-
-  long digestResult(Result result) {
+  static AnswerDigest digestResult(Result result, ContractModel model) {
     if (result.getKind() != Result.Kind.ANSWERED) {
       return REJECTION;
     }
@@ -34,45 +34,74 @@ final class AnswerDigest {
         result.getIsCompressed()
             ? JSON.createParser(new InflaterInputStream(result.getValue().newInput()))
             : JSON.createParser(result.getValue().toByteArray())) {
-      return digestDocument(parser);
+      return new Hasher(parser, model).digestDocument();
     } catch (IOException _) {
       return NOT_JSON;
     }
   }
 
   /** A null answer stands for a rejection. */
-  long digestAnswer(@Nullable JsonNode answer) {
+  static AnswerDigest digestAnswer(@Nullable JsonNode answer, ContractModel model) {
     try {
-      return answer == null ? REJECTION : digestDocument(answer.traverse());
+      return answer == null ? REJECTION : new Hasher(answer.traverse(), model).digestDocument();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private long digestDocument(JsonParser parser) throws IOException {
-    long digest = parser.nextToken() == null ? NOT_JSON : digestValue(parser);
-    return parser.nextToken() == null ? digest : NOT_JSON;
+  /** This digest must be that of the expected answer. */
+  boolean matchesDigest(AnswerDigest recorded) {
+    return publicHash == recorded.publicHash
+        && (secretHash == UNKNOWN || secretHash == recorded.secretHash);
   }
 
-  /** Consumes the value that starts at the current token. */
-  private long digestValue(JsonParser parser) throws IOException {
-    long digest = mixBits(parser.currentTokenId());
-    switch (parser.currentToken()) {
-      case START_OBJECT -> {
-        for (String name; (name = parser.nextFieldName()) != null; ) {
-          parser.nextToken();
-          long fieldDigest = digestText(digestValue(parser), name);
-          digest += name.equals(displayField) ? 0 : fieldDigest;
-        }
-      }
-      case START_ARRAY -> {
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          digest = mixBits(digest) + digestValue(parser);
-        }
-      }
-      default -> digest = digestText(digest, parser.getText());
+  private static final class Hasher {
+    private final JsonParser parser;
+    private final ContractModel model;
+    private long secretHash;
+
+    Hasher(JsonParser parser, ContractModel model) {
+      this.parser = parser;
+      this.model = model;
     }
-    return mixBits(digest);
+
+    AnswerDigest digestDocument() throws IOException {
+      if (parser.nextToken() == null) {
+        return NOT_JSON;
+      }
+      long publicHash = digestValue();
+      return parser.nextToken() == null ? new AnswerDigest(publicHash, secretHash) : NOT_JSON;
+    }
+
+    /** Consumes the value that starts at the current token. */
+    private long digestValue() throws IOException {
+      long digest = mixBits(parser.currentTokenId());
+      switch (parser.currentToken()) {
+        case START_OBJECT -> {
+          for (String name; (name = parser.nextFieldName()) != null; ) {
+            digest += digestField(name);
+          }
+        }
+        case START_ARRAY -> {
+          while (parser.nextToken() != JsonToken.END_ARRAY) {
+            digest = mixBits(digest) + digestValue();
+          }
+        }
+        default -> digest = digestText(digest, parser.getText());
+      }
+      return mixBits(digest);
+    }
+
+    private long digestField(String name) throws IOException {
+      if (parser.nextToken() == JsonToken.VALUE_STRING && name.equals(model.getSecretField())) {
+        boolean isUnknown =
+            secretHash == UNKNOWN || parser.getText().equals(CallModel.UNKNOWN_AMOUNT);
+        secretHash = isUnknown ? UNKNOWN : digestText(secretHash, parser.getText());
+        return digestText(0, name);
+      }
+      long digest = digestText(digestValue(), name);
+      return name.equals(model.getDisplayField()) ? 0 : digest;
+    }
   }
 
   private static long digestText(long seed, String text) {

@@ -18,17 +18,17 @@ final class CallTracker {
 
   private final CallName name;
   private final HistoryEvent.Call call;
-  private final long requestDigest;
+  private final Request request;
   private final CallFindings findings;
   private final Map<JoinKey, Decision> reportsById = HashMap.newHashMap(1);
   private JoinKey lastTransactionId = JoinKey.NONE;
   private JoinKey committedId = JoinKey.NONE;
   private Result result = NO_RESULT;
 
-  CallTracker(CallName name, HistoryEvent.Call call, long requestDigest, CallFindings findings) {
+  CallTracker(CallName name, HistoryEvent.Call call, Request request, CallFindings findings) {
     this.name = name;
     this.call = call;
-    this.requestDigest = requestDigest;
+    this.request = request;
     this.findings = findings;
   }
 
@@ -90,7 +90,7 @@ final class CallTracker {
             operationKey,
             name,
             RecordedCall.formatCaller(call.getOrganizationId(), call.getIdentity()),
-            requestDigest,
+            request,
             hasReference,
             call.getIsCancellation(),
             result.getKind(),

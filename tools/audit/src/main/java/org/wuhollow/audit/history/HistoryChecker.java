@@ -22,6 +22,7 @@ import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.model.CallModel;
 import org.wuhollow.audit.model.ContractModel;
+import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.Configuration;
@@ -33,6 +34,7 @@ import org.wuhollow.protocol.HistoryHeader;
  */
 public final class HistoryChecker implements AuditObserver {
   private final ContractModel model = ContractModel.loadModel();
+  private final SecretOpener opener;
   private final CallFindings callFindings;
   private final OperationJoin operations;
   private final ReadChecker reads;
@@ -41,10 +43,12 @@ public final class HistoryChecker implements AuditObserver {
   private @Nullable StateView state;
   private @Nullable CallModel callModel;
 
-  private HistoryChecker(List<CallFindings.Source> sources, long historyBytes) {
+  private HistoryChecker(
+      List<CallFindings.Source> sources, long historyBytes, SecretOpener opener) {
+    this.opener = opener;
     callFindings = new CallFindings(sources, new Findings());
     operations = new OperationJoin(callFindings, historyBytes);
-    reads = new ReadChecker(callFindings, new AnswerDigest(model.getDisplayField()));
+    reads = new ReadChecker(callFindings, model);
   }
 
   /**
@@ -65,7 +69,7 @@ public final class HistoryChecker implements AuditObserver {
         historyBytes += Files.size(path);
       }
     }
-    var checker = new HistoryChecker(sources, historyBytes);
+    var checker = new HistoryChecker(sources, historyBytes, new SecretOpener(networkId, directory));
     try {
       checker.loadFiles(progress);
       return checker;
@@ -129,13 +133,14 @@ public final class HistoryChecker implements AuditObserver {
 
   @Override
   public void onConfiguration(Configuration configuration) {
-    callModel = model.createCallModel(requireStarted(state), configuration);
+    opener.addPublicKeys(configuration);
+    callModel = model.createCallModel(requireStarted(state), configuration, opener);
   }
 
   @Override
   public void onTransaction(ValidatedTransaction transaction) {
     CallModel modelInForce = requireStarted(callModel);
-    checks.submitCheck(() -> operations.addTransaction(transaction, modelInForce));
+    checks.submitCheck(() -> operations.addTransaction(transaction, modelInForce, opener));
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.ReadAhead;
+import org.wuhollow.audit.model.ContractModel;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.HistoryEvent;
 import org.wuhollow.protocol.HistoryEvent.Result;
@@ -31,8 +32,8 @@ final class HistoryLoader {
    */
   private static final int RETAINED_CALL_COUNT = 4096;
 
-  /** The digest is that of a request or of an answer. */
-  private record ParsedEvent(HistoryEvent event, long digest) {}
+  /** The digest is meaningful only for the result of a query. */
+  private record ParsedEvent(HistoryEvent event, AnswerDigest digest) {}
 
   /** The priorHeight is the highest that the call's SDK instance had reported when it began. */
   private record OpenCall(CallName name, HistoryEvent.Call call, long priorHeight) {}
@@ -43,7 +44,7 @@ final class HistoryLoader {
   private final ContractDefinition contract;
   private final OperationJoin.CallWriter callWriter;
   private final SpillFile.Writer readWriter;
-  private final AnswerDigest answerDigest;
+  private final ContractModel model;
   private final CallFindings findings;
   private final Map<Long, OpenCall> openCalls = new HashMap<>();
 
@@ -71,7 +72,7 @@ final class HistoryLoader {
     contract = findings.sources().get(fileIndex).contract();
     callWriter = operations.createCallWriter();
     readWriter = reads.createWriter();
-    answerDigest = reads.getAnswerDigest();
+    model = reads.getModel();
   }
 
   /** Returns a description of what the file held. */
@@ -119,25 +120,15 @@ final class HistoryLoader {
         throw file.createDamageError(
             "call " + event.getCallId() + " has an unknown outcome or flag");
       }
-      long digest =
-          switch (event.getEventCase()) {
-            case CALL ->
-                JoinKey.digestRequest(
-                    contract.getId(),
-                    event.getCall().getFunctionId(),
-                    event.getCall().getArgumentsList());
-            case RESULT -> answerDigest.digestResult(event.getResult());
-            default -> 0;
-          };
-      events.add(new ParsedEvent(event, digest));
+      events.add(new ParsedEvent(event, AnswerDigest.digestResult(event.getResult(), model)));
     }
     return events;
   }
 
-  private void addEvent(HistoryEvent event, long digest) throws IOException {
+  private void addEvent(HistoryEvent event, AnswerDigest digest) throws IOException {
     long callId = event.getCallId();
     switch (event.getEventCase()) {
-      case CALL -> addCall(callId, event.getCall(), digest);
+      case CALL -> addCall(callId, event.getCall());
       case SUBMITTED_TRANSACTION_ID ->
           getTracker(callId).addSubmission(event.getSubmittedTransactionId());
       case STATUS -> {
@@ -150,7 +141,7 @@ final class HistoryLoader {
     }
   }
 
-  private void addCall(long callId, HistoryEvent.Call call, long requestDigest) throws IOException {
+  private void addCall(long callId, HistoryEvent.Call call) throws IOException {
     if (Integer.compareUnsigned(call.getFunctionId(), contract.getFunctionsCount()) >= 0
         || openCalls.containsKey(callId)
         || trackers.containsKey(callId)) {
@@ -161,11 +152,12 @@ final class HistoryLoader {
     openCalls.put(callId, new OpenCall(name, call, priorHeight));
     if (!contract.getFunctions(call.getFunctionId()).getIsQuery()) {
       operationCount++;
-      trackers.put(callId, new CallTracker(name, call, requestDigest, findings));
+      trackers.put(
+          callId, new CallTracker(name, call, Request.ofCall(contract.getId(), call), findings));
     }
   }
 
-  private void addResult(long callId, Result result, long answerDigest) throws IOException {
+  private void addResult(long callId, Result result, AnswerDigest answerDigest) throws IOException {
     OpenCall open = openCalls.remove(callId);
     if (open == null) {
       throw file.createDamageError("call " + callId + " has a result but is not open");
@@ -186,7 +178,11 @@ final class HistoryLoader {
       readCount++;
       readWriter.appendRecord(
           result.getHeight(),
-          new ReadChecker.Read(open.name, open.call.getArgumentsList(), answerDigest));
+          new ReadChecker.Read(
+              open.name,
+              open.call.getOrganizationId(),
+              open.call.getArgumentsList(),
+              answerDigest));
       checkHeight(open, result.getHeight(), result.getHeight());
     }
   }

@@ -1,18 +1,14 @@
 package org.wuhollow.audit.history;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Digest;
 
-/** 128 bits that identify a transaction, a reference or a request. */
+/** 128 bits that identify a transaction or a reference. */
 record JoinKey(long high, long low) implements SpillFile.Encodable {
   static final JoinKey NONE = new JoinKey(0, 0);
 
@@ -32,26 +28,6 @@ record JoinKey(long high, long low) implements SpillFile.Encodable {
     digest.addUvarint(organizationId);
     digest.addRaw(reference.toByteArray());
     return ofHash(digest.finish());
-  }
-
-  /** Returns 64 bits of a request's hash. An empty argument equals an omitted one. */
-  static long digestRequest(
-      int contractId, int functionId, List<? extends @Nullable String> arguments) {
-    var text = new StringBuilder().append(contractId).append(' ').append(functionId);
-    for (int i = 0; i < arguments.size(); i++) {
-      String argument = arguments.get(i);
-      if (argument != null && !argument.isEmpty()) {
-        text.append(' ')
-            .append(i)
-            .append(' ')
-            .append(argument.length())
-            .append(' ')
-            .append(argument);
-      }
-    }
-    var digest = new Digest(Digest.AUDIT_SUMMARY);
-    digest.addRaw(text.toString().getBytes(UTF_8));
-    return ofHash(digest.finish()).high;
   }
 
   static JoinKey readFrom(CodedInputStream input) throws IOException {

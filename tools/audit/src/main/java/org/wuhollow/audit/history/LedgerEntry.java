@@ -5,6 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.model.CallModel;
+import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.ValidityFlag;
@@ -20,11 +21,14 @@ record LedgerEntry(
     Decision decision,
     JoinKey takenReference,
     String caller,
-    long requestDigest,
+    Request request,
     String partialApplication)
     implements SpillFile.Encodable {
   static LedgerEntry summarizeTransaction(
-      ValidatedTransaction validated, Transaction transaction, CallModel model) {
+      ValidatedTransaction validated,
+      Transaction transaction,
+      CallModel model,
+      SecretOpener opener) {
     Proposal proposal = transaction.proposal();
     ValidityFlag flag = validated.verdict().flag();
     boolean takesReference =
@@ -41,7 +45,7 @@ record LedgerEntry(
             ? JoinKey.ofReference(proposal.organizationId(), proposal.reference())
             : JoinKey.NONE,
         RecordedCall.formatCaller(proposal.organizationId(), proposal.identity()),
-        JoinKey.digestRequest(proposal.contractId(), proposal.functionId(), proposal.arguments()),
+        Request.ofTransaction(transaction, opener),
         flag == ValidityFlag.VALID
             ? model.findPartialApplication(transaction, validated.changes()).orElse("")
             : "");
@@ -53,7 +57,7 @@ record LedgerEntry(
         Decision.readFrom(input),
         JoinKey.readFrom(input),
         input.readString(),
-        input.readFixed64(),
+        Request.readFrom(input),
         input.readString());
   }
 
@@ -63,7 +67,7 @@ record LedgerEntry(
     decision.writeTo(output);
     takenReference.writeTo(output);
     output.writeStringNoTag(caller);
-    output.writeFixed64NoTag(requestDigest);
+    request.writeTo(output);
 
     output.writeStringNoTag(partialApplication);
   }

@@ -99,7 +99,7 @@ final class OperationChecker {
       if ((isSubmitter || entry.submitter == null)
           && !call.isCancellation()
           && call.caller().equals(transaction.caller())
-          && call.requestDigest() == transaction.requestDigest()) {
+          && transaction.request().compareWith(call.request()) != Request.Match.DIFFERENT) {
         origin = call;
       }
     }
@@ -121,7 +121,7 @@ final class OperationChecker {
       case COMMITTED, ALREADY_COMMITTED -> checkCommit(call);
       case REJECTED, CANCELLED -> checkRejection(call);
       case REFERENCE_REUSED -> {
-        if (holder == null || holder.requestDigest() == call.requestDigest()) {
+        if (holder == null || holder.request().compareWith(call.request()) == Request.Match.EQUAL) {
           reportHolder(call);
         }
       }
@@ -164,7 +164,8 @@ final class OperationChecker {
   }
 
   private void checkSameRequest(RecordedCall call, LedgerEntry transaction) {
-    if (!call.isCancellation() && call.requestDigest() != transaction.requestDigest()) {
+    if (!call.isCancellation()
+        && transaction.request().compareWith(call.request()) == Request.Match.DIFFERENT) {
       addFailure(call, transaction, "got the outcome of another request with the same reference");
     }
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.wuhollow.audit.model.CallModel;
+import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.ValidityFlag;
@@ -56,12 +57,12 @@ final class OperationJoin implements AutoCloseable {
   }
 
   /** One thread at a time may call this. */
-  void addTransaction(ValidatedTransaction validated, CallModel model) {
+  void addTransaction(ValidatedTransaction validated, CallModel model, SecretOpener opener) {
     Transaction transaction = validated.transaction();
     // A duplicate and a copy that fails stage 1 leave the ID's verdict as it was.
     if (transaction != null
         && validated.verdict().flag().getNumber() < ValidityFlag.DUPLICATE_VALUE) {
-      LedgerEntry entry = LedgerEntry.summarizeTransaction(validated, transaction, model);
+      LedgerEntry entry = LedgerEntry.summarizeTransaction(validated, transaction, model, opener);
       entryWriter.appendRecord(findPartition(entry.transactionId()), entry);
     }
   }

@@ -1,6 +1,7 @@
 package org.wuhollow.audit.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.CheckQueue;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.model.CallModel;
+import org.wuhollow.audit.model.ContractModel;
 
 /** Compares each read with the state at the height that it reported. */
 final class ReadChecker implements AutoCloseable {
@@ -22,7 +24,7 @@ final class ReadChecker implements AutoCloseable {
   private static final int MIN_PARALLEL_BATCH_SIZE = 32;
 
   /** A read that was answered or rejected. */
-  record Read(CallName name, List<String> arguments, long answerDigest)
+  record Read(CallName name, int callerId, List<String> arguments, AnswerDigest answerDigest)
       implements SpillFile.Encodable {
     static Read readFrom(CodedInputStream input) throws IOException {
       CallName name = CallName.readFrom(input);
@@ -30,7 +32,11 @@ final class ReadChecker implements AutoCloseable {
       for (int remaining = input.readUInt32(); remaining > 0; remaining--) {
         arguments.add(input.readString());
       }
-      return new Read(name, arguments, input.readFixed64());
+      return new Read(
+          name,
+          input.readUInt32(),
+          arguments,
+          new AnswerDigest(input.readFixed64(), input.readFixed64()));
     }
 
     @Override
@@ -40,7 +46,9 @@ final class ReadChecker implements AutoCloseable {
       for (String argument : arguments) {
         output.writeStringNoTag(argument);
       }
-      output.writeFixed64NoTag(answerDigest);
+      output.writeUInt32NoTag(callerId);
+      output.writeFixed64NoTag(answerDigest.publicHash());
+      output.writeFixed64NoTag(answerDigest.secretHash());
     }
   }
 
@@ -50,15 +58,15 @@ final class ReadChecker implements AutoCloseable {
   private final SpillFile readsByHeight = new SpillFile();
   private final CheckQueue checks = CheckQueue.createParallel(ForkJoinPool.commonPool());
   private final CallFindings findings;
-  private final AnswerDigest answerDigest;
+  private final ContractModel model;
 
-  ReadChecker(CallFindings findings, AnswerDigest answerDigest) {
+  ReadChecker(CallFindings findings, ContractModel model) {
     this.findings = findings;
-    this.answerDigest = answerDigest;
+    this.model = model;
   }
 
-  AnswerDigest getAnswerDigest() {
-    return answerDigest;
+  ContractModel getModel() {
+    return model;
   }
 
   /** Returns a writer of {@link Read} records, whose partition is the reported height. */
@@ -66,44 +74,46 @@ final class ReadChecker implements AutoCloseable {
     return readsByHeight.createWriter();
   }
 
-  void checkReadsAt(long height, CallModel model) {
+  void checkReadsAt(long height, CallModel calls) {
     List<Read> batch = new ArrayList<>();
     readsByHeight.takeRecords(
         height,
         input -> {
           batch.add(Read.readFrom(input));
           if (batch.size() == BATCH_SIZE) {
-            submitChecks(batch, height, model);
+            submitChecks(batch, height, calls);
             batch.clear();
           }
         });
-    submitChecks(batch, height, model);
+    submitChecks(batch, height, calls);
   }
 
-  private void submitChecks(List<Read> reads, long height, CallModel model) {
+  private void submitChecks(List<Read> reads, long height, CallModel calls) {
     Stream<Read> stream =
         reads.size() < MIN_PARALLEL_BATCH_SIZE ? reads.stream() : reads.parallelStream();
-    for (Check check : stream.map(read -> prepareCheck(read, height, model)).toList()) {
+    for (Check check : stream.map(read -> prepareCheck(read, height, calls)).toList()) {
       checks.submitCheck(check.task, check.weight);
     }
   }
 
-  private Check prepareCheck(Read read, long height, CallModel model) {
+  private Check prepareCheck(Read read, long height, CallModel calls) {
     try {
       CallModel.Answer answer =
-          model.prepareAnswer(findings.getFunctionName(read.name), read.arguments);
-      return new Check(() -> checkRead(read, height, answer, model), answer.recordCount());
+          calls.prepareAnswer(read.callerId, findings.getFunctionName(read.name), read.arguments);
+      return new Check(() -> checkRead(read, height, answer, calls), answer.recordCount());
     } catch (BadDataException e) {
       return new Check(() -> reportUncheckedRead(read, height, e), 1);
     }
   }
 
-  private void checkRead(Read read, long height, CallModel.Answer answer, CallModel model) {
+  private void checkRead(Read read, long height, CallModel.Answer answer, CallModel calls) {
     try {
       JsonNode expected = answer.formatter().get();
-      if (answerDigest.digestAnswer(expected) != read.answerDigest
-          && model.listSizeLimitedPages(expected).stream()
-              .noneMatch(page -> answerDigest.digestAnswer(page) == read.answerDigest)) {
+      if (!AnswerDigest.digestAnswer(expected, model).matchesDigest(read.answerDigest)
+          && calls.listSizeLimitedPages(expected).stream()
+              .noneMatch(
+                  page ->
+                      AnswerDigest.digestAnswer(page, model).matchesDigest(read.answerDigest))) {
         findings.addFailure(read.name, height, describeMismatch(read, expected));
       }
     } catch (BadDataException | IndexOutOfBoundsException e) {
@@ -125,9 +135,21 @@ final class ReadChecker implements AutoCloseable {
     }
   }
 
-  private static String describeMismatch(Read read, @Nullable JsonNode expected) {
-    if (read.answerDigest == AnswerDigest.NOT_JSON) {
+  /** Replaces the amounts in {@code expected}, since any member may get the report. */
+  private String describeMismatch(Read read, @Nullable JsonNode expected) {
+    if (read.answerDigest.equals(AnswerDigest.NOT_JSON)) {
       return "the answer is not JSON";
+    }
+    String field = model.getSecretField();
+    if (AnswerDigest.digestAnswer(expected, model).publicHash() == read.answerDigest.publicHash()) {
+      return "the read of %s differs from the state in a %s".formatted(read.arguments, field);
+    }
+    if (expected != null) {
+      for (JsonNode parent : expected.findParents(field)) {
+        if (parent instanceof ObjectNode object && object.hasNonNull(field)) {
+          object.put(field, CallModel.UNKNOWN_AMOUNT);
+        }
+      }
     }
     String text = expected == null ? "a rejection" : expected.toString();
     return "the read of %s differs from the state, which gives %s"

@@ -16,7 +16,7 @@ record RecordedCall(
     JoinKey operationKey,
     CallName name,
     String caller,
-    long requestDigest,
+    Request request,
     boolean hasReference,
     boolean isCancellation,
     Kind outcome,
@@ -34,7 +34,7 @@ record RecordedCall(
         JoinKey.readFrom(input),
         CallName.readFrom(input),
         input.readString(),
-        input.readFixed64(),
+        Request.readFrom(input),
         input.readBool(),
         input.readBool(),
         Kind.forNumber(input.readUInt32()),
@@ -49,7 +49,7 @@ record RecordedCall(
     operationKey.writeTo(output);
     name.writeTo(output);
     output.writeStringNoTag(caller);
-    output.writeFixed64NoTag(requestDigest);
+    request.writeTo(output);
 
     output.writeBoolNoTag(hasReference);
     output.writeBoolNoTag(isCancellation);

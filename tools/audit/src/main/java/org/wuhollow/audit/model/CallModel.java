@@ -11,6 +11,9 @@ import org.wuhollow.audit.validate.Transaction;
 
 /** What the calls of a client history must do, under one configuration. Thread-safe. */
 public interface CallModel {
+  /** Stands in an answer for an amount that the caller can read, but the audit cannot. */
+  String UNKNOWN_AMOUNT = "confidential";
+
   /**
    * The records that a query reads.
    *
@@ -22,10 +25,11 @@ public interface CallModel {
   /**
    * Reads the records that a query needs from the current state.
    *
+   * @param callerId the ID of the caller's organization
    * @param arguments all of them, in parameter order
    * @throws BadDataException if the model does not cover the function or the arguments
    */
-  Answer prepareAnswer(String function, List<String> arguments);
+  Answer prepareAnswer(int callerId, String function, List<String> arguments);
 
   /** Returns the shorter answers that the contract's size limit can leave of {@code answer}. */
   List<ObjectNode> listSizeLimitedPages(@Nullable JsonNode answer);

@@ -1,6 +1,7 @@
 package org.wuhollow.audit.model;
 
 import java.util.ServiceLoader;
+import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.protocol.Configuration;
 
@@ -15,13 +16,16 @@ public interface ContractModel {
 
   String getContractName();
 
-  ContractInvariants createInvariants();
+  ContractInvariants createInvariants(SecretOpener opener);
 
   IndexModel getIndexModel();
 
   /** Returns the name of the field of answers that {@link CallModel} does not compute. */
   String getDisplayField();
 
+  /** Returns the name of the field of answers that holds a confidential amount. */
+  String getSecretField();
+
   /** The result holds until the next configuration. */
-  CallModel createCallModel(StateView state, Configuration configuration);
+  CallModel createCallModel(StateView state, Configuration configuration, SecretOpener opener);
 }

@@ -229,7 +229,7 @@ public final class StatelessValidator {
   }
 
   /** Returns null if {@code key} matches no guard rule. */
-  private static @Nullable List<Integer> deriveGuards(ContractDefinition contract, byte[] key) {
+  public static @Nullable List<Integer> deriveGuards(ContractDefinition contract, byte[] key) {
     // ISO 8859-1 maps bytes to characters one to one, so a key need not be UTF-8.
     String[] segments = new String(key, ISO_8859_1).split("/", -1);
     ByteString keyType = ByteString.copyFrom(key, 0, segments[0].length());

@@ -95,6 +95,7 @@ public final class UpdateChecker {
                 checker.requireApproval(
                     peer.getOrganizationId(), "removes or changes peer " + peer.getName()));
     before.getContractsList().forEach(checker::checkContract);
+    EncryptionRules.checkUpdate(current, checker.next);
     return checker.next;
   }
 

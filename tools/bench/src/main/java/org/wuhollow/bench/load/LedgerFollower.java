@@ -143,15 +143,18 @@ final class LedgerFollower implements AutoCloseable {
         if (proposal.contractId() == records.getContract().getId()) {
           ResultView result =
               ResultView.parse(proposal, transaction.result(), NetworkConfiguration.RULES_VERSION);
+          var identity =
+              new String(
+                  proposal.bytes(), proposal.identityOffset(), proposal.identityLength(), UTF_8);
           for (KeyView key : result.keys()) {
-            decodeChange(result, key).ifPresent(changes::add);
+            decodeChange(identity, result, key).ifPresent(changes::add);
           }
         }
       }
     }
   }
 
-  private Optional<RecordChange> decodeChange(ResultView result, KeyView key) {
+  private Optional<RecordChange> decodeChange(String identity, ResultView result, KeyView key) {
     // Only receipts and balances are tracked, and the first byte excludes most other keys.
     byte initial = result.bytes()[key.getKeyOffset()];
     if (!key.isChanged() || key.isDeleted() || initial != (key.hasDeltas() ? 'b' : 'r')) {
@@ -165,7 +168,8 @@ final class LedgerFollower implements AutoCloseable {
             Arrays.copyOfRange(
                 key.getValueBytes(),
                 key.getValueOffset(),
-                key.getValueOffset() + key.getValueLength()));
+                key.getValueOffset() + key.getValueLength()),
+            identity);
   }
 
   private static boolean isValid(ByteString flags, int index) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.wuhollow.core.crypto.SigningKey;
@@ -17,6 +18,7 @@ import org.wuhollow.transport.SigningKeyFiles;
 public final class BenchIdentities {
   private static final String SECRET_FILE = "keys/bench-secret.key";
   private static final String ALGORITHM = "HmacSHA256";
+  private static final Pattern NAME = Pattern.compile("b[0-9]+");
 
   private final SecretKeySpec secret;
 
@@ -42,6 +44,10 @@ public final class BenchIdentities {
   /** The name is short because every transaction stores it. */
   public static String getName(int number) {
     return "b" + number;
+  }
+
+  static boolean isBenchName(String identity) {
+    return NAME.matcher(identity).matches();
   }
 
   public SigningKey deriveKey(int number) {

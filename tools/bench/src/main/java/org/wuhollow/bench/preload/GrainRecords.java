@@ -156,8 +156,12 @@ public final class GrainRecords {
     return new Money(Money.DEFAULT_CURRENCY, population.computePrice(slot));
   }
 
-  /** Returns nothing for a key that the generator does not track. */
-  public Optional<RecordChange> decodeReceipt(String key, byte[] value) {
+  /**
+   * Returns nothing for a key that the generator does not track.
+   *
+   * @param identity the name of the identity whose transaction wrote {@code value}
+   */
+  public Optional<RecordChange> decodeReceipt(String key, byte[] value, String identity) {
     Serials.Position position =
         key.startsWith("receipt/") ? serials.findPosition(GrainKeys.parseSerial(key)) : null;
     if (position == null) {
@@ -174,18 +178,18 @@ public final class GrainRecords {
                     .parentSerials()
                     .equals(List.of(serials.getSerial(slot, generation - 1))));
     return isTracked
-        ? Optional.of(new RecordChange.Receipt(slot, toState(receipt, slot, generation)))
+        ? Optional.of(new RecordChange.Receipt(slot, toState(receipt, slot, generation, identity)))
         : Optional.empty();
   }
 
-  private ReceiptState toState(Receipt receipt, int slot, int generation) {
+  private ReceiptState toState(Receipt receipt, int slot, int generation, String identity) {
     Holding holding = receipt.holding();
     int holder = members.findIndex(holding.holderId());
     if (holder >= 0) {
       var free = ReceiptState.createFree(holder, generation, (int) receipt.quantity());
       if (holding.status() == TitleStatus.LIVE) {
         Offer offer = receipt.offer();
-        return offer != null && isAcceptable(offer, slot)
+        return offer != null && isAcceptable(offer, slot, identity)
             ? free.offerTo(members.findIndex(offer.buyerId()), members.findIndex(offer.bankId()))
             : free;
       }
@@ -198,9 +202,14 @@ public final class GrainRecords {
   }
 
   /** The holder can replace any other offer, so its receipt counts as free. */
-  private boolean isAcceptable(Offer offer, int slot) {
-    return (offer.price().amount() instanceof SecretAmount.Stored
-            || offer.price().equals(SecretMoney.ofPublic(getPrice(slot))))
+  private boolean isAcceptable(Offer offer, int slot, String identity) {
+    // A load host has no encryption key. Every change of a receipt removes its offer, so the offer
+    // is by this identity, and the benchmark's identities offer only at the slot's price.
+    boolean hasSlotPrice =
+        offer.price().amount() instanceof SecretAmount.Stored
+            ? BenchIdentities.isBenchName(identity)
+            : offer.price().equals(SecretMoney.ofPublic(getPrice(slot)));
+    return hasSlotPrice
         && offer.expiryMs() > System.currentTimeMillis() + MIN_OFFER_VALIDITY.toMillis()
         && population
             .getAccounts()

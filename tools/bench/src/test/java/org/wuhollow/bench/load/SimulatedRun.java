@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.wuhollow.bench.preload.BenchIdentities;
 import org.wuhollow.bench.preload.GrainRecords;
 import org.wuhollow.bench.preload.Members;
 import org.wuhollow.bench.preload.Population;
@@ -184,7 +185,8 @@ final class SimulatedRun {
       if (access.change() != null && key.startsWith("receipt/")) {
 
         records
-            .decodeReceipt(key, harness.findEntry(key).orElseThrow().value())
+            .decodeReceipt(
+                key, harness.findEntry(key).orElseThrow().value(), BenchIdentities.getName(0))
             .ifPresent(change -> publishChange((RecordChange.Receipt) change, blockHeight));
       }
     }

@@ -1,4 +1,4 @@
-package org.wuhollow.audit;
+package org.wuhollow.audit.index;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -6,10 +6,10 @@ import java.util.Arrays;
 import org.wuhollow.audit.format.Digest;
 
 /**
- * Checks in constant memory that a reference run's keys ascend, and that its filter is that of
- * those keys. A lookup misses a holder otherwise.
+ * Checks in constant memory that a run's keys ascend, and that its filter is that of those keys. A
+ * lookup misses an entry otherwise.
  */
-final class ReferenceFilterCheck {
+final class RunFilterCheck {
   static final int LINE_BYTES = 64;
 
   private final long lineCount;
@@ -21,7 +21,7 @@ final class ReferenceFilterCheck {
   private long storedBytes;
   private boolean isAscending = true;
 
-  ReferenceFilterCheck(long filterBytes) {
+  RunFilterCheck(long filterBytes) {
     lineCount = filterBytes / LINE_BYTES;
   }
 

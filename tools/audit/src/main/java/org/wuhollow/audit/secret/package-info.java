@@ -1,0 +1,2 @@
+/** Decrypts secrets with the keys in the audited directory, and checks payments and balances. */
+package org.wuhollow.audit.secret;

@@ -1,0 +1,109 @@
+package org.wuhollow.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.wuhollow.audit.TestNetwork.ALL_IDS;
+import static org.wuhollow.audit.TestNetwork.BANK;
+import static org.wuhollow.audit.TestNetwork.BUYER;
+import static org.wuhollow.audit.TestNetwork.ELEVATOR;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.FunctionDefinition;
+
+/** Overdrafts, checkpoints and configuration updates of a network whose buyer has 500.00. */
+class ConfidentialBalanceTest extends AuditTestBase {
+  private static final String WITHDRAW = "withdraw_cash bank=bank account=main amount=";
+
+  ConfidentialBalanceTest() {
+    super(TestNetwork.createConfidential());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 0", "200.01, 1"})
+  void findsAnOverdraftAcrossACheckpoint(String amount, int failureCount) throws IOException {
+    network.commit(BUYER, WITHDRAW + 300);
+    assertThat(auditWithCheckpoint(BUYER).failures()).isEmpty();
+    commitUncheckedWithdrawal(amount);
+
+    AuditReport report = auditWithCheckpoint(BUYER);
+
+    assertThat(report.checkpointHeight()).isEqualTo(8);
+    assertThat(report.decryptedMembers()).containsExactly("buyer");
+    assertThat(report.failures())
+        .hasSize(failureCount)
+        .allSatisfy(
+            failure ->
+                assertThat(failure)
+                    .hasToString("block 9: transaction 0: it overdraws account/4/3/USD/main"));
+  }
+
+  @Test
+  void checkpointWithoutKeysLeavesTheBalanceUnknown() throws IOException {
+    assertThat(auditWithCheckpoint(ELEVATOR).failures()).isEmpty();
+    network.commit(BUYER, WITHDRAW + 300);
+
+    AuditReport report = auditWithCheckpoint(BUYER);
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.decryptedMembers()).isEmpty();
+    assertThat(report.warnings()).singleElement().asString().contains("not all amounts of buyer");
+  }
+
+  @Test
+  void refusesAnUpdateThatReplacesAKey() {
+    assertRefused(
+        next ->
+            next.getOrganizationsBuilder(0).setEncryptionKeys(0, ByteString.copyFrom(new byte[32])),
+        "drops or replaces");
+  }
+
+  @Test
+  void refusesAnUpdateThatCopiesAKey() {
+    assertRefused(
+        next ->
+            next.getOrganizationsBuilder(0).addEncryptionKeys(network.secrets.getPublicKey(BANK)),
+        "listed twice");
+  }
+
+  @Test
+  void refusesAnUpdateThatMakesAParameterPublic() {
+    assertRefused(
+        next ->
+            next.getContractsBuilder(0)
+                .setVersion(99)
+                .getFunctionsBuilderList()
+                .forEach(FunctionDefinition.Builder::clearSecretParameters),
+        "makes a secret parameter of deposit_cash public");
+  }
+
+  private void assertRefused(Consumer<Configuration.Builder> change, String expectedMessage) {
+    Configuration.Builder next = network.genesis.getConfiguration().toBuilder();
+    change.accept(next);
+    assertThatThrownBy(() -> network.commitUpdate(next, ALL_IDS.toArray(Integer[]::new)))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private void commitUncheckedWithdrawal(String amount) {
+    network.secrets.sumsByAccountKey.put("account/4/3/USD/main", Long.MAX_VALUE);
+    network.commit(BUYER, WITHDRAW + amount);
+  }
+
+  /** Audits on a new host with one member's key, in passes of one block. */
+  private AuditReport auditWithCheckpoint(int organizationId) throws IOException {
+    Path host = Files.createTempDirectory(cluster, "host");
+    network.storePeer(host, "only", 1, network.blocks);
+    network.secrets.storePrivateKey(host, organizationId);
+    return Auditor.audit(
+        AuditOptions.of(host)
+            .withCheckpointDirectory(cluster.resolve("checkpoint"))
+            .withMaxPassHeapBytes(1));
+  }
+}

@@ -1,0 +1,188 @@
+package org.wuhollow.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.wuhollow.audit.TestNetwork.ALL_IDS;
+import static org.wuhollow.audit.TestNetwork.BANK;
+import static org.wuhollow.audit.TestNetwork.BARGE;
+import static org.wuhollow.audit.TestNetwork.BUYER;
+import static org.wuhollow.audit.TestNetwork.ELEVATOR;
+import static org.wuhollow.audit.TestNetwork.SELLER;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.spi.SecretEvaluator.Payment;
+
+/** The current contract. A test has no key unless it stores one. */
+class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
+  private static final String BUYER_ACCOUNT = "account/4/3/USD/main";
+  private static final String SELLER_ACCOUNT = "account/4/2/USD/main";
+  private static final List<Integer> PARTY_IDS = List.of(SELLER, BUYER, BANK);
+
+  ConfidentialGrainInvariantsTest() {
+    super(TestNetwork.createConfidential());
+  }
+
+  @Test
+  void namesTheMembersWhoseAmountsItChecked() throws IOException {
+    network.commit(simulateSettlement());
+    storePeer("only");
+    assertThat(runAudit().formatText()).contains("amounts checked: of no member", "Audit passed");
+
+    network.secrets.storePrivateKey(cluster.resolve("nodes/only"), SELLER);
+    network.secrets.storePrivateKey(cluster.resolve("organizations/bank"), BANK);
+    Files.writeString(network.secrets.storePrivateKey(cluster, BUYER), "damaged");
+    assertThat(runAudit().formatText())
+        .contains("amounts checked: of bank, seller\n", "3.key cannot be read", "Audit passed");
+  }
+
+  @Test
+  void findsAWrongPriceOnlyWithTheKeyOfAReaderOfTheOffer() throws IOException {
+    network.commit(forgeSettlement(BUYER, PARTY_IDS, "47.11"));
+    storePeer("only");
+    network.secrets.storePrivateKey(cluster, BANK);
+    assertThat(runAudit().failures()).isEmpty();
+
+    network.secrets.storePrivateKey(cluster, SELLER);
+    assertThat(runAudit().failures())
+        .singleElement()
+        .asString()
+        .contains("does not pay the seller")
+        .doesNotContain("47", "50");
+  }
+
+  @Test
+  void findsAPaymentThatAGuardCannotRead() throws IOException {
+    network.commit(forgeSettlement(BUYER, List.of(SELLER, BUYER), "50.00"));
+    storePeer("only");
+    assertThat(runAudit().formatText()).contains("a guard of " + BUYER_ACCOUNT + " is no reader");
+  }
+
+  @Test
+  void findsAPaymentThatARivalCanRead() throws IOException {
+    assertViolation(
+        forgeSettlement(BUYER, ALL_IDS, "50.00"), "not encrypted for exactly its parties");
+  }
+
+  @Test
+  void findsAnArgumentOfAnotherWriter() throws IOException {
+    assertViolation(forgeSettlement(SELLER, PARTY_IDS, "50.00"), "not the writer");
+  }
+
+  @Test
+  void findsAnArgumentWithOtherDecimals() throws IOException {
+    assertViolation(forgeSettlement(BUYER, PARTY_IDS, "5.000"), "the decimals of its currency");
+  }
+
+  @Test
+  void findsADebitAndACreditOfDifferentValues() throws IOException {
+    TestNetwork.Draft draft = simulateSettlement();
+    var otherValue = network.secrets.sealValue(BUYER, PARTY_IDS, -1, new BigDecimal("51.00"));
+    draft.payments.set(0, new Payment(draft.secretArguments.getFirst(), 0, BUYER_ACCOUNT, null));
+    draft.payments.add(new Payment(otherValue, 0, null, SELLER_ACCOUNT));
+    assertViolation(draft, "cash is not conserved");
+  }
+
+  @Test
+  void findsACreditOfAnotherAccountOfTheSeller() throws IOException {
+    TestNetwork.Draft draft = simulateSettlement();
+    draft.writeValue(SELLER_ACCOUNT + 2, IntegerValues.encode(0), null);
+    draft.payments.set(
+        0, new Payment(draft.secretArguments.getFirst(), 0, BUYER_ACCOUNT, SELLER_ACCOUNT + 2));
+    assertViolation(draft, "does not credit " + SELLER_ACCOUNT);
+  }
+
+  @Test
+  void findsAWrongWrapOfOneReader() throws IOException {
+    TestNetwork.Draft draft = simulateSettlement();
+    TestSecrets.Sealed price = draft.secretArguments.getFirst();
+    byte[] envelope = price.envelope().toByteArray();
+    envelope[envelope.length - 1] ^= 1;
+    setPrice(
+        draft,
+        new TestSecrets.Sealed(
+            price.argumentIndex(),
+            PARTY_IDS,
+            price.units(),
+            price.argument(),
+            ByteString.copyFrom(envelope)));
+    network.secrets.storePrivateKey(cluster, SELLER);
+    network.secrets.storePrivateKey(cluster, BANK);
+    assertViolation(draft, "organization 4 cannot decrypt");
+  }
+
+  @Test
+  void findsAnOfferThatItsBuyerDidNotEndorse() throws IOException {
+    TestNetwork.Draft draft = network.simulate(SELLER, OFFER);
+    draft.requiredIds = List.of(ELEVATOR, SELLER, BARGE);
+    assertViolation(draft, "did not have to endorse");
+  }
+
+  @Test
+  void findsPlainTextForASecretParameter() throws IOException {
+    TestNetwork.Draft draft = network.simulate(SELLER, OFFER);
+    draft.secretArguments.clear();
+    assertViolation(draft, "is not encrypted");
+  }
+
+  @Test
+  void findsASaleThatHidesARequestedCorrection() throws IOException {
+    String cancel = "cancel_correction warehouse=elevator holder=seller correction=K1";
+    network.commit(ELEVATOR, "request_correction serial=1 reason=typo correction=K1");
+    network.commit(SELLER, cancel);
+    network.commit(ELEVATOR, cancel);
+    TestNetwork.Draft draft = simulateSettlement();
+    network.commit(ELEVATOR, "request_correction serial=1 reason=typo correction=K2");
+    network.commit(SELLER, OFFER);
+    removeReads(draft);
+    assertViolation(draft, "does not name its requested correction");
+  }
+
+  @Test
+  void findsReversalsThatExceedTheirDeposit() throws IOException {
+    TestNetwork.Draft deposit =
+        network.simulate(BANK, "deposit_cash owner=buyer account=main amount=100");
+    network.commit(deposit);
+    String depositId = new String(deposit.keys.getLast().key(), UTF_8).split("/", -1)[3];
+    for (String name : List.of("R1", "R2")) {
+      network.commit(
+          BANK,
+          "request_reversal owner=buyer account=main amount=60 reason=typo reversal="
+              + name
+              + " deposit="
+              + depositId);
+    }
+    TestNetwork.Draft draft = network.simulate(BUYER, "approve_reversal bank=bank reversal=R2");
+    network.commit(BUYER, "approve_reversal bank=bank reversal=R1");
+    removeReads(draft);
+    network.secrets.storePrivateKey(cluster, BUYER);
+    assertViolation(draft, "remainder does not fall");
+  }
+
+  private TestNetwork.Draft simulateSettlement() {
+    network.commit(SELLER, OFFER);
+    return network.simulate(BUYER, SETTLE);
+  }
+
+  private TestNetwork.Draft forgeSettlement(int writerId, List<Integer> readerIds, String price) {
+    TestNetwork.Draft draft = simulateSettlement();
+    setPrice(
+        draft,
+        network.secrets.sealValue(
+            writerId,
+            readerIds,
+            draft.secretArguments.getFirst().argumentIndex(),
+            new BigDecimal(price)));
+    return draft;
+  }
+
+  private static void setPrice(TestNetwork.Draft draft, TestSecrets.Sealed price) {
+    draft.secretArguments.set(0, price);
+    draft.payments.set(0, new Payment(price, 0, BUYER_ACCOUNT, SELLER_ACCOUNT));
+  }
+}
