@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.ServiceLoader;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -40,6 +41,7 @@ import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.peer.report.AccessPolicy;
 import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.report.SecretService;
+import org.wuhollow.peer.run.IndexFactory;
 import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.snapshot.RecoveryService;
 import org.wuhollow.peer.sync.ForkDetector;
@@ -66,8 +68,7 @@ public final class PeerNode implements AutoCloseable {
   private volatile LongSupplier knownHeight = () -> 0;
   private volatile boolean isServing;
   private volatile Supplier<List<Map<String, Object>>> hotKeys = List::of;
-  private volatile Supplier<List<Long>> missingReferenceHeights = List::of;
-  private volatile Supplier<List<Long>> damagedReferenceHeights = List::of;
+  private volatile Optional<OrganizationIndexes> indexes = Optional.empty();
 
   private PeerNode(NodeContext context, UnaryOperator<BindableService> serviceDecorator)
       throws IOException, InterruptedException {
@@ -147,10 +148,9 @@ public final class PeerNode implements AutoCloseable {
           ledger,
           knownHeight,
           () ->
-              Stream.concat(
-                      missingReferenceHeights.get().stream(),
-                      damagedReferenceHeights.get().stream())
-                  .min(Long::compare)
+              indexes
+                  .map(OrganizationIndexes::findLowestNeededHeight)
+                  .orElse(OptionalLong.empty())
                   .orElse(Long.MAX_VALUE));
       resources.close();
       isServing = false;
@@ -194,12 +194,15 @@ public final class PeerNode implements AutoCloseable {
     if (self == null) {
       return;
     }
-    var references =
-        new OrganizationReferences(
-            context, self.getOrganizationId(), ledger, recovery.createOrganizationPeers());
-    resources.push(references);
-    missingReferenceHeights = references::listMissingHeights;
-    damagedReferenceHeights = references::listDamagedHeights;
+    var openedIndexes =
+        new OrganizationIndexes(
+            context,
+            IndexFactory.forNode(
+                context, self.getOrganizationId(), recovery::createOrganizationPeers),
+            ledger,
+            resources);
+    indexes = Optional.of(openedIndexes);
+    OrganizationReferences references = openedIndexes.getReferences();
     var blocks = new BlockSource(ledger::getFirstHeight, ledger::readBlock);
     SessionService sessions =
         SessionService.start(
@@ -210,7 +213,8 @@ public final class PeerNode implements AutoCloseable {
                 new BundledContracts(ServiceLoader.load(Contract.class)),
                 blocks,
                 references,
-                MemberSecrets.createEmpty(self.getOrganizationId())));
+                new MemberSecrets(
+                    context.getKeyring(self.getOrganizationId()), openedIndexes.getBalances())));
     resources.push(sessions);
     InspectionService inspection =
         new InspectionService(
@@ -228,9 +232,7 @@ public final class PeerNode implements AutoCloseable {
             ledger,
             context.getSigningKey(),
             self,
-            () ->
-                references.listMissingHeights().isEmpty()
-                    && references.listDamagedHeights().isEmpty(),
+            () -> openedIndexes.findLowestNeededHeight().isEmpty(),
             () -> sumFileBytes(StateStores.getStateDirectory(context.getDirectory())));
     resources.push(recoveryService);
     var markers = new MarkerService(context, self.getOrganizationId());
@@ -249,7 +251,7 @@ public final class PeerNode implements AutoCloseable {
             inspection,
             secrets,
             recoveryService,
-            references.getService());
+            openedIndexes.getService());
     var policy = new AccessPolicy(self.getOrganizationId(), ledger);
     try {
       resources.push(
@@ -266,7 +268,7 @@ public final class PeerNode implements AutoCloseable {
         && isInConfiguration(ledger.getConfiguration())
         && ledger.isReady()
         && EncryptionKeyStatus.of(context).hasNewestKey()
-        && missingReferenceHeights.get().isEmpty();
+        && indexes.filter(OrganizationIndexes::hasGap).isEmpty();
   }
 
   /** A peer that missed its removal learns that update without its block. */
@@ -278,15 +280,13 @@ public final class PeerNode implements AutoCloseable {
   private NodeStatus createStatus(Synchronizer.SyncStatus sync) {
     ChainHead head = ledger.getHead();
     boolean isMember = isInConfiguration(head.configuration());
-    List<Long> missingHeights = missingReferenceHeights.get();
     boolean isReady = isReady();
     Map<String, Object> details = new LinkedHashMap<>(recovery.getProgress().describe());
     details.put("is_in_configuration", isMember);
     details.put("configuration_number", head.configuration().getNumber());
     details.put("first_height", ledger.getFirstHeight());
-    details.put("missing_reference_heights", missingHeights);
-    details.put("damaged_reference_heights", damagedReferenceHeights.get());
     EncryptionKeyStatus.of(context).addDetails(details);
+    details.putAll(OrganizationIndexes.describeIndexes(indexes));
     details.put("received_height", sync.receivedHeight());
     details.put("known_height", sync.knownHeight());
     details.put("source_node_id", sync.sourceId());

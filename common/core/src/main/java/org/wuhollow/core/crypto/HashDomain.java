@@ -24,7 +24,8 @@ public enum HashDomain {
   REQUEST(0x15),
   REFERENCE(0x16),
   COMMITMENT(0x22),
-  SECRET_BODY(0x23);
+  SECRET_BODY(0x23),
+  ACCOUNT(0x2f);
 
   final byte code;
 

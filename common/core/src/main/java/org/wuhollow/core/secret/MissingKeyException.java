@@ -4,6 +4,8 @@ package org.wuhollow.core.secret;
 public final class MissingKeyException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  private final int keyNumber;
+
   MissingKeyException(String organizationName, int keyNumber) {
     super(
         "the private encryption key "
@@ -11,5 +13,10 @@ public final class MissingKeyException extends RuntimeException {
             + " of "
             + organizationName
             + " is missing; restore it from the member's key backup");
+    this.keyNumber = keyNumber;
+  }
+
+  public int getKeyNumber() {
+    return keyNumber;
   }
 }

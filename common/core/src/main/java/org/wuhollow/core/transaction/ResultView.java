@@ -56,6 +56,13 @@ public final class ResultView {
     return parseFields(proposal, encoded, rulesVersion);
   }
 
+  /** Decodes only the start of a well-formed result. */
+  public static OrganizationSet readRequiredOrganizations(ByteString encoded) {
+    var view = new ResultView();
+    view.readPrefix(new ByteReader(encoded));
+    return view.requiredOrganizations;
+  }
+
   static ResultView parseFields(ProposalFields proposal, ByteString encoded, int rulesVersion) {
     var view = new ResultView();
     view.readFields(proposal, new ByteReader(encoded), rulesVersion);
@@ -131,9 +138,7 @@ public final class ResultView {
     bytes = reader.getArray();
     argumentSource = rulesVersion == 1 ? null : proposal;
     argumentPointers = null;
-    contractVersion = reader.readInt();
-    identityVersion = reader.readUvarint();
-    requiredOrganizations = OrganizationSet.decode(reader);
+    readPrefix(reader);
     readKeys(reader, rulesVersion);
     ranges = reader.readList(RangeRead::decode);
     eventsOffset = reader.getArrayOffset();
@@ -181,6 +186,12 @@ public final class ResultView {
           "overridable_organizations is empty, or is in a record or a result with secrets");
     }
     return organizations;
+  }
+
+  private void readPrefix(ByteReader reader) {
+    contractVersion = reader.readInt();
+    identityVersion = reader.readUvarint();
+    requiredOrganizations = OrganizationSet.decode(reader);
   }
 
   private boolean isRecordWellFormed(ProposalFields proposal, int rulesVersion) {

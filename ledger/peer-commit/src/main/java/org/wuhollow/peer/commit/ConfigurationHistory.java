@@ -99,10 +99,12 @@ final class ConfigurationHistory implements AutoCloseable {
     return epochs.get(Math.toIntExact(configurationNumber)).firstHeight() - 1;
   }
 
-  /** Returns the height of the update to rules version 2, which is 0 for the genesis. */
-  OptionalLong findVersion2Height() {
+  /**
+   * Returns the height of the update to {@code rulesVersion} or later, which is 0 for the genesis.
+   */
+  OptionalLong findActivationHeight(int rulesVersion) {
     return epochs.stream()
-        .filter(epoch -> epoch.rulesVersion() > 1)
+        .filter(epoch -> epoch.rulesVersion() >= rulesVersion)
         .mapToLong(epoch -> epoch.firstHeight() - 1)
         .findFirst();
   }

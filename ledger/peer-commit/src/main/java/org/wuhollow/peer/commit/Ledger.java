@@ -262,10 +262,11 @@ public final class Ledger implements LedgerView, AutoCloseable {
     return Math.min(height, storage.configurations().getFirstWindowHeight(height));
   }
 
-  /** Returns the last committed height under rules version 1, or 0. */
-  public long getLastVersion1Height() {
+  /** Returns the last committed height under rules older than {@code rulesVersion}, or 0. */
+  public long getLastHeightBelowRules(int rulesVersion) {
     long height = getHeight();
-    return Math.min(height, storage.configurations().findVersion2Height().orElse(height));
+    return Math.min(
+        height, storage.configurations().findActivationHeight(rulesVersion).orElse(height));
   }
 
   /** Returns the updates up to {@code configurationNumber}, with their heights. */

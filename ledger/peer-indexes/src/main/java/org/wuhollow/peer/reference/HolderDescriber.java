@@ -6,9 +6,18 @@ import com.google.protobuf.ByteString;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.secret.Keyring;
+import org.wuhollow.core.secret.MissingKeyException;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.StoredBlock;
@@ -20,15 +29,23 @@ final class HolderDescriber {
   private static final int CACHED_BLOCK_COUNT = 64;
 
   private final LongFunction<Optional<StoredBlock>> blocks;
+  private final Keyring keyring;
+  private final Supplier<NetworkConfiguration> latestConfiguration;
 
   /** After a client's crash, thousands of repeats name the same few blocks. */
   private final Cache<Long, StoredBlock> recentBlocks =
       CacheBuilder.newBuilder().maximumSize(CACHED_BLOCK_COUNT).weakValues().build();
 
-  HolderDescriber(LongFunction<Optional<StoredBlock>> blocks) {
+  HolderDescriber(
+      LongFunction<Optional<StoredBlock>> blocks,
+      Keyring keyring,
+      Supplier<NetworkConfiguration> latestConfiguration) {
+    this.keyring = keyring;
+    this.latestConfiguration = latestConfiguration;
     this.blocks = blocks;
   }
 
+  /** {@code repeat} has the plain text of its secret arguments. */
   Failure describeHolder(Holder holder, boolean isOfVersion1, Proposal repeat) {
     int index = Versions.getTransactionIndex(holder.position());
     var status =
@@ -52,7 +69,11 @@ final class HolderDescriber {
       failure
           .setHolderProposal(ByteString.copyFrom(entry.proposal().asReadOnlyByteBuffer()))
           .setHolderResult(ByteString.copyFrom(entry.result().asReadOnlyByteBuffer()));
-      requestHash = Proposal.decode(entry.proposal()).computeRequestHash().word0();
+      ProposalView proposal = ProposalView.parse(entry.proposal());
+      requestHash = Holder.readRequestHash(proposal, entry.result());
+      if (holder.flag() == ValidityFlag.REJECTED) {
+        decryptMessage(proposal, entry.result()).ifPresent(failure::setHolderRejectionMessage);
+      }
       block.get().getFlagSubjectsList().stream()
           .filter(subject -> subject.getTransactionIndex() == index)
           .forEach(subject -> status.setFlagSubject(subject.getSubject()));
@@ -69,12 +90,64 @@ final class HolderDescriber {
                   + ", and the peer needs that block to compare the arguments")
           .build();
     }
-    boolean isSameRequest =
-        requestHash == repeat.computeRequestHash().word0()
-            || (isOfVersion1
-                && requestHash
-                    == Version1Text.convertArguments(repeat).computeRequestHash().word0());
-    return failure.setReferenceHolder(status).setIsOtherRequest(!isSameRequest).build();
+    try {
+      return failure
+          .setReferenceHolder(status)
+          .setIsOtherRequest(!isSameRequest(requestHash, isOfVersion1, repeat))
+          .build();
+    } catch (MissingKeyException e) {
+      return Failure.newBuilder()
+          .setCode(Failure.Code.UNAVAILABLE)
+          .setMessage("the peer cannot compare the arguments: " + e.getMessage())
+          .build();
+    }
+  }
+
+  /** Returns nothing for a public message. The outcome is reported also without the key. */
+  private Optional<String> decryptMessage(ProposalView proposal, ByteString result) {
+    ByteString message = TransactionResult.decode(proposal.toProposal(), result).returnValue();
+    try {
+      return SecretValue.hasMarker(message)
+          ? keyring
+              .openValue(latestConfiguration.get(), SecretValue.decode(message))
+              .map(opening -> opening.text().toStringUtf8())
+          : Optional.empty();
+    } catch (MalformedDataException | MissingKeyException _) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean isSameRequest(long storedHash, boolean isOfVersion1, Proposal repeat) {
+    Hash plainHash = repeat.computeRequestHash();
+    return storedHash == plainHash.word0()
+        || (isOfVersion1
+            ? storedHash == Version1Text.convertArguments(repeat).computeRequestHash().word0()
+            : isTagOf(storedHash, repeat.reference(), plainHash));
+  }
+
+  /**
+   * A tag does not name its key, so only a peer with every private key can tell that none matches.
+   */
+  private boolean isTagOf(long storedHash, ByteString reference, Hash plainHash) {
+    NetworkConfiguration configuration = latestConfiguration.get();
+    MissingKeyException missingKey = null;
+    for (int number = configuration.getEncryptionKeys(keyring.getOrganizationId()).size() - 1;
+        number >= 0;
+        number--) {
+      try {
+        if (storedHash
+            == Holder.convertTag(
+                keyring.computeRequestTag(configuration, number, reference, plainHash))) {
+          return true;
+        }
+      } catch (MissingKeyException e) {
+        missingKey = e;
+      }
+    }
+    if (missingKey != null) {
+      throw missingKey;
+    }
+    return false;
   }
 
   private Optional<StoredBlock> findBlock(long height) {

@@ -1,100 +1,59 @@
 package org.wuhollow.peer.reference;
 
 import com.google.protobuf.ByteString;
-import io.grpc.BindableService;
-import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.secret.Keyring;
+import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.core.transaction.Versions;
-import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
+import org.wuhollow.peer.run.EntryTable;
+import org.wuhollow.peer.run.IndexFactory;
+import org.wuhollow.peer.run.IndexKind;
+import org.wuhollow.peer.run.RunIndex;
+import org.wuhollow.peer.run.StoredBlockSource;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.StoredBlock;
-import org.wuhollow.storage.DamagedLogException;
 
 /** Connects the reference index to a peer's ledger, its endorser and its organization's peers. */
 public final class OrganizationReferences implements ReferenceChecker, AutoCloseable {
-  public static final String DIRECTORY_NAME = "reference-index";
-
-  /** The filters may take this part of the memory budget. */
-  private static final int FILTER_BUDGET_DIVISOR = 8;
-
   private final Ledger ledger;
   private final int organizationId;
-  private final ReferenceIndex index;
-  private final ReferenceService service;
-  private final HolderDescriber describer = new HolderDescriber(this::findBlock);
+  private final RunIndex<Holder> index;
+  private final HolderDescriber describer;
 
   /** Call it on the commit thread, or while no block is being committed. */
-  public OrganizationReferences(
-      NodeContext context, int organizationId, Ledger ledger, OrganizationPeers peers) {
+  public OrganizationReferences(IndexFactory factory, Ledger ledger, Keyring keyring) {
     this.ledger = ledger;
-    this.organizationId = organizationId;
-    var owner = new RunHeader.Owner(ledger.getConfiguration().getNetworkId(), organizationId);
-    List<GapSource> gapSources =
-        List.of(
-            new StateKeySource(ledger, organizationId, ledger.getLastVersion1Height()),
-            selectByGapLength(
-                new StoredBlockSource(this::findBlock, owner), new OrganizationPeerSource(peers)));
-    try {
-      var runs =
-          new RunDirectory(
-              context.getFileSystem(),
-              context.getDataDirectory().resolve(DIRECTORY_NAME),
-              owner,
-              context.getSettings().getMemoryBudgetBytes() / FILTER_BUDGET_DIVISOR);
-      index = new ReferenceIndex(runs, ledger.getHeight(), gapSources, context::reportFatalError);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot open the reference index: " + e.getMessage(), e);
-    }
-    service = new ReferenceService(index, organizationId);
+    organizationId = factory.organizationId();
+    describer =
+        new HolderDescriber(
+            height -> StoredBlockSource.findBlock(ledger, height),
+            keyring,
+            ledger::getConfiguration);
+    var stateKeys = new StateKeySource(ledger, organizationId, ledger.getLastHeightBelowRules(2));
+    index =
+        factory.openIndex(
+            ledger,
+            new IndexFactory.Definition<>(
+                IndexKind.REFERENCES,
+                Holder::read,
+                this::indexStoredBlock,
+                stateKeys,
+                /* missingInputs= */ () -> 0));
     ledger.addCommitListener(this::indexBlock);
-    Gauge.builder("wuhollow.reference.index.entries", index::countFlushedHolders)
-        .register(context.getMeterRegistry());
   }
 
-  /**
-   * Copies the runs above the last local one from {@code peers}, as far as they have them. The
-   * index must not be open.
-   */
-  public static void copyMissingRuns(
-      NodeContext context, int organizationId, OrganizationPeers peers)
-      throws IOException, InterruptedException {
-    try (var runs =
-        new RunDirectory(
-            context.getFileSystem(),
-            context.getDataDirectory().resolve(DIRECTORY_NAME),
-            new RunHeader.Owner(
-                context.getGenesisConfiguration().getNetworkId(), organizationId))) {
-      new OrganizationPeerSource(peers).copyLaterRuns(runs);
-    }
-  }
-
-  public BindableService getService() {
-    return service;
-  }
-
-  /**
-   * Returns the first and last height of the lowest gap, or no heights if the index is complete.
-   */
-  public List<Long> listMissingHeights() {
-    return listBounds(index.findGap());
-  }
-
-  /** Returns the first and last height of the lowest damaged run, or no heights. */
-  public List<Long> listDamagedHeights() {
-    return listBounds(index.findDamagedSpan());
-  }
-
-  private static List<Long> listBounds(Optional<HeightSpan> span) {
-    return span.map(bounds -> List.of(bounds.first(), bounds.last())).orElse(List.of());
+  public RunIndex<?> getIndex() {
+    return index;
   }
 
   @Override
@@ -111,7 +70,7 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
       return findHolder(proposal.reference(), height)
           .map(holder -> describer.describeHolder(holder, isOfVersion1(holder), proposal))
           .orElse(null);
-    } catch (ReferenceIndex.IncompleteException e) {
+    } catch (RunIndex.IncompleteException e) {
       return createFailure(
           Failure.Code.UNAVAILABLE, "the peer's reference index is incomplete: " + e.getMessage());
     } catch (InterruptedException e) {
@@ -122,32 +81,29 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
 
   @Override
   public void close() throws IOException {
-    service.close();
+
     index.close();
   }
 
   private Optional<Holder> findHolder(ByteString reference, long height)
-      throws ReferenceIndex.IncompleteException, InterruptedException {
-    Optional<Holder> holder = index.findHolder(ReferenceKey.of(reference), height);
+      throws RunIndex.IncompleteException, InterruptedException {
+    Optional<Holder> holder = findExactHolder(reference, height);
     if (holder.isPresent()) {
       return holder;
     }
     ByteString alias = Version1Text.convertText(reference);
     return alias.equals(reference)
         ? holder
-        : index.findHolder(ReferenceKey.of(alias), height).filter(this::isOfVersion1);
+        : findExactHolder(alias, height).filter(this::isOfVersion1);
+  }
+
+  private Optional<Holder> findExactHolder(ByteString reference, long height)
+      throws InterruptedException {
+    return Holder.findHolder(index, Holder.computeKey(reference), height);
   }
 
   private boolean isOfVersion1(Holder holder) {
-    return holder.getHeight() <= ledger.getLastVersion1Height();
-  }
-
-  /** Blocks are about 70 times the size of a run for the same heights, but need no other peer. */
-  private static GapSource selectByGapLength(GapSource blocks, GapSource peers) {
-    return (gap, runs) ->
-        gap.last() - gap.first() < 4 * RecentHolders.MAX_TABLE_BLOCKS
-            ? blocks.fillGap(gap, runs) || peers.fillGap(gap, runs)
-            : peers.fillGap(gap, runs) || blocks.fillGap(gap, runs);
+    return holder.getHeight() <= ledger.getLastHeightBelowRules(2);
   }
 
   private static Failure createFailure(Failure.Code code, String message) {
@@ -155,12 +111,13 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   }
 
   private void indexBlock(CommittedBlock block) {
-    List<Holder> holders = new ArrayList<>();
+    EntryTable<Holder> holders = index.createTable();
     for (CommittedTransaction transaction : block.transactions()) {
       if (transaction.organizationId() == organizationId && transaction.takesReference()) {
-        holders.add(
+        holders.addEntry(
             Holder.fromTransaction(
                 transaction.proposalView(),
+                transaction.encodedResult(),
                 transaction.id(),
                 transaction.flag(),
                 Versions.of(block.height(), transaction.index())));
@@ -173,14 +130,24 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
     }
   }
 
-  /** A run that was copied from another peer can end above this ledger. */
-  private Optional<StoredBlock> findBlock(long height) {
-    try {
-      return height < ledger.getFirstHeight() || height > ledger.getHeight()
-          ? Optional.empty()
-          : Optional.of(ledger.readBlock(height));
-    } catch (DamagedLogException repairedInBackground) {
-      return Optional.empty();
+  private void indexStoredBlock(long height, StoredBlock block, EntryTable<Holder> holders) {
+    Hash networkId = ledger.getConfiguration().getNetworkId();
+    for (StoredTransaction transaction : StoredTransaction.decodeAll(block)) {
+      BundleEntry.Transaction entry = transaction.entry();
+      if (entry == null || !ValidityFlags.isFinal(transaction.flag())) {
+        continue;
+      }
+      ProposalView proposal = ProposalView.parse(entry.proposal());
+      if (proposal.organizationId() == organizationId
+          && proposal.takesReference(transaction.flag())) {
+        holders.addEntry(
+            Holder.fromTransaction(
+                proposal,
+                entry.result(),
+                entry.computeId(networkId),
+                transaction.flag(),
+                Versions.of(height, transaction.index())));
+      }
     }
   }
 }

@@ -12,6 +12,7 @@ public interface ReferenceChecker {
    * and {@code checked_height}. Otherwise the failure names the holder, or says why this peer
    * cannot tell.
    *
+   * @param proposal with the plain text of each secret argument, as the caller gave it
    * @param height a height that the ledger has published
    */
   @Nullable Failure checkReference(Proposal proposal, long height);

@@ -11,6 +11,11 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.run.HeightSpan;
+import org.wuhollow.peer.run.IndexKind;
+import org.wuhollow.peer.run.IndexOwner;
+import org.wuhollow.peer.run.RunDirectory;
+import org.wuhollow.peer.run.RunKey;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.FileSystem;
 
@@ -26,25 +31,24 @@ public final class ReferencePreloader {
   public static void writeReferences(
       FileSystem fileSystem, Path dataDirectory, Hash networkId, int organizationId, long count)
       throws IOException, InterruptedException {
-    var owner = new RunHeader.Owner(networkId, organizationId);
+    var owner = new IndexOwner(IndexKind.REFERENCES, networkId, organizationId);
     var random = new SplittableRandom(organizationId);
     // One key in each of count equal intervals gives sorted keys without a sort.
     long interval = Long.divideUnsigned(-1, Math.max(2, count));
     long namedCount = Math.min(count, NAMED_COUNT);
-    Iterator<ReferenceKey> namedKeys =
+    Iterator<RunKey> namedKeys =
         LongStream.range(0, namedCount)
-            .mapToObj(i -> ReferenceKey.of(ByteString.copyFromUtf8("preloaded-" + i)))
+            .mapToObj(i -> Holder.computeKey(ByteString.copyFromUtf8("preloaded-" + i)))
             .sorted()
             .iterator();
-    Iterator<ReferenceKey> randomKeys =
+    Iterator<RunKey> randomKeys =
         LongStream.range(namedCount, count)
-            .mapToObj(
-                i -> new ReferenceKey(i * interval + random.nextLong(interval), random.nextLong()))
+            .mapToObj(i -> new RunKey(i * interval + random.nextLong(interval), random.nextLong()))
             .iterator();
     Iterator<Holder> holders =
         Iterators.transform(
             Iterators.mergeSorted(
-                List.of(namedKeys, randomKeys), Comparator.<ReferenceKey>naturalOrder()),
+                List.of(namedKeys, randomKeys), Comparator.<RunKey>naturalOrder()),
             key ->
                 new Holder(
                     key,
@@ -53,11 +57,12 @@ public final class ReferencePreloader {
                     random.nextLong(),
                     new Hash(key.high(), key.low(), key.high(), key.low())));
     try (var runs =
-        new RunDirectory(
-            fileSystem, dataDirectory.resolve(OrganizationReferences.DIRECTORY_NAME), owner)) {
-      runs.addRun(
-          new HeightSpan(0, 0),
-          file -> new RunWriter(file, RunWriter.Pacer.NONE).writeRun(owner, holders, count));
+        new RunDirectory<>(
+            fileSystem,
+            dataDirectory.resolve(owner.kind().getDirectoryName()),
+            owner,
+            Holder::read)) {
+      runs.addSortedEntries(new HeightSpan(0, 0), holders, count);
     }
   }
 }

@@ -8,11 +8,16 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.peer.run.EntryTable;
+import org.wuhollow.peer.run.GapSource;
+import org.wuhollow.peer.run.HeightSpan;
+import org.wuhollow.peer.run.IndexKind;
+import org.wuhollow.peer.run.RunDirectory;
 import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.protocol.ValidityFlag;
 
 /** Fills the heights of rules version 1 from the state, where each of its references is a key. */
-final class StateKeySource implements GapSource {
+final class StateKeySource implements GapSource<Holder> {
   private static final int SCAN_ROWS = 1 << 12;
   private static final int TABLE_HOLDERS = 1 << 18;
 
@@ -28,7 +33,7 @@ final class StateKeySource implements GapSource {
   }
 
   @Override
-  public boolean fillGap(HeightSpan gap, RunDirectory runs)
+  public boolean fillGap(HeightSpan gap, RunDirectory<Holder> runs)
       throws IOException, InterruptedException {
     if (gap.first() > lastHeight) {
       return false;
@@ -38,7 +43,7 @@ final class StateKeySource implements GapSource {
   }
 
   /** No key changes after its creation, so each scan can use another snapshot. */
-  private final class TableIterator implements Iterator<HolderTable> {
+  private final class TableIterator implements Iterator<EntryTable<Holder>> {
     private final ByteString prefix =
         StateKeys.createReferenceKey(organizationId, ByteString.EMPTY);
 
@@ -54,8 +59,8 @@ final class StateKeySource implements GapSource {
     }
 
     @Override
-    public HolderTable next() {
-      var table = new HolderTable();
+    public EntryTable<Holder> next() {
+      var table = new EntryTable<>(IndexKind.REFERENCES, Holder::read);
       while (hasNext() && table.getSize() < TABLE_HOLDERS) {
         try (LedgerSnapshot snapshot = ledger.acquireSnapshot()) {
           List<StateRow> rows = snapshot.scan(startKey, endKey, SCAN_ROWS);
@@ -63,7 +68,7 @@ final class StateKeySource implements GapSource {
           rows.stream()
               .map(this::convertRow)
               .filter(holder -> holder.getHeight() <= lastHeight)
-              .forEach(table::addHolder);
+              .forEach(table::addEntry);
           startKey =
               rows.size() < SCAN_ROWS
                   ? endKey
@@ -75,7 +80,7 @@ final class StateKeySource implements GapSource {
 
     private Holder convertRow(StateRow row) {
       return new Holder(
-          ReferenceKey.of(row.stateKey().substring(prefix.size())),
+          Holder.computeKey(row.stateKey().substring(prefix.size())),
           row.entry().version(),
           ValidityFlag.VALID,
           Holder.UNKNOWN_REQUEST,

@@ -6,42 +6,37 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.Versions;
-import org.wuhollow.node.ClusterDirectory;
-import org.wuhollow.node.NodeContext;
-import org.wuhollow.node.generator.NetworkGenerator;
-import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.peer.fixture.Conditions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.run.IndexFactory;
+import org.wuhollow.peer.run.IndexKind;
+import org.wuhollow.peer.run.LocalPeers;
+import org.wuhollow.peer.run.RunIndex;
 import org.wuhollow.protocol.Failure;
-import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.ReadReferencePagesRequest;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.LocalFileSystem;
 
 /** The references that release 0.1.0 used stay used. */
 class Version1ReferenceTest {
   private final TestChain chain = TestChain.createWithRulesVersion(1);
+  private final Keyring keyring = new Keyring(1, List.of());
 
   @Test
   void findsTheSpellingOfAnAsciiLocaleOnlyAmongVersion1Holders(@TempDir Path directory)
       throws Exception {
-    ClusterDirectory cluster =
-        NetworkGenerator.generate(
-            directory,
-            new NetworkSpecification()
-                .setOrganizationCount(3)
-                .setPeersPerOrganization(1)
-                .setOrdererCount(1));
-    String peerName = cluster.loadGenesisConfiguration().getPeers(1).getFirst().getName();
     try (TestLedger ledger = TestLedger.openInMemory(chain);
-        NodeContext context = NodeContext.open(cluster.getNode(peerName));
-        var references = new OrganizationReferences(context, 1, ledger.get(), new NoPeers())) {
+        var references =
+            new OrganizationReferences(
+                new LocalPeers().createFactory(LocalFileSystem.INSTANCE, directory, ledger),
+                ledger.get(),
+                keyring)) {
       ledger.commit(
           createTransaction("\ufffd\ufffdberweisung-17", "M\ufffd\ufffdller")
               .setCheckedHeight(Proposal.UNCHECKED));
@@ -66,9 +61,8 @@ class Version1ReferenceTest {
   /** The peer catches up while its state is scanned. */
   @Test
   void runFromTheStateHasNoHolderAboveItsSpan(@TempDir Path directory) throws Exception {
-    var owner = new RunHeader.Owner(chain.getGenesis().getNetworkId(), 1);
-    try (TestLedger ledger = TestLedger.openInMemory(chain);
-        var runs = new RunDirectory(LocalFileSystem.INSTANCE, directory, owner)) {
+
+    try (TestLedger ledger = TestLedger.openInMemory(chain)) {
       for (String reference : List.of("first", "second")) {
         assertThat(
                 ledger.commit(
@@ -76,13 +70,24 @@ class Version1ReferenceTest {
             .containsExactly(ValidityFlag.VALID);
       }
 
-      assertThat(new StateKeySource(ledger.get(), 1, 1).fillGap(new HeightSpan(1, 1), runs))
-          .isTrue();
-
-      assertThat(runs.listRuns().getFirst().iterateInKeyOrder())
-          .toIterable()
-          .extracting(Holder::getHeight)
-          .containsExactly(1L);
+      var definition =
+          new IndexFactory.Definition<>(
+              IndexKind.REFERENCES,
+              Holder::read,
+              (_, _, _) -> {},
+              new StateKeySource(ledger.get(), 1, 1),
+              () -> 0);
+      try (RunIndex<Holder> index =
+          new LocalPeers()
+              .createFactory(LocalFileSystem.INSTANCE, directory, ledger)
+              .openIndex(ledger.get(), definition)) {
+        Conditions.waitUntil("the gap is filled", () -> index.findGap().isEmpty());
+        assertThat(index.countFlushedEntries()).isEqualTo(1);
+        assertThat(
+                Holder.findHolder(index, Holder.computeKey(ByteString.copyFromUtf8("first")), 2)
+                    .map(Holder::getHeight))
+            .contains(1L);
+      }
     }
   }
 
@@ -91,12 +96,12 @@ class Version1ReferenceTest {
     Proposal repeat = createProposal("r", "other arguments");
     var holder =
         new Holder(
-            ReferenceKey.of(repeat.reference()),
+            Holder.computeKey(repeat.reference()),
             Versions.of(1, 0),
             ValidityFlag.VALID,
             Holder.UNKNOWN_REQUEST,
             chain.getGenesis().getNetworkId());
-    var describer = new HolderDescriber(_ -> Optional.empty());
+    var describer = new HolderDescriber(_ -> Optional.empty(), keyring, chain::getConfiguration);
 
     assertThat(describer.describeHolder(holder, true, repeat).getCode())
         .isEqualTo(Failure.Code.UNAVAILABLE);
@@ -116,24 +121,5 @@ class Version1ReferenceTest {
         createTransaction(reference, argument)
             .toEntry(chain.getGenesis().getNetworkId())
             .proposal());
-  }
-
-  static final class NoPeers implements OrganizationPeers {
-    @Override
-    public List<NodeDefinition> listPeers() {
-      return List.of();
-    }
-
-    @Override
-    public boolean readPages(
-        NodeDefinition peer,
-        int requestCount,
-        IntFunction<ReadReferencePagesRequest> requests,
-        ResponseConsumer consumer) {
-      return false;
-    }
-
-    @Override
-    public void closeConnections() {}
   }
 }

@@ -4,15 +4,12 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.concurrent.Throttle;
-import org.wuhollow.peer.reference.HeightSpan;
-import org.wuhollow.peer.reference.RunVerifier;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
@@ -21,13 +18,9 @@ import org.wuhollow.storage.StateFileReader;
 
 /** Copies the files of a running peer that a backup lacks, within a byte rate. */
 final class BackupFiles {
-  static final String REFERENCE_INDEX_NAME = "reference-index";
 
   private static final FileSystem FILE_SYSTEM = LocalFileSystem.INSTANCE;
   private static final int STEP_BYTES = 1 << 20;
-
-  /** The peer can merge index files between a listing and the read. */
-  private static final int MAX_ATTEMPTS = 10;
 
   private final Throttle throttle;
 
@@ -100,75 +93,5 @@ final class BackupFiles {
     } catch (DamagedFileException | MalformedDataException e) {
       return false;
     }
-  }
-
-  /**
-   * Copies the index files that are new or damaged, and deletes those whose heights a merged one
-   * covers. It omits a file that is damaged at the source, since a restored peer fills the gap.
-   */
-  void updateReferenceIndex(Path sourceData, Path targetData)
-      throws IOException, InterruptedException {
-    Path source = sourceData.resolve(REFERENCE_INDEX_NAME);
-    Path target = targetData.resolve(REFERENCE_INDEX_NAME);
-    for (String name : listNames(target, ".run")) {
-      deleteRunIfDamaged(target, name);
-    }
-    for (int attempt = 1; !copyNewIndexFiles(source, target); attempt++) {
-      if (attempt == MAX_ATTEMPTS) {
-        throw new IOException("the files in " + source + " change faster than they are copied");
-      }
-    }
-    List<String> names = listNames(target, ".run");
-    for (String name : names) {
-      if (names.stream().anyMatch(other -> !other.equals(name) && coversHeights(other, name))) {
-        FILE_SYSTEM.deleteIfExists(target.resolve(name));
-      }
-    }
-  }
-
-  /** Deletes the index files that reach above {@code height}, where the chain can still change. */
-  static void deleteReferencesAbove(Path dataDirectory, long height) throws IOException {
-    Path directory = dataDirectory.resolve(REFERENCE_INDEX_NAME);
-    for (String name : listNames(directory, ".run")) {
-      if (HeightSpan.parseFileName(name).filter(span -> span.last() > height).isPresent()) {
-        FILE_SYSTEM.deleteIfExists(directory.resolve(name));
-        FILE_SYSTEM.syncDirectory(directory);
-      }
-    }
-  }
-
-  /** Returns false if a merge has replaced a listed file. */
-  private boolean copyNewIndexFiles(Path source, Path target)
-      throws IOException, InterruptedException {
-    boolean isComplete = true;
-    for (String name : listNames(source, ".run")) {
-      try {
-        if (!Files.exists(target.resolve(name))) {
-          copyFile(source.resolve(name), target.resolve(name));
-          deleteRunIfDamaged(target, name);
-        }
-      } catch (NoSuchFileException merged) {
-        isComplete = false;
-      }
-    }
-    return isComplete;
-  }
-
-  private static void deleteRunIfDamaged(Path directory, String name)
-      throws IOException, InterruptedException {
-    HeightSpan span = HeightSpan.parseFileName(name).orElse(null);
-    if (span != null) {
-      RunVerifier.deleteIfDamaged(FILE_SYSTEM, directory.resolve(name), span);
-    }
-  }
-
-  /** An index file is named FIRST-LAST.run, with heights of a fixed width. */
-  private static boolean coversHeights(String outer, String inner) {
-    String[] outerHeights = outer.split("-", 2);
-    String[] innerHeights = inner.split("-", 2);
-    return outerHeights.length == 2
-        && innerHeights.length == 2
-        && outerHeights[0].compareTo(innerHeights[0]) <= 0
-        && outerHeights[1].compareTo(innerHeights[1]) >= 0;
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.recovery;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -47,7 +48,7 @@ public final class PeerBackup {
   /** Written last. It holds the height of the last block, or nothing up to release 0.2.0. */
   private static final String MARKER_NAME = MARKER_PREFIX + FORMAT_VERSION;
 
-  /** Written first. It holds the name of the organization, whose reference index the backup has. */
+  /** Written first. It holds the name of the organization, whose indexes the backup has. */
   private static final String ORGANIZATION_NAME = "backup-organization";
 
   /** In a peer's data directory, from the start of a restore until the copy is verified. */
@@ -81,7 +82,7 @@ public final class PeerBackup {
     var files = new BackupFiles(throttle);
     try (var _ = DirectoryLock.acquire(backupDirectory);
         BackupLog log = completeAndOpenLog(backup, peer, throttle)) {
-      BackupFiles.deleteReferencesAbove(backup.getDataDirectory(), log.getLastHeight());
+      IndexBackup.deleteRunsAbove(backup.getDataDirectory(), log.getLastHeight());
       NetworkConfiguration configuration =
           readConfiguration(peer, backup.path().resolve("configurations"), files);
       long height;
@@ -90,7 +91,7 @@ public final class PeerBackup {
         log.appendBlocks(peer.getDataDirectory(), source.readHeight(), throttle);
         copyNetworkFiles(peer, backup, configuration, files);
         // Before the last blocks, so that the index never describes blocks that the backup lacks.
-        files.updateReferenceIndex(peer.getDataDirectory(), backup.getDataDirectory());
+        IndexBackup.updateIndexes(peer.getDataDirectory(), backup.getDataDirectory(), files);
         files.copyInitialState(peer, backup);
         height =
             source.stageSnapshot(
@@ -136,13 +137,13 @@ public final class PeerBackup {
       files.copyInitialState(backup, peer);
       for (String name : FILE_SYSTEM.listNames(backup.getDataDirectory())) {
         if (!Set.of(NEW_SNAPSHOT_NAME, PREVIOUS_SNAPSHOT_NAME).contains(name)
-            && (isOwnBackup || !name.equals(BackupFiles.REFERENCE_INDEX_NAME))) {
+            && (isOwnBackup || !IndexBackup.DIRECTORY_NAMES.contains(name))) {
           files.copyRecursively(
               backup.getDataDirectory().resolve(name), peer.getDataDirectory().resolve(name));
         }
       }
       try (BackupLog log = openLog(peer, peer, height)) {
-        BackupFiles.deleteReferencesAbove(peer.getDataDirectory(), log.getLastHeight());
+        IndexBackup.deleteRunsAbove(peer.getDataDirectory(), log.getLastHeight());
         requireIntactSnapshot(Recovery.getStagingDirectory(peer.getDataDirectory()), log);
       }
       new AtomicFile(FILE_SYSTEM, restoreMarker).delete();
@@ -213,7 +214,8 @@ public final class PeerBackup {
     Path marker = dataDirectory.resolve(RESTORE_MARKER_NAME);
     FILE_SYSTEM.createDirectories(dataDirectory);
     if (Files.exists(marker)) {
-      for (String name : List.of("blocks", "snapshot", BackupFiles.REFERENCE_INDEX_NAME)) {
+      for (String name :
+          Iterables.concat(List.of("blocks", "snapshot"), IndexBackup.DIRECTORY_NAMES)) {
         for (String entry : BackupFiles.listNames(dataDirectory.resolve(name), "")) {
           FILE_SYSTEM.deleteRecursively(dataDirectory.resolve(name).resolve(entry));
         }

@@ -32,7 +32,7 @@ import org.wuhollow.peer.commit.InitialStateException;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Throttle;
-import org.wuhollow.peer.reference.OrganizationPeers;
+import org.wuhollow.peer.run.OrganizationPeers;
 import org.wuhollow.peer.snapshot.BlockSummaries;
 import org.wuhollow.peer.sync.DiscardedChainFilter;
 import org.wuhollow.peer.sync.ForkDetector;

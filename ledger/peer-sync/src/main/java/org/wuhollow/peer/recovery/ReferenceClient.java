@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.wuhollow.node.NodeContext;
-import org.wuhollow.peer.reference.OrganizationPeers;
+import org.wuhollow.peer.run.OrganizationPeers;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.ReadReferencePagesRequest;
 import org.wuhollow.protocol.ReferencePages;

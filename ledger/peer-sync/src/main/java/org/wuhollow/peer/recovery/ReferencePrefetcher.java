@@ -5,7 +5,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.concurrent.Threads;
-import org.wuhollow.peer.reference.OrganizationReferences;
+import org.wuhollow.peer.reference.Holder;
+import org.wuhollow.peer.run.IndexFactory;
+import org.wuhollow.peer.run.IndexKind;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
@@ -46,8 +48,8 @@ final class ReferencePrefetcher implements AutoCloseable {
     NodeDefinition self = context.getConfiguration().findPeer(context.getNodeId());
     try {
       if (self != null) {
-        OrganizationReferences.copyMissingRuns(
-            context, self.getOrganizationId(), new ReferenceClient(context));
+        IndexFactory.forNode(context, self.getOrganizationId(), () -> new ReferenceClient(context))
+            .copyMissingRuns(IndexKind.REFERENCES, Holder::read);
       }
     } catch (IOException e) {
       LOG.warn("Cannot copy the reference index: {}", e.getMessage());

@@ -1,4 +1,4 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,10 +10,11 @@ public final class RunVerifier {
   private RunVerifier() {}
 
   /** Deletes the file if it has the wrong size, or a page that fails its checksum. */
-  public static void deleteIfDamaged(FileSystem fileSystem, Path path, HeightSpan span)
+  public static void deleteIfDamaged(
+      FileSystem fileSystem, Path path, IndexKind kind, HeightSpan span)
       throws IOException, InterruptedException {
     try (var file = new PageFile(fileSystem, path, fileSystem.openForReading(path), span)) {
-      var run = new ReferenceRun(file, RunHeader.read(file));
+      var run = new IndexRun(file, RunHeader.read(file, kind));
       while (!run.isVerified()) {
         run.verifyNextPages();
       }

@@ -1,4 +1,4 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,15 +24,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.reference.Holder;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.FileHandle;
-import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class ReferenceIndexTest {
   private static final Path DIRECTORY = Path.of("/data/reference-index");
-  private static final RunHeader.Owner OWNER = new RunHeader.Owner(new Hash(1, 2, 3, 4), 7);
+  private static final IndexOwner OWNER =
+      new IndexOwner(IndexKind.REFERENCES, new Hash(1, 2, 3, 4), 7);
   private static final int HOLDERS_PER_BLOCK = 1_000;
+  private static final int HOLDERS_PER_PAGE = 63;
 
   private final InMemoryFileSystem fileSystem = new InMemoryFileSystem();
   private final Queue<Throwable> fatalErrors = new ConcurrentLinkedQueue<>();
@@ -45,7 +47,7 @@ class ReferenceIndexTest {
 
   @Test
   void findsEveryHolderAcrossFlushesMergesAndARestart() throws Exception {
-    try (ReferenceIndex index = openIndex(0)) {
+    try (RunIndex<Holder> index = openIndex(0)) {
       for (int height = 1; height <= 400; height++) {
         addBlocks(index, height, height);
         assertHolder(index, 1 + height / 2, height);
@@ -59,36 +61,36 @@ class ReferenceIndexTest {
                           name.startsWith("0".repeat(19) + "1-")
                               && HeightSpan.parseFileName(name).orElseThrow().last() > 200));
     }
-    try (ReferenceIndex index = openIndex(400)) {
+    try (RunIndex<Holder> index = openIndex(400)) {
       for (int height = 1; height <= 400; height++) {
         for (Holder holder : createHolders(height).subList(0, 100)) {
-          assertThat(index.findHolder(holder.key(), 400)).contains(holder);
+          assertThat(Holder.findHolder(index, holder.key(), 400)).contains(holder);
         }
       }
       for (Holder unused : createHolders(401)) {
-        assertThat(index.findHolder(unused.key(), 400)).isEmpty();
+        assertThat(Holder.findHolder(index, unused.key(), 400)).isEmpty();
       }
-      assertThat(index.findHolder(createHolder(300, 0).key(), 299)).isEmpty();
+      assertThat(Holder.findHolder(index, createHolder(300, 0).key(), 299)).isEmpty();
     }
   }
 
   @ParameterizedTest
   @ValueSource(longs = {0, 150_000})
   void filtersStayWithinTheirBudgetAndHideNoHolder(long maxFilterBytes) throws Exception {
-    var runs = new RunDirectory(fileSystem, DIRECTORY, OWNER, maxFilterBytes);
+    var runs = new RunDirectory<>(fileSystem, DIRECTORY, OWNER, Holder::read, maxFilterBytes);
     areBlocksOnline.set(true);
     // The filter of the first 100 blocks has 200,000 bytes, and a later one up to 131,000.
-    try (var index = new ReferenceIndex(runs, 100, List.of(this::fillGap), fatalErrors::add)) {
+    try (var index = createIndex(runs, 100, List.of(this::fillGap))) {
       addBlocks(index, 101, 240);
-      waitUntil(() -> index.findGap().isEmpty() && index.countFlushedHolders() > 220_000);
+      waitUntil(() -> index.findGap().isEmpty() && index.countFlushedEntries() > 220_000);
 
       for (int height = 1; height <= 240; height++) {
         for (Holder holder : createHolders(height).subList(0, 100)) {
-          assertThat(index.findHolder(holder.key(), 240)).contains(holder);
+          assertThat(Holder.findHolder(index, holder.key(), 240)).contains(holder);
         }
       }
       for (Holder unused : createHolders(241)) {
-        assertThat(index.findHolder(unused.key(), 240)).isEmpty();
+        assertThat(Holder.findHolder(index, unused.key(), 240)).isEmpty();
       }
       waitUntil(
           () -> {
@@ -100,7 +102,7 @@ class ReferenceIndexTest {
 
   @Test
   void damagedPageIsReplacedAfterAStartWithoutAnySearch() throws Exception {
-    try (ReferenceIndex index = openIndex(0)) {
+    try (RunIndex<Holder> index = openIndex(0)) {
       addBlocks(index, 1, 20);
     }
     try (FileHandle file =
@@ -108,7 +110,7 @@ class ReferenceIndexTest {
       file.write(200L * PageFile.PAGE_BYTES, ByteBuffer.allocate(500));
     }
 
-    try (ReferenceIndex index = openIndex(20)) {
+    try (RunIndex<Holder> index = openIndex(20)) {
       waitUntil(() -> index.findDamagedSpan().isPresent());
       areBlocksOnline.set(true);
       waitUntil(() -> index.findDamagedSpan().isEmpty());
@@ -122,10 +124,10 @@ class ReferenceIndexTest {
     flipBit(path, 200);
 
     for (int height = 20; height < 30; height++) {
-      try (ReferenceIndex index = openIndex(height)) {
-        assertThat(countRefusedHolders(index, height)).isEqualTo(RunHeader.HOLDERS_PER_PAGE);
+      try (RunIndex<Holder> index = openIndex(height)) {
+        assertThat(countRefusedHolders(index, height)).isEqualTo(HOLDERS_PER_PAGE);
         for (Holder unused : createHolders(99)) {
-          assertThat(index.findHolder(unused.key(), height)).isEmpty();
+          assertThat(Holder.findHolder(index, unused.key(), height)).isEmpty();
         }
         waitUntil(() -> listRunNames().size() <= 6);
         assertThat(index.findGap()).isEmpty();
@@ -134,8 +136,8 @@ class ReferenceIndexTest {
       assertThat(fileSystem.exists(path)).isTrue();
     }
 
-    var runs = new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE);
-    try (var index = new ReferenceIndex(runs, 30, List.of(this::fillOneHeight), fatalErrors::add)) {
+    var runs = new RunDirectory<>(fileSystem, DIRECTORY, OWNER, Holder::read, Long.MAX_VALUE);
+    try (var index = createIndex(runs, 30, List.of(this::fillOneHeight))) {
       areBlocksOnline.set(true);
       waitUntil(() -> countRefusedHolders(index, 30) == 0);
     }
@@ -143,12 +145,28 @@ class ReferenceIndexTest {
   }
 
   @Test
-  @ExpectedFailure("a reference run with a damaged header needs its blocks or another own peer")
   void runWithADamagedHeaderAnswersWhileItsBlocksAreOffline() throws Exception {
-    flipBit(writeRun(20), 0);
+    Path path = writeRun(20);
+    byte[] expected = readFile(path);
+    flipBit(path, 0);
 
-    try (ReferenceIndex index = openIndex(20)) {
+    try (RunIndex<Holder> index = openIndex(20)) {
       assertThat(countRefusedHolders(index, 20)).isZero();
+      waitUntil(() -> Arrays.equals(readFile(path), expected));
+    }
+  }
+
+  @Test
+  void runOfAnEarlierReleaseGetsTheCopyOfItsHeader() throws Exception {
+    Path path = writeRun(20);
+    byte[] expected = readFile(path);
+    assertThat(expected.length % PageFile.PAGE_BYTES).isPositive();
+    try (FileHandle file = fileSystem.openForWriting(path)) {
+      file.truncate(expected.length - expected.length % PageFile.PAGE_BYTES);
+    }
+
+    try (var _ = openIndex(20)) {
+      waitUntil(() -> Arrays.equals(readFile(path), expected));
     }
   }
 
@@ -158,7 +176,7 @@ class ReferenceIndexTest {
     byte[] expected = readFile(path);
     flipBit(path, expected.length / PageFile.PAGE_BYTES - 2);
 
-    try (ReferenceIndex index = openIndex(20)) {
+    try (RunIndex<Holder> index = openIndex(20)) {
       assertThat(countRefusedHolders(index, 20)).isZero();
       waitUntil(() -> Arrays.equals(readFile(path), expected));
     }
@@ -166,7 +184,7 @@ class ReferenceIndexTest {
 
   @Test
   void repairOfAFilterKeepsPreloadedHolders() throws Exception {
-    var runs = new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE);
+    var runs = new RunDirectory<>(fileSystem, DIRECTORY, OWNER, Holder::read, Long.MAX_VALUE);
     areBlocksOnline.set(true);
     assertThat(fillGap(new HeightSpan(0, 0), runs)).isTrue();
     runs.close();
@@ -176,7 +194,7 @@ class ReferenceIndexTest {
     flipBit(path, expected.length / PageFile.PAGE_BYTES - 1);
     byte[] damagedContent = readFile(path);
 
-    try (ReferenceIndex index = openIndex(0)) {
+    try (RunIndex<Holder> index = openIndex(0)) {
       waitUntil(() -> !Arrays.equals(readFile(path), damagedContent));
       assertThat(readFile(path)).hasSameSizeAs(expected).isEqualTo(expected);
       assertHolder(index, 0, 0);
@@ -187,12 +205,12 @@ class ReferenceIndexTest {
   @ValueSource(ints = {0, 200})
   void runIsUsedAgainOnceItsPageIsReadable(int page) throws Exception {
     Path path = writeRun(20);
-    flipBit(path, page);
+    flipBitInEachCopy(path, page);
 
-    try (ReferenceIndex index = openIndex(20)) {
+    try (RunIndex<Holder> index = openIndex(20)) {
       assertThat(countRefusedHolders(index, 20)).isPositive();
       assertThat(fileSystem.exists(path)).isTrue();
-      flipBit(path, page);
+      flipBitInEachCopy(path, page);
       waitUntil(() -> countRefusedHolders(index, 20) == 0);
     }
   }
@@ -204,12 +222,11 @@ class ReferenceIndexTest {
     for (int operationCount = 0; operationCount < 60; operationCount++) {
       areBlocksOnline.set(true);
       Path path = writeRun(2);
-      flipBit(path, page);
+      flipBitInEachCopy(path, page);
       byte[] damagedContent = readFile(path);
-      var runs = new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE);
+      var runs = new RunDirectory<>(fileSystem, DIRECTORY, OWNER, Holder::read, Long.MAX_VALUE);
       fileSystem.failAfterOperations(operationCount);
-      try (var index =
-          new ReferenceIndex(runs, 2, List.of(this::fillOneHeight), fatalErrors::add)) {
+      try (var index = createIndex(runs, 2, List.of(this::fillOneHeight))) {
         waitUntil(() -> !fatalErrors.isEmpty() || countRefusedHolders(index, 2) == 0);
       } catch (IOException injectedFailure) {
         fatalErrors.add(injectedFailure);
@@ -219,9 +236,9 @@ class ReferenceIndexTest {
 
       areBlocksOnline.set(false);
       if (fileSystem.exists(path) && Arrays.equals(readFile(path), damagedContent)) {
-        flipBit(path, page);
+        flipBitInEachCopy(path, page);
       }
-      try (ReferenceIndex index = openIndex(2)) {
+      try (RunIndex<Holder> index = openIndex(2)) {
         assertThat(countRefusedHolders(index, 2)).isZero();
       }
       fileSystem.deleteRecursively(DIRECTORY);
@@ -230,10 +247,10 @@ class ReferenceIndexTest {
 
   @Test
   void reportsNoReferenceAsUnusedUntilAGapIsFilled() throws Exception {
-    try (ReferenceIndex index = openIndex(0)) {
+    try (RunIndex<Holder> index = openIndex(0)) {
       addBlocks(index, 1, 5);
     }
-    try (ReferenceIndex index = openIndex(20)) {
+    try (RunIndex<Holder> index = openIndex(20)) {
       addBlocks(index, 21, 22);
       assertThat(index.findGap()).contains(new HeightSpan(6, 20));
       assertIncomplete(index, 22);
@@ -248,17 +265,16 @@ class ReferenceIndexTest {
   @Test
   void powerLossAtAnyOperationNeverFreesAReferenceOfTheFirstBlock() throws Exception {
     Random random = new Random(1);
-    try (ReferenceIndex index = openIndex(0)) {
+    try (RunIndex<Holder> index = openIndex(0)) {
       addBlocks(index, 1, 1);
     }
     for (int height = 1; height < 60; height++) {
       // Block 1 is offline, so its holders survive only in runs, which these restarts also merge.
       try (var index =
-          new ReferenceIndex(
-              new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE),
+          createIndex(
+              new RunDirectory<>(fileSystem, DIRECTORY, OWNER, Holder::read, Long.MAX_VALUE),
               height,
-              List.of((gap, runs) -> gap.first() > 1 && fillGap(gap, runs)),
-              fatalErrors::add)) {
+              List.of((gap, runs) -> gap.first() > 1 && fillGap(gap, runs)))) {
         areBlocksOnline.set(true);
         waitUntil(() -> index.findGap().isEmpty());
         assertHolder(index, 1, height);
@@ -275,25 +291,25 @@ class ReferenceIndexTest {
 
   @Test
   void damageToAnyPageNeverHidesAHolder() throws Exception {
-    try (ReferenceIndex index = openIndex(0)) {
+    try (RunIndex<Holder> index = openIndex(0)) {
       addBlocks(index, 1, 1);
     }
     areBlocksOnline.set(true);
     Random random = new Random(1);
-    long pageCount = new RunHeader(OWNER, HOLDERS_PER_BLOCK, HOLDERS_PER_BLOCK).countPages();
+    long pageCount = new RunHeader(OWNER, HOLDERS_PER_BLOCK, HOLDERS_PER_BLOCK, 0).countPages();
     for (long page = 0; page < pageCount; page++) {
       try (FileHandle file =
           fileSystem.openForWriting(DIRECTORY.resolve(listRunNames().getFirst()))) {
         file.write(page * PageFile.PAGE_BYTES + random.nextInt(16), ByteBuffer.allocate(500));
       }
-      try (ReferenceIndex index = openIndex(1)) {
+      try (RunIndex<Holder> index = openIndex(1)) {
         for (Holder holder : createHolders(1)) {
           waitUntil(
               () -> {
                 try {
-                  assertThat(index.findHolder(holder.key(), 1)).contains(holder);
+                  assertThat(Holder.findHolder(index, holder.key(), 1)).contains(holder);
                   return true;
-                } catch (ReferenceIndex.IncompleteException e) {
+                } catch (RunIndex.IncompleteException e) {
                   return false;
                 }
               });
@@ -305,10 +321,14 @@ class ReferenceIndexTest {
   @Test
   void refusesTheRunsOfAnotherOrganization() throws Exception {
     try (var runs =
-        new RunDirectory(fileSystem, DIRECTORY, new RunHeader.Owner(OWNER.networkId(), 8))) {
-      runs.addTable(new HeightSpan(1, 3), new HolderTable());
+        new RunDirectory<>(
+            fileSystem,
+            DIRECTORY,
+            new IndexOwner(IndexKind.REFERENCES, OWNER.networkId(), 8),
+            Holder::read)) {
+      runs.addTable(new HeightSpan(1, 3), new EntryTable<>(IndexKind.REFERENCES, Holder::read));
     }
-    try (ReferenceIndex index = openIndex(3)) {
+    try (RunIndex<Holder> index = openIndex(3)) {
       assertIncomplete(index, 3);
     }
   }
@@ -316,15 +336,15 @@ class ReferenceIndexTest {
   @Test
   void acceptsBlocksAgainAfterTheLedgerLostThem() throws Exception {
     for (int height = 0; height < 6; height += 2) {
-      try (ReferenceIndex index = openIndex(height)) {
+      try (RunIndex<Holder> index = openIndex(height)) {
         addBlocks(index, height + 1, height + 2);
       }
     }
-    try (ReferenceIndex index = openIndex(1)) {
-      assertThat(index.findHolder(createHolder(3, 0).key(), 1)).isEmpty();
+    try (RunIndex<Holder> index = openIndex(1)) {
+      assertThat(Holder.findHolder(index, createHolder(3, 0).key(), 1)).isEmpty();
       addBlocks(index, 2, 8);
     }
-    try (ReferenceIndex index = openIndex(8)) {
+    try (RunIndex<Holder> index = openIndex(8)) {
       for (int height = 1; height <= 8; height++) {
         assertHolder(index, height, 8);
       }
@@ -340,9 +360,10 @@ class ReferenceIndexTest {
     for (int i = 0; i < 3_000; i++) {
       sizes.add(random.nextLong(30_000, 65_000));
       addedCount += sizes.getLast();
-      for (List<Long> inputs = ReferenceIndex.selectMergeInputs(sizes, size -> size);
+      for (List<Long> inputs =
+              RunMaintainer.selectMergeInputs(IndexKind.REFERENCES, sizes, size -> size);
           !inputs.isEmpty();
-          inputs = ReferenceIndex.selectMergeInputs(sizes, size -> size)) {
+          inputs = RunMaintainer.selectMergeInputs(IndexKind.REFERENCES, sizes, size -> size)) {
         long total = inputs.stream().mapToLong(size -> size).sum();
         inputs.clear();
         inputs.add(total);
@@ -354,10 +375,17 @@ class ReferenceIndexTest {
   }
 
   private Path writeRun(int lastHeight) throws Exception {
-    try (ReferenceIndex index = openIndex(0)) {
+    try (RunIndex<Holder> index = openIndex(0)) {
       addBlocks(index, 1, lastHeight);
     }
     return DIRECTORY.resolve(listRunNames().getFirst());
+  }
+
+  private void flipBitInEachCopy(Path path, long page) throws IOException {
+    flipBit(path, page);
+    if (page == 0) {
+      flipBit(path, readFile(path).length / PageFile.PAGE_BYTES);
+    }
   }
 
   private void flipBit(Path path, long page) throws IOException {
@@ -376,14 +404,14 @@ class ReferenceIndexTest {
   }
 
   /** Asserts that each holder up to {@code lastHeight} is found unless its search is refused. */
-  private static int countRefusedHolders(ReferenceIndex index, int lastHeight)
+  private static int countRefusedHolders(RunIndex<Holder> index, int lastHeight)
       throws InterruptedException {
     int refusedCount = 0;
     for (int height = 1; height <= lastHeight; height++) {
       for (Holder holder : createHolders(height)) {
         try {
-          assertThat(index.findHolder(holder.key(), lastHeight)).contains(holder);
-        } catch (ReferenceIndex.IncompleteException _) {
+          assertThat(Holder.findHolder(index, holder.key(), lastHeight)).contains(holder);
+        } catch (RunIndex.IncompleteException _) {
           refusedCount++;
         }
       }
@@ -391,20 +419,25 @@ class ReferenceIndexTest {
     return refusedCount;
   }
 
-  private ReferenceIndex openIndex(long height) throws IOException {
-    return new ReferenceIndex(
-        new RunDirectory(fileSystem, DIRECTORY, OWNER, Long.MAX_VALUE),
+  private RunIndex openIndex(long height) throws IOException {
+    return createIndex(
+        new RunDirectory<>(fileSystem, DIRECTORY, OWNER, Holder::read, Long.MAX_VALUE),
         height,
-        List.of(this::fillGap),
-        fatalErrors::add);
+        List.of(this::fillGap));
   }
 
-  private boolean fillOneHeight(HeightSpan gap, RunDirectory runs)
+  private RunIndex<Holder> createIndex(
+      RunDirectory<Holder> runs, long height, List<GapSource<Holder>> sources) {
+    return new RunIndex<>(
+        runs, new RecentEntries<>(height, runs::createTable), sources, () -> 0, fatalErrors::add);
+  }
+
+  private boolean fillOneHeight(HeightSpan gap, RunDirectory<Holder> runs)
       throws IOException, InterruptedException {
     return fillGap(new HeightSpan(gap.first(), gap.first()), runs);
   }
 
-  private boolean fillGap(HeightSpan gap, RunDirectory runs)
+  private boolean fillGap(HeightSpan gap, RunDirectory<Holder> runs)
       throws IOException, InterruptedException {
     if (!areBlocksOnline.get()) {
       return false;
@@ -414,8 +447,8 @@ class ReferenceIndexTest {
         LongStream.rangeClosed(gap.first(), gap.last())
             .mapToObj(
                 height -> {
-                  var table = new HolderTable();
-                  createHolders(height).forEach(table::addHolder);
+                  var table = new EntryTable<>(IndexKind.REFERENCES, Holder::read);
+                  createHolders(height).forEach(table::addEntry);
                   return table;
                 })
             .iterator());
@@ -426,22 +459,24 @@ class ReferenceIndexTest {
     return fileSystem.listNames(DIRECTORY).stream().filter(name -> name.endsWith(".run")).toList();
   }
 
-  private static void addBlocks(ReferenceIndex index, int firstHeight, int lastHeight)
+  private static void addBlocks(RunIndex<Holder> index, int firstHeight, int lastHeight)
       throws InterruptedException {
     for (long height = firstHeight; height <= lastHeight; height++) {
-      index.addBlock(height, HOLDERS_PER_BLOCK, createHolders(height));
+      EntryTable<Holder> holders = index.createTable();
+      createHolders(height).forEach(holders::addEntry);
+      index.addBlock(height, HOLDERS_PER_BLOCK, holders);
     }
   }
 
-  private static void assertHolder(ReferenceIndex index, int holderHeight, int height)
+  private static void assertHolder(RunIndex<Holder> index, int holderHeight, int height)
       throws InterruptedException {
     Holder expected = createHolder(holderHeight, height % HOLDERS_PER_BLOCK);
-    assertThat(index.findHolder(expected.key(), height)).contains(expected);
+    assertThat(Holder.findHolder(index, expected.key(), height)).contains(expected);
   }
 
-  private static void assertIncomplete(ReferenceIndex index, long height) {
-    assertThatThrownBy(() -> index.findHolder(new ReferenceKey(0, 0), height))
-        .isInstanceOf(ReferenceIndex.IncompleteException.class);
+  private static void assertIncomplete(RunIndex<Holder> index, long height) {
+    assertThatThrownBy(() -> Holder.findHolder(index, new RunKey(0, 0), height))
+        .isInstanceOf(RunIndex.IncompleteException.class);
   }
 
   private static List<Holder> createHolders(long height) {
@@ -450,7 +485,7 @@ class ReferenceIndexTest {
 
   private static Holder createHolder(long height, int index) {
     return new Holder(
-        ReferenceKey.of(ByteString.copyFromUtf8(height + "/" + index)),
+        Holder.computeKey(ByteString.copyFromUtf8(height + "/" + index)),
         Versions.of(height, index),
         index % 2 == 0 ? ValidityFlag.VALID : ValidityFlag.REJECTED,
         -index,

@@ -1,5 +1,6 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
+import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -28,22 +29,24 @@ final class RunWriter {
     this.pacer = pacer;
   }
 
-  /** Writes the first holder of each key. {@code holders} has at most {@code maxCount}, sorted. */
-  void writeRun(RunHeader.Owner owner, Iterator<Holder> holders, long maxCount)
+  /** Combines the entries of each key. {@code entries} has at most {@code maxCount}, sorted. */
+  <E extends RunEntry<E>> void writeRun(IndexOwner owner, Iterator<E> entries, long maxCount)
       throws IOException, InterruptedException {
-    try (var filter = new ReferenceFilter(maxCount)) {
+    try (var filter = new KeyFilter(maxCount)) {
       long count = 0;
-      ReferenceKey previousKey = null;
+      long missingInputs = 0;
       ByteBuffer page = ByteBuffer.allocate(0);
-      while (holders.hasNext()) {
-        Holder holder = holders.next();
-        if (!holder.key().equals(previousKey)) {
-          page = page.remaining() < Holder.BYTES ? startPage() : page;
-          holder.write(page);
-          filter.addKey(holder.key());
-          previousKey = holder.key();
-          count++;
+      for (E next = Iterators.getNext(entries, null); next != null; count++) {
+        E entry = next;
+        next = Iterators.getNext(entries, null);
+        while (next != null && next.key().equals(entry.key())) {
+          entry = entry.combineWith(next);
+          next = Iterators.getNext(entries, null);
         }
+        page = page.remaining() < owner.kind().entryBytes ? startPage() : page;
+        entry.write(page);
+        filter.addKey(entry.key());
+        missingInputs |= entry.missingInputs();
       }
       for (MemorySegment rest = filter.getBytes(); rest.byteSize() > 0; ) {
         long length = Math.min(rest.byteSize(), PageFile.CONTENT_BYTES);
@@ -51,7 +54,7 @@ final class RunWriter {
         rest = rest.asSlice(length);
       }
       writeBatch();
-      new RunHeader(owner, count, maxCount).write(file);
+      new RunHeader(owner, count, maxCount, missingInputs).write(file);
     }
   }
 

@@ -1,4 +1,4 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import java.io.IOException;
 import java.util.List;

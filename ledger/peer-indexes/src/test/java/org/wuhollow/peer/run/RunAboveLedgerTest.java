@@ -1,20 +1,20 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.transaction.Versions;
-import org.wuhollow.node.ClusterDirectory;
-import org.wuhollow.node.NodeContext;
-import org.wuhollow.node.generator.NetworkGenerator;
-import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.peer.fixture.Conditions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.reference.Holder;
+import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.LocalFileSystem;
 
@@ -22,29 +22,24 @@ import org.wuhollow.storage.LocalFileSystem;
 class RunAboveLedgerTest {
   @Test
   void repairWaitsForTheBlocksAboveTheLedger(@TempDir Path directory) throws Exception {
-    ClusterDirectory cluster =
-        NetworkGenerator.generate(
-            directory,
-            new NetworkSpecification()
-                .setOrganizationCount(3)
-                .setPeersPerOrganization(1)
-                .setOrdererCount(1));
-    var peer = cluster.getNode(cluster.loadGenesisConfiguration().getPeers(1).getFirst().getName());
     var chain = new TestChain();
     var networkId = chain.getGenesis().getNetworkId();
-    Path indexDirectory = peer.getDataDirectory().resolve(OrganizationReferences.DIRECTORY_NAME);
+    Path indexDirectory = directory.resolve(IndexKind.REFERENCES.getDirectoryName());
     var span = new HeightSpan(1, 3);
-    var table = new HolderTable();
-    table.addHolder(
+    var table = new EntryTable<>(IndexKind.REFERENCES, Holder::read);
+    table.addEntry(
         new Holder(
-            ReferenceKey.of(ByteString.copyFromUtf8("payment")),
+            Holder.computeKey(ByteString.copyFromUtf8("payment")),
             Versions.of(3, 0),
             ValidityFlag.VALID,
-            Holder.UNKNOWN_REQUEST,
+            /* requestHash= */ 1,
             networkId));
     try (var runs =
-        new RunDirectory(
-            LocalFileSystem.INSTANCE, indexDirectory, new RunHeader.Owner(networkId, 1))) {
+        new RunDirectory<>(
+            LocalFileSystem.INSTANCE,
+            indexDirectory,
+            new IndexOwner(IndexKind.REFERENCES, networkId, 1),
+            Holder::read)) {
       runs.addTable(span, table);
     }
     Path file = indexDirectory.resolve(span.toFileName());
@@ -53,13 +48,14 @@ class RunAboveLedgerTest {
     Files.write(file, content);
     Path stagingDirectory = indexDirectory.resolve("1-3.staging");
 
-    try (TestLedger ledger = TestLedger.openInMemory(chain);
-        NodeContext context = NodeContext.open(peer)) {
+    try (TestLedger ledger = TestLedger.openInMemory(chain)) {
       chain.appendEmptyBlocks(1);
       ledger.catchUp();
       try (var _ =
           new OrganizationReferences(
-              context, 1, ledger.get(), new Version1ReferenceTest.NoPeers())) {
+              new LocalPeers().createFactory(LocalFileSystem.INSTANCE, directory, ledger),
+              ledger.get(),
+              new Keyring(1, List.of()))) {
         Conditions.waitUntil(
             "block 1 is staged",
             () -> Files.exists(stagingDirectory.resolve(new HeightSpan(1, 1).toFileName())));
@@ -70,7 +66,7 @@ class RunAboveLedgerTest {
         Conditions.waitUntil("the repair ends", () -> !Files.exists(stagingDirectory));
       }
     }
-    RunVerifier.deleteIfDamaged(LocalFileSystem.INSTANCE, file, span);
+    RunVerifier.deleteIfDamaged(LocalFileSystem.INSTANCE, file, IndexKind.REFERENCES, span);
     assertThat(file).exists();
   }
 }

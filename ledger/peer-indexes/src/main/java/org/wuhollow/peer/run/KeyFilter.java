@@ -1,4 +1,4 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -10,7 +10,7 @@ import java.nio.ByteOrder;
  * With 16 bits per key, about 0.1% of absent keys pass. Each of those costs disk reads, so the
  * state store's one-word filter, which passes five times as many, does not suit.
  */
-final class ReferenceFilter implements AutoCloseable {
+final class KeyFilter implements AutoCloseable {
   private static final int LINE_WORDS = 8;
   static final int LINE_BYTES = LINE_WORDS * Long.BYTES;
   private static final int KEYS_PER_LINE = 32;
@@ -20,7 +20,7 @@ final class ReferenceFilter implements AutoCloseable {
   private final Arena arena = Arena.ofShared();
   private final MemorySegment lines;
 
-  ReferenceFilter(long keyCapacity) {
+  KeyFilter(long keyCapacity) {
     lines = arena.allocate(computeSizeBytes(keyCapacity), LINE_BYTES);
   }
 
@@ -32,7 +32,7 @@ final class ReferenceFilter implements AutoCloseable {
     return lines;
   }
 
-  void addKey(ReferenceKey key) {
+  void addKey(RunKey key) {
     long firstWord = getFirstWord(key);
     for (int i = 0; i < LINE_WORDS; i++) {
       lines.setAtIndex(
@@ -40,20 +40,20 @@ final class ReferenceFilter implements AutoCloseable {
     }
   }
 
-  boolean mayContain(ReferenceKey key) {
+  boolean mayContain(RunKey key) {
     return mayContain(lines, getFirstWord(key), key);
   }
 
   /** Returns where the line of {@code key} begins in a filter of {@code sizeBytes}. */
-  static long computeLineOffset(ReferenceKey key, long sizeBytes) {
+  static long computeLineOffset(RunKey key, long sizeBytes) {
     return Math.unsignedMultiplyHigh(key.high(), sizeBytes / LINE_BYTES) * LINE_BYTES;
   }
 
-  static boolean mayLineContain(byte[] line, ReferenceKey key) {
+  static boolean mayLineContain(byte[] line, RunKey key) {
     return mayContain(MemorySegment.ofArray(line), 0, key);
   }
 
-  private static boolean mayContain(MemorySegment lines, long firstWord, ReferenceKey key) {
+  private static boolean mayContain(MemorySegment lines, long firstWord, RunKey key) {
     long missingBits = 0;
     for (int i = 0; i < LINE_WORDS; i++) {
       missingBits |= getMask(key, i) & ~lines.getAtIndex(WORD, firstWord + i);
@@ -66,11 +66,11 @@ final class ReferenceFilter implements AutoCloseable {
     arena.close();
   }
 
-  private long getFirstWord(ReferenceKey key) {
+  private long getFirstWord(RunKey key) {
     return computeLineOffset(key, lines.byteSize()) / Long.BYTES;
   }
 
-  private static long getMask(ReferenceKey key, int wordIndex) {
+  private static long getMask(RunKey key, int wordIndex) {
     return 1L << ((key.low() >>> (6 * wordIndex)) & 63);
   }
 }

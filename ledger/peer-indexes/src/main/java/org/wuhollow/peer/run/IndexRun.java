@@ -1,4 +1,4 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,12 +11,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An immutable file with the holders of a span of heights, sorted by key. Thread-safe until it is
+ * An immutable file with the entries of a span of heights, sorted by key. Thread-safe until it is
  * closed. Every read can throw {@link DamagedRunException}, but a search does so only if the intact
  * pages cannot decide it.
  */
-final class ReferenceRun implements Closeable {
-  private static final Logger LOG = LoggerFactory.getLogger(ReferenceRun.class);
+final class IndexRun implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexRun.class);
 
   /**
    * Keys are uniform, so interpolation needs about three reads. Bisection bounds the worst case.
@@ -29,12 +29,12 @@ final class ReferenceRun implements Closeable {
       new AtomicReference<>();
 
   /** Null until it is loaded, which a start does not wait for, and beyond the memory budget. */
-  private volatile @Nullable ReferenceFilter filter;
+  private volatile @Nullable KeyFilter filter;
 
   /** The pages before this one have been verified by {@link #verifyNextPages}. */
   private long nextUnverifiedPage;
 
-  ReferenceRun(PageFile file, RunHeader header) {
+  IndexRun(PageFile file, RunHeader header) {
     this.file = file;
     this.header = header;
   }
@@ -43,8 +43,12 @@ final class ReferenceRun implements Closeable {
     return file.getSpan();
   }
 
-  long getHolderCount() {
-    return header.holderCount();
+  long getEntryCount() {
+    return header.entryCount();
+  }
+
+  long getMissingInputs() {
+    return header.missingInputs();
   }
 
   long countPages() {
@@ -72,12 +76,12 @@ final class ReferenceRun implements Closeable {
   }
 
   long getFilterBytes() {
-    return ReferenceFilter.computeSizeBytes(header.filterCapacity());
+    return KeyFilter.computeSizeBytes(header.filterCapacity());
   }
 
   /** No search may run concurrently. */
   void unloadFilter() {
-    ReferenceFilter loaded = filter;
+    KeyFilter loaded = filter;
     filter = null;
     if (loaded != null) {
       loaded.close();
@@ -95,8 +99,18 @@ final class ReferenceRun implements Closeable {
     return byteCount;
   }
 
+  /** Writes the copy of the header if that is absent or damaged. */
+  void restoreHeaderCopy() throws IOException {
+    if (RunHeader.readCopy(file, header.owner().kind()).isEmpty()) {
+      try (PageFile writableFile = file.openForWriting()) {
+        header.writeCopy(writableFile);
+        writableFile.sync();
+      }
+    }
+  }
+
   void loadFilter() {
-    var loaded = new ReferenceFilter(header.filterCapacity());
+    var loaded = new KeyFilter(header.filterCapacity());
     try {
       PageCursor pages = new PageCursor(header.getFirstFilterPage(), countPages());
       for (MemorySegment rest = loaded.getBytes(); rest.byteSize() > 0; ) {
@@ -112,24 +126,24 @@ final class ReferenceRun implements Closeable {
     filter = loaded;
   }
 
-  @Nullable Holder findHolder(ReferenceKey key) {
-    ReferenceFilter loaded = filter;
+  <E> @Nullable E findEntry(RunKey key, RunEntry.Decoder<E> decoder) {
+    KeyFilter loaded = filter;
     boolean mayContain = loaded == null ? mayStoredFilterContain(key) : loaded.mayContain(key);
-    return mayContain ? searchPages(key) : null;
+    return mayContain ? searchPages(key, decoder) : null;
   }
 
-  private boolean mayStoredFilterContain(ReferenceKey key) {
+  private boolean mayStoredFilterContain(RunKey key) {
     try {
-      return ReferenceFilter.mayLineContain(readFilterLine(key), key);
+      return KeyFilter.mayLineContain(readFilterLine(key), key);
     } catch (DamagedRunException _) {
       return true;
     }
   }
 
   /** A line can continue on the next page. */
-  private byte[] readFilterLine(ReferenceKey key) {
-    long offset = ReferenceFilter.computeLineOffset(key, getFilterBytes());
-    byte[] line = new byte[ReferenceFilter.LINE_BYTES];
+  private byte[] readFilterLine(RunKey key) {
+    long offset = KeyFilter.computeLineOffset(key, getFilterBytes());
+    byte[] line = new byte[KeyFilter.LINE_BYTES];
     long page = header.getFirstFilterPage() + offset / PageFile.CONTENT_BYTES;
     int offsetInPage = (int) (offset % PageFile.CONTENT_BYTES);
     int length = Math.min(line.length, PageFile.CONTENT_BYTES - offsetInPage);
@@ -156,7 +170,7 @@ final class ReferenceRun implements Closeable {
     }
   }
 
-  Iterator<Holder> iterateInKeyOrder() {
+  <E> Iterator<E> iterateInKeyOrder(RunEntry.Decoder<E> decoder) {
     PageCursor pages = new PageCursor(1, header.getFirstFilterPage());
     return new Iterator<>() {
       private ByteBuffer page = ByteBuffer.allocate(0);
@@ -164,14 +178,14 @@ final class ReferenceRun implements Closeable {
 
       @Override
       public boolean hasNext() {
-        return nextIndex < header.holderCount();
+        return nextIndex < header.entryCount();
       }
 
       @Override
-      public Holder next() {
-        int indexInPage = (int) (nextIndex++ % RunHeader.HOLDERS_PER_PAGE);
+      public E next() {
+        int indexInPage = (int) (nextIndex++ % header.getEntriesPerPage());
         page = indexInPage == 0 ? pages.readNextPage() : page;
-        return Holder.read(page, indexInPage);
+        return decoder.readEntry(page, indexInPage * header.getEntryBytes());
       }
     };
   }
@@ -182,7 +196,7 @@ final class ReferenceRun implements Closeable {
     file.close();
   }
 
-  private @Nullable Holder searchPages(ReferenceKey key) {
+  private <E> @Nullable E searchPages(RunKey key, RunEntry.Decoder<E> decoder) {
     long startPage = 1;
     long endPage = header.getFirstFilterPage();
     double startQuantile = 0;
@@ -197,9 +211,9 @@ final class ReferenceRun implements Closeable {
       IntactPage intact = readIntactPage(estimatedPage, startPage, endPage);
       long page = intact.number();
       ByteBuffer records = intact.records();
-      int count = header.countHolders(page);
-      ReferenceKey firstKey = Holder.readKey(records, 0);
-      ReferenceKey lastKey = Holder.readKey(records, count - 1);
+      int count = header.countEntries(page);
+      RunKey firstKey = RunKey.read(records, 0);
+      RunKey lastKey = RunKey.read(records, (count - 1) * header.getEntryBytes());
       if (key.compareTo(firstKey) < 0) {
         endPage = page;
         endQuantile = firstKey.getQuantile();
@@ -207,7 +221,7 @@ final class ReferenceRun implements Closeable {
         startPage = page + 1;
         startQuantile = lastKey.getQuantile();
       } else {
-        return searchRecords(records, count, key);
+        return searchRecords(records, count, key, decoder);
       }
     }
     return null;
@@ -231,10 +245,11 @@ final class ReferenceRun implements Closeable {
     throw new DamagedRunException(file, "page " + preferredPage + " is damaged or unreadable");
   }
 
-  private static @Nullable Holder searchRecords(ByteBuffer records, int count, ReferenceKey key) {
+  private <E> @Nullable E searchRecords(
+      ByteBuffer records, int count, RunKey key, RunEntry.Decoder<E> decoder) {
     for (int i = 0; i < count; i++) {
-      if (Holder.readKey(records, i).equals(key)) {
-        return Holder.read(records, i);
+      if (RunKey.read(records, i * header.getEntryBytes()).equals(key)) {
+        return decoder.readEntry(records, i * header.getEntryBytes());
       }
     }
     return null;

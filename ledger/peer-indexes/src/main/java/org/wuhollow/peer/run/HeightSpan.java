@@ -1,4 +1,4 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import java.util.Locale;
 import java.util.Optional;
@@ -17,15 +17,24 @@ public record HeightSpan(long first, long last) {
         : Optional.empty();
   }
 
-  String toFileName() {
+  public String toFileName() {
     return String.format(Locale.ROOT, "%020d-%020d.run", first, last);
   }
 
-  boolean contains(long height) {
+  public boolean contains(long height) {
     return height >= first && height <= last;
   }
 
-  boolean contains(HeightSpan other) {
+  boolean overlaps(HeightSpan other) {
+    return other.first <= last && other.last >= first;
+  }
+
+  /** Returns the smallest span that contains both. */
+  HeightSpan extendTo(HeightSpan other) {
+    return new HeightSpan(Math.min(first, other.first), Math.max(last, other.last));
+  }
+
+  public boolean contains(HeightSpan other) {
     return other.first >= first && other.last <= last;
   }
 }

@@ -1,4 +1,4 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
+import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.protocol.ReadReferencePagesRequest;
@@ -14,19 +15,24 @@ import org.wuhollow.protocol.ReferenceServiceGrpc;
 import org.wuhollow.transport.CallerIdentity;
 
 /** Serves runs to the other peers of this peer's organization. */
-final class ReferenceService extends ReferenceServiceGrpc.ReferenceServiceImplBase
+public final class RunService extends ReferenceServiceGrpc.ReferenceServiceImplBase
     implements AutoCloseable {
   static final int RESPONSE_PAGES = 256;
   private static final int MAX_PENDING_REQUESTS = 32;
 
-  private final ReferenceIndex index;
+  private final RunIndex<?> referenceIndex;
+  private final RunIndex<?> balanceIndex;
+  private final Ledger ledger;
   private final int organizationId;
   private final ExecutorService executor = Threads.createPool("reference-reader", 1);
   private final Semaphore permits = new Semaphore(MAX_PENDING_REQUESTS);
   private final Throttle throttle = new Throttle(1, 60 << 20);
 
-  ReferenceService(ReferenceIndex index, int organizationId) {
-    this.index = index;
+  public RunService(
+      RunIndex<?> referenceIndex, RunIndex<?> balanceIndex, Ledger ledger, int organizationId) {
+    this.referenceIndex = referenceIndex;
+    this.balanceIndex = balanceIndex;
+    this.ledger = ledger;
     this.organizationId = organizationId;
   }
 
@@ -34,11 +40,17 @@ final class ReferenceService extends ReferenceServiceGrpc.ReferenceServiceImplBa
   public void readReferencePages(
       ReadReferencePagesRequest request, StreamObserver<ReferencePages> responses) {
     CallerIdentity caller = CallerIdentity.getCurrent();
-    if (!caller.isNode() || caller.organizationId() != organizationId) {
+    // An orderer has no encryption key, and must not learn balances either.
+    if (caller.organizationId() != organizationId
+        || ledger.getConfiguration().findPeer(caller.nodeId()) == null) {
       failRequest(
           responses,
           Status.PERMISSION_DENIED,
-          "only the nodes of this peer's organization may read its references");
+          "only the peers of this peer's organization may read its indexes");
+    } else if (!ledger.isReady()) {
+      // Its runs can be those of a discarded chain.
+      failRequest(
+          responses, Status.UNAVAILABLE, "the peer is halted or catching up with the network");
     } else if (request.getFirstPage() < 0) {
       failRequest(responses, Status.INVALID_ARGUMENT, "first_page exceeds 2^63-1");
     } else if (!permits.tryAcquire()) {
@@ -58,6 +70,7 @@ final class ReferenceService extends ReferenceServiceGrpc.ReferenceServiceImplBa
       ReadReferencePagesRequest request, StreamObserver<ReferencePages> responses) {
     long startNanos = System.nanoTime();
     try {
+      RunIndex<?> index = request.getIsBalanceIndex() ? balanceIndex : referenceIndex;
       Optional<ReferencePages> pages =
           index.readRun(request.getHeight(), run -> readPages(run, request.getFirstPage()));
       if (pages.isEmpty()) {
@@ -75,7 +88,7 @@ final class ReferenceService extends ReferenceServiceGrpc.ReferenceServiceImplBa
     }
   }
 
-  private static ReferencePages readPages(ReferenceRun run, long firstPage) {
+  private static ReferencePages readPages(IndexRun run, long firstPage) {
     return ReferencePages.newBuilder()
         .setFirstHeight(run.getSpan().first())
         .setLastHeight(run.getSpan().last())

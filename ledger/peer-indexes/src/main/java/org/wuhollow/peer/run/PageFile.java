@@ -1,9 +1,10 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.wuhollow.core.codec.Checksums;
 import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
@@ -13,6 +14,7 @@ final class PageFile implements Closeable {
   static final int PAGE_BYTES = 4096;
   static final int CONTENT_BYTES = PAGE_BYTES - Integer.BYTES;
   static final int BATCH_PAGES = 64;
+  private static final long TRAILER_PAGE_NUMBER = -1;
 
   /** Syncing in steps keeps the writeback from delaying the block log's fsync. */
   private static final int SYNC_INTERVAL_PAGES = 1024;
@@ -39,6 +41,10 @@ final class PageFile implements Closeable {
   /** Returns a view of the content of one of {@code pages}. */
   static ByteBuffer getContent(ByteBuffer pages, int index) {
     return pages.slice(index * PAGE_BYTES, CONTENT_BYTES);
+  }
+
+  PageFile openForWriting() throws IOException {
+    return new PageFile(fileSystem, path, fileSystem.openForWriting(path), span);
   }
 
   Path getPath() {
@@ -89,6 +95,32 @@ final class PageFile implements Closeable {
       sync();
     }
     evictEarlierPages(firstPage, pageCount);
+  }
+
+  /** Writes {@code content} and a checksum after the last whole page. */
+  void writeTrailer(ByteBuffer content) throws IOException {
+    int checksum = computeChecksum(TRAILER_PAGE_NUMBER, content.duplicate());
+    handle.write(
+        countPages() * PAGE_BYTES,
+        ByteBuffer.allocate(content.remaining() + Integer.BYTES)
+            .put(content)
+            .putInt(checksum)
+            .flip());
+  }
+
+  /** Returns nothing if the trailer is absent, unreadable or damaged. */
+  Optional<ByteBuffer> readTrailer(int contentBytes) {
+    ByteBuffer trailer = ByteBuffer.allocate(contentBytes + Integer.BYTES);
+    try {
+      handle.readFully(countPages() * PAGE_BYTES, trailer);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+    return Optional.of(trailer.slice(0, contentBytes))
+        .filter(
+            content ->
+                trailer.getInt(contentBytes)
+                    == computeChecksum(TRAILER_PAGE_NUMBER, content.duplicate()));
   }
 
   void sync() throws IOException {

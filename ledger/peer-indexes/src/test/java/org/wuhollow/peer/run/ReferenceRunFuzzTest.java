@@ -1,4 +1,4 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.reference.Holder;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.ReadReferencePagesRequest;
 import org.wuhollow.protocol.ReferencePages;
@@ -29,7 +30,8 @@ class ReferenceRunFuzzTest {
   private static final Path DIRECTORY = Path.of("/reference-index");
   private static final HeightSpan SPAN = new HeightSpan(1, 9);
   private static final Path FILE = DIRECTORY.resolve(SPAN.toFileName());
-  private static final RunHeader.Owner OWNER = new RunHeader.Owner(new Hash(1, 2, 3, 4), 1);
+  private static final IndexOwner OWNER =
+      new IndexOwner(IndexKind.REFERENCES, new Hash(1, 2, 3, 4), 1);
 
   private final Random random = new Random(1);
   private final ByteMutator mutator = new ByteMutator(random);
@@ -40,9 +42,9 @@ class ReferenceRunFuzzTest {
   @BeforeEach
   void encodeRun() throws Exception {
     var disk = new InMemoryFileSystem();
-    var table = new HolderTable();
-    holders.forEach(table::addHolder);
-    try (var runs = new RunDirectory(disk, DIRECTORY, OWNER)) {
+    var table = new EntryTable<>(IndexKind.REFERENCES, Holder::read);
+    holders.forEach(table::addEntry);
+    try (var runs = new RunDirectory<>(disk, DIRECTORY, OWNER, Holder::read)) {
       runs.addTable(SPAN, table);
       content = ByteString.copyFrom(runs.listRuns().getFirst().readPages(0, PageFile.BATCH_PAGES));
     }
@@ -59,8 +61,8 @@ class ReferenceRunFuzzTest {
               try (FileHandle file = createFile(disk)) {
                 file.write(0, mutated.asReadOnlyByteBuffer());
               }
-              try (var runs = new RunDirectory(disk, DIRECTORY, OWNER)) {
-                runs.listRuns().forEach(ReferenceRun::loadFilter);
+              try (var runs = new RunDirectory<>(disk, DIRECTORY, OWNER, Holder::read)) {
+                runs.listRuns().forEach(IndexRun::loadFilter);
                 runs.listRuns().forEach(this::assertHasAllHolders);
               }
             },
@@ -76,15 +78,15 @@ class ReferenceRunFuzzTest {
     for (int i = 0; i < iterationCount; i++) {
       byte[] pages = content.toByteArray();
       int pageOffset = PageFile.PAGE_BYTES * random.nextInt(pages.length / PageFile.PAGE_BYTES);
-      mutator.mutateRange(pages, pageOffset, Holder.BYTES);
+      mutator.mutateRange(pages, pageOffset, IndexKind.REFERENCES.entryBytes);
       var disk = new InMemoryFileSystem();
       try (var file = new PageFile(disk, FILE, createFile(disk), SPAN)) {
         file.writePages(0, ByteBuffer.wrap(pages));
       }
-      try (var runs = new RunDirectory(disk, DIRECTORY, OWNER)) {
-        for (ReferenceRun run : runs.listRuns()) {
+      try (var runs = new RunDirectory<>(disk, DIRECTORY, OWNER, Holder::read)) {
+        for (IndexRun run : runs.listRuns()) {
           run.loadFilter();
-          holders.forEach(holder -> run.findHolder(holder.key()));
+          holders.forEach(holder -> run.findEntry(holder.key(), Holder::read));
           runs.addMergedRun(new HeightSpan(1, 10), List.of(run), RunWriter.Pacer.NONE);
           readCount++;
         }
@@ -111,9 +113,12 @@ class ReferenceRunFuzzTest {
                   .toBuilder()
                       .setPages(random.nextBoolean() ? mutator.mutateBytes(content) : content)
                       .build();
-          try (var runs = new RunDirectory(new InMemoryFileSystem(), DIRECTORY, OWNER)) {
-            new OrganizationPeerSource(new FixedResponsePeer(response)).copyLaterRuns(runs);
-            for (ReferenceRun run : runs.listRuns()) {
+          try (var runs =
+              new RunDirectory<>(new InMemoryFileSystem(), DIRECTORY, OWNER, Holder::read)) {
+            new OrganizationPeerSource<Holder>(
+                    new FixedResponsePeer(response), IndexKind.REFERENCES, (_, _) -> true)
+                .copyLaterRuns(runs);
+            for (IndexRun run : runs.listRuns()) {
               assertHasAllHolders(run);
               copiedSpans.add(run.getSpan());
             }
@@ -124,8 +129,9 @@ class ReferenceRunFuzzTest {
     assertThat(copiedSpans).containsOnly(SPAN);
   }
 
-  private void assertHasAllHolders(ReferenceRun run) {
-    assertThat(holders.stream().map(holder -> run.findHolder(holder.key()))).isEqualTo(holders);
+  private void assertHasAllHolders(IndexRun run) {
+    assertThat(holders.stream().map(holder -> run.findEntry(holder.key(), Holder::read)))
+        .isEqualTo(holders);
   }
 
   private static FileHandle createFile(InMemoryFileSystem disk) throws IOException {
@@ -135,7 +141,7 @@ class ReferenceRunFuzzTest {
 
   private static Holder createHolder(int index) {
     return new Holder(
-        ReferenceKey.of(ByteString.copyFromUtf8("reference" + index)),
+        Holder.computeKey(ByteString.copyFromUtf8("reference" + index)),
         Versions.of(1, index),
         ValidityFlag.VALID,
         index,

@@ -1,4 +1,4 @@
-package org.wuhollow.peer.reference;
+package org.wuhollow.peer.run;
 
 import com.google.common.collect.Iterators;
 import java.io.Closeable;
@@ -18,16 +18,17 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.storage.FileSystem;
 
 /**
- * The runs of one organization. Their spans can overlap or leave gaps, but none contains another.
- * The file names are the only catalog. Thread-safe, except that only one thread may remove runs,
- * and only that thread may use a run outside {@link #readRuns}.
+ * The runs of one index. Their spans can leave gaps, but none {@linkplain IndexKind#replacesRun
+ * replaces} another. The file names are the only catalog. Thread-safe, except that only one thread
+ * may remove runs, and only that thread may use a run outside {@link #readRuns}.
  */
-final class RunDirectory implements Closeable {
+public final class RunDirectory<E extends RunEntry<E>> implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RunDirectory.class);
   private static final String TEMPORARY_SUFFIX = ".tmp";
   private static final String STAGING_SUFFIX = ".staging";
@@ -40,31 +41,40 @@ final class RunDirectory implements Closeable {
 
   private final FileSystem fileSystem;
   private final Path directory;
-  private final RunHeader.Owner owner;
+  private final IndexOwner owner;
+  private final RunEntry.Decoder<E> decoder;
   private final long maxFilterBytes;
   private final AtomicLong temporaryFileCount = new AtomicLong();
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
-  private final Queue<ReferenceRun> redundantRuns = new ConcurrentLinkedQueue<>();
+  private final Queue<IndexRun> redundantRuns = new ConcurrentLinkedQueue<>();
 
   /** Of the files that could not be opened. Each stays until other runs cover its span. */
   private final Set<HeightSpan> unreadableSpans = new HashSet<>();
 
   /** Ascending by height. */
-  private volatile List<ReferenceRun> runs = List.of();
+  private volatile List<IndexRun> runs = List.of();
 
   /** Loads no filters, for a caller that searches nothing. */
-  RunDirectory(FileSystem fileSystem, Path directory, RunHeader.Owner owner) throws IOException {
-    this(fileSystem, directory, owner, 0);
+  public RunDirectory(
+      FileSystem fileSystem, Path directory, IndexOwner owner, RunEntry.Decoder<E> decoder)
+      throws IOException {
+    this(fileSystem, directory, owner, decoder, 0);
   }
 
   /** The filters beyond {@code maxFilterBytes} stay in their files. */
-  RunDirectory(FileSystem fileSystem, Path directory, RunHeader.Owner owner, long maxFilterBytes)
+  RunDirectory(
+      FileSystem fileSystem,
+      Path directory,
+      IndexOwner owner,
+      RunEntry.Decoder<E> decoder,
+      long maxFilterBytes)
       throws IOException {
     this.maxFilterBytes = maxFilterBytes;
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.owner = owner;
+    this.decoder = decoder;
     fileSystem.createDirectories(directory);
     for (String name : fileSystem.listNames(directory)) {
       Optional<HeightSpan> span = HeightSpan.parseFileName(name);
@@ -77,16 +87,42 @@ final class RunDirectory implements Closeable {
           fileSystem.deleteRecursively(directory.resolve(name));
         }
       } catch (DamagedRunException e) {
-        LOG.warn("{}. Its references are indexed again.", e.getMessage());
+        LOG.warn("{}. Its heights are indexed again.", e.getMessage());
         span.ifPresent(unreadableSpans::add);
       }
     }
   }
 
+  IndexKind getKind() {
+    return owner.kind();
+  }
+
+  public EntryTable<E> createTable() {
+    return new EntryTable<>(getKind(), decoder);
+  }
+
+  /** Throws {@link DamagedRunException} if the intact pages of {@code run} cannot decide it. */
+  @Nullable E findEntry(IndexRun run, RunKey key) {
+    return run.findEntry(key, decoder);
+  }
+
+  /** Durably deletes the runs that end above {@code height}, unreadable ones too. */
+  void deleteRunsAbove(long height) throws IOException {
+    replaceRuns(span -> span.last() > height, List.of());
+    for (HeightSpan span : List.copyOf(unreadableSpans)) {
+      if (span.last() > height) {
+        deleteUnusedFile(span);
+        unreadableSpans.remove(span);
+      }
+    }
+    removeRedundantRuns();
+    fileSystem.syncDirectory(directory);
+  }
+
   /** Opens a directory for runs that no search uses and that a restart discards. */
-  RunDirectory openStagingDirectory(HeightSpan span) throws IOException {
+  RunDirectory<E> openStagingDirectory(HeightSpan span) throws IOException {
     Path path = directory.resolve(span.first() + "-" + span.last() + STAGING_SUFFIX);
-    return new RunDirectory(fileSystem, path, owner);
+    return new RunDirectory<>(fileSystem, path, owner, decoder);
   }
 
   void closeAndDelete() throws IOException {
@@ -108,12 +144,12 @@ final class RunDirectory implements Closeable {
     return false;
   }
 
-  List<ReferenceRun> listRuns() {
+  List<IndexRun> listRuns() {
     return runs;
   }
 
   /** No run is closed while {@code reader} runs. */
-  <T> Optional<T> readRuns(Function<List<ReferenceRun>, Optional<T>> reader) {
+  <T> T readRuns(Function<List<IndexRun>, T> reader) {
     lock.readLock().lock();
     try {
       return reader.apply(runs);
@@ -123,10 +159,10 @@ final class RunDirectory implements Closeable {
   }
 
   /** Returns the lowest part of {@code span} that {@code runs} do not cover. */
-  static Optional<HeightSpan> findGap(List<ReferenceRun> runs, HeightSpan span) {
+  static Optional<HeightSpan> findGap(List<IndexRun> runs, HeightSpan span) {
     long firstMissing = span.first();
     long lastMissing = span.last();
-    for (ReferenceRun run : runs) {
+    for (IndexRun run : runs) {
       if (run.getSpan().first() > firstMissing) {
         lastMissing = Math.min(span.last(), run.getSpan().first() - 1);
         break;
@@ -138,15 +174,16 @@ final class RunDirectory implements Closeable {
         : Optional.of(new HeightSpan(firstMissing, lastMissing));
   }
 
-  void addTable(HeightSpan span, HolderTable table) throws IOException, InterruptedException {
+  public void addTable(HeightSpan span, EntryTable<E> table)
+      throws IOException, InterruptedException {
     addRun(span, encodeTable(table));
   }
 
   /** Adds one run for {@code tables}, which together may exceed the memory. */
-  void addTables(HeightSpan span, Iterator<HolderTable> tables)
+  public void addTables(HeightSpan span, Iterator<EntryTable<E>> tables)
       throws IOException, InterruptedException {
     List<Path> paths = new ArrayList<>();
-    List<ReferenceRun> parts = new ArrayList<>();
+    List<IndexRun> parts = new ArrayList<>();
     try {
       while (tables.hasNext()) {
         paths.add(writeTemporaryFile(span, encodeTable(tables.next())));
@@ -154,7 +191,7 @@ final class RunDirectory implements Closeable {
       }
       addMergedRun(span, parts, RunWriter.Pacer.NONE);
     } finally {
-      for (ReferenceRun part : parts) {
+      for (IndexRun part : parts) {
         part.close();
       }
       for (Path path : paths) {
@@ -164,10 +201,10 @@ final class RunDirectory implements Closeable {
   }
 
   /** Returns false if no merge of the adjacent {@code candidates} is due. */
-  boolean mergeIfDue(List<ReferenceRun> candidates, RunWriter.Pacer pacer)
+  boolean mergeIfDue(List<IndexRun> candidates, RunWriter.Pacer pacer)
       throws IOException, InterruptedException {
-    List<ReferenceRun> inputs =
-        ReferenceIndex.selectMergeInputs(candidates, ReferenceRun::getHolderCount);
+    List<IndexRun> inputs =
+        RunMaintainer.selectMergeInputs(getKind(), candidates, IndexRun::getEntryCount);
     if (!inputs.isEmpty()) {
       addMergedRun(
           new HeightSpan(inputs.getFirst().getSpan().first(), inputs.getLast().getSpan().last()),
@@ -177,21 +214,28 @@ final class RunDirectory implements Closeable {
     return !inputs.isEmpty();
   }
 
-  /** Omits the holders outside {@code span}. */
-  void addMergedRun(HeightSpan span, List<ReferenceRun> inputs, RunWriter.Pacer pacer)
+  /** Omits the entries outside {@code span}. */
+  void addMergedRun(HeightSpan span, List<IndexRun> inputs, RunWriter.Pacer pacer)
       throws IOException, InterruptedException {
     boolean coversInputs = inputs.stream().allMatch(run -> span.contains(run.getSpan()));
-    Iterator<Holder> holders =
+    Iterator<E> entries =
         Iterators.filter(
             Iterators.mergeSorted(
-                inputs.stream().map(ReferenceRun::iterateInKeyOrder).toList(),
-                Holder.BY_KEY_THEN_POSITION),
-            holder -> coversInputs || span.contains(holder.getHeight()));
-    long maxCount = inputs.stream().mapToLong(ReferenceRun::getHolderCount).sum();
-    addRun(span, file -> new RunWriter(file, pacer).writeRun(owner, holders, maxCount));
+                inputs.stream().map(run -> run.iterateInKeyOrder(decoder)).toList(),
+                Comparator.comparing(RunEntry::key)),
+            entry -> coversInputs || entry.belongsTo(span));
+    long maxCount = inputs.stream().mapToLong(IndexRun::getEntryCount).sum();
+    addRun(span, file -> new RunWriter(file, pacer).writeRun(owner, entries, maxCount));
   }
 
-  /** Adds a run durably. It replaces those whose spans it contains. */
+  /** Adds a run of at most {@code maxCount} entries, which must ascend by key. */
+  public void addSortedEntries(HeightSpan span, Iterator<E> entries, long maxCount)
+      throws IOException, InterruptedException {
+    addRun(
+        span, file -> new RunWriter(file, RunWriter.Pacer.NONE).writeRun(owner, entries, maxCount));
+  }
+
+  /** Adds a run durably, and removes those that it {@linkplain IndexKind#replacesRun replaces}. */
   void addRun(HeightSpan span, Content content) throws IOException, InterruptedException {
     Path path = directory.resolve(span.toFileName());
     fileSystem.rename(writeTemporaryFile(span, content), path);
@@ -204,8 +248,8 @@ final class RunDirectory implements Closeable {
     }
   }
 
-  private ReferenceRun openRunWithFilter(Path path, HeightSpan span) throws IOException {
-    ReferenceRun run = openRun(path, span);
+  private IndexRun openRunWithFilter(Path path, HeightSpan span) throws IOException {
+    IndexRun run = openRun(path, span);
     try {
       if (sumLoadedFilterBytes() + run.getFilterBytes() <= maxFilterBytes) {
         run.loadFilter();
@@ -218,10 +262,7 @@ final class RunDirectory implements Closeable {
   }
 
   long sumLoadedFilterBytes() {
-    return runs.stream()
-        .filter(ReferenceRun::hasFilter)
-        .mapToLong(ReferenceRun::getFilterBytes)
-        .sum();
+    return runs.stream().filter(IndexRun::hasFilter).mapToLong(IndexRun::getFilterBytes).sum();
   }
 
   /**
@@ -229,10 +270,10 @@ final class RunDirectory implements Closeable {
    * the thread that removes runs may call it.
    */
   void loadSmallestFilters() {
-    List<ReferenceRun> selectedRuns = new ArrayList<>();
+    List<IndexRun> selectedRuns = new ArrayList<>();
     long totalBytes = 0;
-    for (ReferenceRun run :
-        runs.stream().sorted(Comparator.comparingLong(ReferenceRun::getFilterBytes)).toList()) {
+    for (IndexRun run :
+        runs.stream().sorted(Comparator.comparingLong(IndexRun::getFilterBytes)).toList()) {
       totalBytes += run.getFilterBytes();
       if (totalBytes <= maxFilterBytes) {
         selectedRuns.add(run);
@@ -242,10 +283,10 @@ final class RunDirectory implements Closeable {
     }
     selectedRuns.stream()
         .filter(run -> !run.hasFilter() && !run.isDamaged())
-        .forEach(ReferenceRun::loadFilter);
+        .forEach(IndexRun::loadFilter);
   }
 
-  private void unloadFilter(ReferenceRun run) {
+  private void unloadFilter(IndexRun run) {
     lock.writeLock().lock();
     try {
       run.unloadFilter();
@@ -256,7 +297,7 @@ final class RunDirectory implements Closeable {
 
   /** Closes and deletes the runs that others have replaced. */
   void removeRedundantRuns() throws IOException {
-    for (ReferenceRun run = redundantRuns.poll(); run != null; run = redundantRuns.poll()) {
+    for (IndexRun run = redundantRuns.poll(); run != null; run = redundantRuns.poll()) {
       run.close();
       deleteUnusedFile(run.getSpan());
     }
@@ -283,7 +324,7 @@ final class RunDirectory implements Closeable {
     }
   }
 
-  private Content encodeTable(HolderTable table) {
+  private Content encodeTable(EntryTable<E> table) {
     return file ->
         new RunWriter(file, RunWriter.Pacer.NONE)
             .writeRun(owner, table.iterateInKeyOrder(), table.getSize());
@@ -294,6 +335,7 @@ final class RunDirectory implements Closeable {
     Path path = directory.resolve(temporaryFileCount.incrementAndGet() + TEMPORARY_SUFFIX);
     try (var file = new PageFile(fileSystem, path, fileSystem.openForWriting(path), span)) {
       content.writeTo(file);
+      RunHeader.read(file, getKind()).writeCopy(file);
       file.sync();
       return path;
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -302,36 +344,49 @@ final class RunDirectory implements Closeable {
     }
   }
 
-  private ReferenceRun openRun(Path path, HeightSpan span) throws IOException {
+  private IndexRun openRun(Path path, HeightSpan span) throws IOException {
     var file = new PageFile(fileSystem, path, fileSystem.openForReading(path), span);
     try {
-      return new ReferenceRun(file, RunHeader.read(file, owner));
+      RunHeader header = readHeader(file);
+      if (!header.owner().equals(owner)) {
+        throw new DamagedRunException(file, "it belongs to another network or organization");
+      }
+      return new IndexRun(file, header);
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
     }
   }
 
-  private void publishRun(ReferenceRun run) {
+  /** The verification after a start finds a damaged page 0 again, and has the run repaired. */
+  private RunHeader readHeader(PageFile file) throws IOException {
+    try {
+      return RunHeader.read(file, getKind());
+    } catch (DamagedRunException e) {
+      return RunHeader.readCopy(file, getKind()).orElseThrow(() -> e);
+    }
+  }
+
+  private void publishRun(IndexRun run) {
     lock.writeLock().lock();
     try {
       if (runs.stream()
-          .map(ReferenceRun::getSpan)
+          .map(IndexRun::getSpan)
           .anyMatch(span -> span.contains(run.getSpan()) && !span.equals(run.getSpan()))) {
         redundantRuns.add(run);
       } else {
-        replaceRuns(run.getSpan()::contains, List.of(run));
+        replaceRuns(span -> getKind().replacesRun(run.getSpan(), span), List.of(run));
       }
     } finally {
       lock.writeLock().unlock();
     }
   }
 
-  private void replaceRuns(Predicate<HeightSpan> isRemoved, List<ReferenceRun> added) {
+  private void replaceRuns(Predicate<HeightSpan> isRemoved, List<IndexRun> added) {
     lock.writeLock().lock();
     try {
-      List<ReferenceRun> remaining = new ArrayList<>(added);
-      for (ReferenceRun run : runs) {
+      List<IndexRun> remaining = new ArrayList<>(added);
+      for (IndexRun run : runs) {
         (isRemoved.test(run.getSpan()) ? redundantRuns : remaining).add(run);
       }
       remaining.sort(Comparator.comparingLong(run -> run.getSpan().first()));

@@ -1,0 +1,125 @@
+package org.wuhollow.peer.balance;
+
+import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.secret.Keyring;
+import org.wuhollow.core.secret.MissingKeyException;
+import org.wuhollow.core.secret.SecretValue;
+import org.wuhollow.core.transaction.AccountKeys;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.KeyView;
+import org.wuhollow.core.transaction.Payment;
+import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.ResultSecrets;
+import org.wuhollow.core.transaction.ResultView;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.ledger.CommittedBlock;
+import org.wuhollow.peer.ledger.CommittedTransaction;
+import org.wuhollow.peer.run.EntryTable;
+import org.wuhollow.protocol.StoredBlock;
+import org.wuhollow.protocol.ValidityFlag;
+
+/**
+ * Decrypts and sums a block's valid payments for the accounts that one member guards. Thread-safe.
+ */
+final class PaymentDecoder {
+  private final Keyring keyring;
+
+  /** Updates keep all encryption keys and guard rules, so the latest serves for every block. */
+  private final Supplier<NetworkConfiguration> latestConfiguration;
+
+  /** {@code units} is 0 unless {@code missingInputs} is. */
+  private record Amount(long units, long missingInputs) {}
+
+  PaymentDecoder(Keyring keyring, Supplier<NetworkConfiguration> latestConfiguration) {
+    this.keyring = keyring;
+    this.latestConfiguration = latestConfiguration;
+  }
+
+  /** Returns the bits of {@link AccountSum#missingInputs} that decrypting again would not clear. */
+  long getMissingInputs() {
+    return keyring.listMissingKeyNumbers(latestConfiguration.get()).stream()
+        .mapToLong(AccountSum::getKeyBit)
+        .reduce(AccountSum.INVALID_BIT, (left, right) -> left | right);
+  }
+
+  void sumPayments(CommittedBlock block, EntryTable<AccountSum> sums) {
+    var view = new ResultView();
+    for (CommittedTransaction transaction : block.transactions()) {
+      ByteString result = transaction.encodedResult();
+      if (transaction.flag() == ValidityFlag.VALID && result != null && mayChangeOwnKey(result)) {
+        sumPayments(transaction.proposalView(), result, view, sums);
+      }
+    }
+  }
+
+  /** The block's rules must have payments. */
+  void sumPayments(StoredBlock block, EntryTable<AccountSum> sums) {
+    var view = new ResultView();
+    for (StoredTransaction transaction : StoredTransaction.decodeAll(block)) {
+      BundleEntry.Transaction entry = transaction.findValidEntry();
+      if (entry != null && mayChangeOwnKey(entry.result())) {
+        sumPayments(ProposalView.parse(entry.proposal()), entry.result(), view, sums);
+      }
+    }
+  }
+
+  private void sumPayments(
+      ProposalView proposal,
+      ByteString encodedResult,
+      ResultView result,
+      EntryTable<AccountSum> sums) {
+    result.readResult(proposal, new ByteReader(encodedResult), NetworkConfiguration.RULES_VERSION);
+    for (Payment payment : result.secrets().payments()) {
+      Amount amount = null;
+      for (Payment.Leg leg : payment.legs()) {
+        KeyView key = result.getKey(leg.keyIndex());
+        ByteString stateKey =
+            new ByteWriter(1 + key.getKeyLength())
+                .writeByte(proposal.contractId())
+                .writeRaw(result.bytes(), key.getKeyOffset(), key.getKeyLength())
+                .toByteString();
+        if (isGuardOf(stateKey)) {
+          amount = amount == null ? decryptAmount(payment, result.secrets()) : amount;
+          sums.addEntry(
+              AccountSum.createZero(AccountKeys.getAccountKey(stateKey))
+                  .withUnits(leg.isDebit() ? -amount.units : amount.units, amount.missingInputs));
+        }
+      }
+    }
+  }
+
+  /** A valid transaction requires every derived guard of the keys that it changes. */
+  private boolean mayChangeOwnKey(ByteString encodedResult) {
+    return ResultView.readRequiredOrganizations(encodedResult)
+        .contains(keyring.getOrganizationId());
+  }
+
+  private boolean isGuardOf(ByteString stateKey) {
+    OrganizationSet guards =
+        latestConfiguration
+            .get()
+            .getGuardRules(StateKeys.getContractId(stateKey))
+            .deriveGuards(stateKey);
+    return guards != null && guards.contains(keyring.getOrganizationId());
+  }
+
+  private Amount decryptAmount(Payment payment, ResultSecrets secrets) {
+    if (payment.isPublic()) {
+      return new Amount(payment.publicUnits(), 0);
+    }
+    SecretValue value = secrets.values().get(payment.valueIndex()).secret();
+    try {
+      OptionalLong units = keyring.openAmount(latestConfiguration.get(), value);
+      return new Amount(units.orElse(0), units.isPresent() ? 0 : AccountSum.INVALID_BIT);
+    } catch (MissingKeyException e) {
+      return new Amount(0, AccountSum.getKeyBit(e.getKeyNumber()));
+    }
+  }
+}
