@@ -8,11 +8,11 @@ public final class DamagedLogException extends DamagedFileException {
 
   private final long index;
 
-  DamagedLogException(Path file, long index) {
+  public DamagedLogException(Path file, long index) {
     this(file, index, "is missing or fails its checksum");
   }
 
-  DamagedLogException(Path file, long index, String reason) {
+  public DamagedLogException(Path file, long index, String reason) {
     super(file, "record " + index + " " + reason);
     this.index = index;
   }

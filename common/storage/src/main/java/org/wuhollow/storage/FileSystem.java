@@ -58,4 +58,9 @@ public interface FileSystem {
    * Like {@link #evictFromCache(Path)}, for the first {@code sizeBytes}, which must be positive.
    */
   default void evictFromCache(Path file, long sizeBytes) {}
+
+  /** Returns the free space for new files, which is unlimited if {@code directory} is absent. */
+  default long getUsableBytes(Path directory) {
+    return directory.toFile().isDirectory() ? directory.toFile().getUsableSpace() : Long.MAX_VALUE;
+  }
 }

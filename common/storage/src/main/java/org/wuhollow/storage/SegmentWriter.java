@@ -54,7 +54,7 @@ public final class SegmentWriter implements AutoCloseable {
     handle.sync();
     fileSystem.rename(temporaryFile, SegmentFormat.getLogPath(directory, firstIndex));
     fileSystem.syncDirectory(directory);
-    SealedSegments.writeOffsets(fileSystem, directory, firstIndex, offsets);
+    SegmentDirectory.writeOffsets(fileSystem, directory, firstIndex, offsets);
     onFinished.run();
   }
 

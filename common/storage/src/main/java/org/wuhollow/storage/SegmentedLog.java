@@ -4,13 +4,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -30,7 +28,7 @@ public final class SegmentedLog implements AutoCloseable {
   private final FileSystem fileSystem;
   private final Path directory;
   private final long segmentBytes;
-  private final SealedSegments sealedSegments;
+  private final SegmentDirectory sealedSegments;
 
   // Lock order: appendLock or syncLock, then segmentsLock.
   private final Lock appendLock = new ReentrantLock();
@@ -47,20 +45,17 @@ public final class SegmentedLog implements AutoCloseable {
   private volatile @Nullable IOException failure;
   private volatile boolean closed;
 
-  private SegmentedLog(
-      FileSystem fileSystem, Path directory, Path archiveDirectory, LogOptions options)
+  private SegmentedLog(FileSystem fileSystem, Path directory, LogOptions options)
       throws IOException {
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.segmentBytes = options.segmentBytes();
-    this.sealedSegments = new SealedSegments(fileSystem, directory, archiveDirectory);
+    this.sealedSegments = new SegmentDirectory(fileSystem, directory);
     fileSystem.createDirectories(directory);
     firstIndexes = sealedSegments.listFirstIndexes();
     if (firstIndexes.isEmpty()) {
       firstIndexes.add(options.initialIndex());
     }
-    // An empty last segment would hide, and later replace, the archived one.
-    sealedSegments.copyFromArchive(firstIndexes.last());
     firstIndex = firstIndexes.first();
     activeSegment =
         ActiveSegment.open(
@@ -74,16 +69,8 @@ public final class SegmentedLog implements AutoCloseable {
    *     DamagePolicy#FAIL}. Earlier segments are checked when read.
    */
   public static SegmentedLog open(FileSystem fileSystem, Path directory, LogOptions options) {
-    return openWithArchive(fileSystem, directory, directory, options);
-  }
-
-  /**
-   * Like {@link #open}, for a log whose sealed segments can also be in {@code archiveDirectory}.
-   */
-  public static SegmentedLog openWithArchive(
-      FileSystem fileSystem, Path directory, Path archiveDirectory, LogOptions options) {
     try {
-      return new SegmentedLog(fileSystem, directory, archiveDirectory, options);
+      return new SegmentedLog(fileSystem, directory, options);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot open the log in " + directory + ": " + e, e);
     }
@@ -231,6 +218,10 @@ public final class SegmentedLog implements AutoCloseable {
   public void displaceSegmentsFrom(long index) {
     changeSegments(
         () -> {
+          // The owner of a block log adds and removes sealed files itself.
+          firstIndexes.clear();
+          firstIndexes.addAll(sealedSegments.listFirstIndexes());
+          firstIndex = firstIndexes.first();
           checkIndex(index, getNextIndex() - 1);
           long segment = Objects.requireNonNull(firstIndexes.floor(index));
           activeSegment.close();
@@ -280,11 +271,6 @@ public final class SegmentedLog implements AutoCloseable {
     fileSystem.evictFromCache(SegmentFormat.getLogPath(directory, segmentFirstIndex));
   }
 
-  /** Moves a sealed segment to the archive, where it stays readable. False if it is not here. */
-  public boolean moveToArchive(long segment) throws IOException {
-    return sealedSegments.moveToArchive(requireSealed(segment));
-  }
-
   /** Starts a new segment if {@code index} is in the last one. */
   public void sealThrough(long index) {
     changeSegments(
@@ -312,16 +298,12 @@ public final class SegmentedLog implements AutoCloseable {
 
   /** Starts a segment that replaces a sealed one or fills a gap. Only one may be open at a time. */
   public SegmentWriter writeSealedSegment(long segment) throws IOException {
-    requireSealed(segment);
-    // A new file goes beside its successor, so that each directory holds consecutive segments.
-    long locatedSegment =
-        listSegmentFirstIndexes().stream()
-            .filter(first -> first >= segment && hasSegmentFile(first))
-            .findFirst()
-            .orElse(segment);
+    if (segment >= activeSegment.getFirstIndex()) {
+      throw new IllegalArgumentException("segment " + segment + " is not sealed in " + directory);
+    }
     return new SegmentWriter(
         fileSystem,
-        sealedSegments.locate(locatedSegment),
+        directory,
         segment,
         () ->
             changeSegments(
@@ -331,90 +313,14 @@ public final class SegmentedLog implements AutoCloseable {
                 }));
   }
 
-  /**
-   * Returns {@code endIndex} if a sealed segment has the record before it, and otherwise the index
-   * after the segment's intact prefix.
-   */
-  public long findSegmentEndIndex(long segment, long endIndex) throws IOException {
-    return sealedSegments.findEndIndex(requireSealed(segment), endIndex);
-  }
-
-  /** Cuts a sealed segment before {@code endIndex}, from which later segments hold the records. */
-  public void trimSealedSegment(long segment, long endIndex) throws IOException {
-    sealedSegments.trim(sealedSegments.locate(requireSealed(segment)), segment, endIndex);
-  }
-
-  /** Lists the files below {@code segment} again, since an archive can be attached or detached. */
-  public void refreshSegmentsBelow(long segment) throws IOException {
-    NavigableSet<Long> present = sealedSegments.listFirstIndexes();
-    changeSegments(
-        () -> {
-          long endIndex = Math.min(segment, activeSegment.getFirstIndex());
-          firstIndexes.headSet(endIndex).clear();
-          firstIndexes.addAll(present.headSet(endIndex));
-          firstIndex = firstIndexes.first();
-        });
-  }
-
-  /** Returns the first index of the latest sealed segment that has no file. */
-  public Optional<Long> findLastAbsentSegment() throws IOException {
-    // Listed first, since a later segment can be created meanwhile.
-    List<Long> segments = listSegmentFirstIndexes();
-    NavigableSet<Long> present = sealedSegments.listFirstIndexes();
-    return segments.reversed().stream()
-        .skip(1)
-        .filter(first -> !present.contains(first))
-        .findFirst();
-  }
-
-  /** Returns whether a file from {@code index} on is not one of this log's segments. */
-  public boolean hasUnknownSegmentFrom(long index) throws IOException {
-    // Listed first, since a later segment can be created meanwhile.
-    NavigableSet<Long> present = sealedSegments.listFirstIndexes();
-    listSegmentFirstIndexes().forEach(present::remove);
-    return present.ceiling(index) != null;
-  }
-
   /** Reads of a sealed segment do not check its file header. Returns false without the file. */
   public boolean hasIntactFileHeader(long segment) throws IOException {
-    Path path = SegmentFormat.getLogPath(sealedSegments.locate(segment), segment);
-    try (FileHandle file = fileSystem.openForReading(path)) {
-      return file.getSize() >= SegmentFormat.FILE_HEADER_BYTES
-          && ByteBuffer.wrap(file.readBytes(0, SegmentFormat.FILE_HEADER_BYTES))
-              .equals(SegmentFormat.encodeFileHeader(SegmentFormat.LOG_MAGIC));
-    } catch (NoSuchFileException _) {
-      return false;
-    }
-  }
-
-  public boolean isArchived(long segment) {
-    return !sealedSegments.locate(segment).equals(directory);
-  }
-
-  public boolean hasSegmentFile(long segment) {
-    return fileSystem.exists(SegmentFormat.getLogPath(sealedSegments.locate(segment), segment));
-  }
-
-  /** Returns the exception for a record that the caller knows to be missing. */
-  public DamagedLogException describeDamage(long index) {
-    return new DamagedLogException(directory, index);
+    return sealedSegments.hasIntactFileHeader(segment);
   }
 
   /** Returns the exception for a record whose checksum is correct but whose content is not. */
   public DamagedLogException describeMalformedRecord(long index, Exception cause) {
     return new DamagedLogException(directory, index, "is malformed: " + cause.getMessage());
-  }
-
-  /** Returns the exception for a record that a caller replaces because its read failed. */
-  public DamagedLogException describeUnreadableRecord(long index, UncheckedIOException cause) {
-    return new DamagedLogException(directory, index, "is unreadable: " + cause.getCause());
-  }
-
-  private long requireSealed(long segment) {
-    if (segment >= activeSegment.getFirstIndex()) {
-      throw new IllegalArgumentException("segment " + segment + " is not sealed in " + directory);
-    }
-    return segment;
   }
 
   /** Closes the files without syncing. */

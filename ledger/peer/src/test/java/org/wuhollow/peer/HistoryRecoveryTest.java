@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
 import io.grpc.StatusRuntimeException;
-import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -56,6 +56,33 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
     assertThat(report.failures())
         .allMatch(failure -> failure.toString().contains("did not sign it"));
     assertThat(report.peerHeights()).containsEntry(leaf.getName(), chain.getHeight());
+  }
+
+  /** Returns the height at which the consecutive blocks from the directory's first one end. */
+  private static long readLastHeight(Path logDirectory) {
+    String name = listSegments(logDirectory).getFirst().getFileName().toString();
+    long nextHeight = Long.parseLong(name.replace(".log", ""));
+    try (var reader = new LogReader(LocalFileSystem.INSTANCE, logDirectory, nextHeight)) {
+      while (reader.readNext() != null) {
+        nextHeight++;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return nextHeight - 1;
+  }
+
+  /** Mounts {@code disk} over the archive, and waits until it has the blocks that it hides. */
+  private void mountArchiveLate(Path disk) throws Exception {
+    Path mountPoint = getArchiveDirectory(leaf).toRealPath();
+    assertThat(readLastHeight(mountPoint)).isGreaterThan(readLastHeight(disk));
+    Files.move(
+        Files.createSymbolicLink(directory.resolve("link"), disk),
+        getArchiveDirectory(leaf),
+        StandardCopyOption.ATOMIC_MOVE);
+    waitUntil(
+        "the hidden blocks are archived again",
+        () -> readLastHeight(disk) >= readLastHeight(mountPoint));
   }
 
   private void takeOldestSegmentOffline(NodeDefinition peer) throws IOException {
@@ -177,15 +204,8 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
     // The scrub's passes after a start would find the gap too.
     Thread.sleep(6_000);
 
-    Files.move(
-        Files.createSymbolicLink(directory.resolve("link"), disk),
-        getArchiveDirectory(leaf),
-        StandardCopyOption.ATOMIC_MOVE);
+    mountArchiveLate(disk);
 
-    for (Path segment : listSegments(mountPoint)) {
-      waitUntil(
-          segment + " is archived again", () -> Files.exists(disk.resolve(segment.getFileName())));
-    }
     waitUntilAllBlocksAreServed(leaf);
   }
 
@@ -317,17 +337,9 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
     startPeer(leaf);
     commitBlocks(40);
     waitUntilArchived(leaf);
-    File lastSegment = listSegments(disk).getLast().toFile();
-    long lastSizeBytes = lastSegment.length();
 
-    Files.move(
-        Files.createSymbolicLink(directory.resolve("link"), disk),
-        getArchiveDirectory(leaf),
-        StandardCopyOption.ATOMIC_MOVE);
+    mountArchiveLate(disk);
 
-    waitUntil(
-        "the hidden blocks have moved to the last segment",
-        () -> lastSegment.length() > lastSizeBytes);
     waitUntilAllBlocksAreServed(leaf);
     assertAuditAcceptsAllFiles();
   }

@@ -145,12 +145,12 @@ class SegmentedLogTest {
   }
 
   @Test
-  void archivedSegmentStaysReadableAndOpensAsALog() throws IOException {
-    createLog(20).close();
-    SegmentedLog log = SegmentedLog.openWithArchive(disk, DIRECTORY, Path.of("/archive"), OPTIONS);
-    assertThat(log.moveToArchive(1)).isTrue();
-    assertRecords(log, 1, 21);
+  void copiedSegmentIsDurableAndOpensAsALog() throws IOException {
+    SegmentedLog log = createLog(20);
     long firstIndex = log.listSegmentFirstIndexes().get(1);
+    var segments = new SegmentDirectory(disk, DIRECTORY);
+    segments.copy(1, new SegmentDirectory(disk, Path.of("/archive")));
+    segments.delete(1);
     disk.crash();
     assertRecords(openLog(), firstIndex, 21);
     assertRecords(SegmentedLog.open(disk, Path.of("/archive"), OPTIONS), 1, firstIndex);

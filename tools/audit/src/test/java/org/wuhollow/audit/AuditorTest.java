@@ -27,8 +27,7 @@ import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.LocalFileSystem;
-import org.wuhollow.storage.LogOptions;
-import org.wuhollow.storage.SegmentedLog;
+import org.wuhollow.storage.SegmentDirectory;
 
 class AuditorTest extends AuditTestBase {
   private static Path findLastSegment(Path log) throws IOException {
@@ -54,14 +53,10 @@ class AuditorTest extends AuditTestBase {
   @Test
   void passesLaggingEmptyArchivedAndLateStartingPeers() throws IOException {
     Path archived = storePeer("archived");
-    try (SegmentedLog log =
-        SegmentedLog.openWithArchive(
-            LocalFileSystem.INSTANCE,
-            archived,
-            archived.resolveSibling("archive"),
-            LogOptions.startingAt(1))) {
-      assertThat(log.moveToArchive(1)).isTrue();
-    }
+    var segments = new SegmentDirectory(LocalFileSystem.INSTANCE, archived);
+    segments.copy(
+        1, new SegmentDirectory(LocalFileSystem.INSTANCE, archived.resolveSibling("archive")));
+    segments.delete(1);
     network.commit(SELLER, "redeem_receipt" + RECEIPT);
     network.storePeer(cluster, "lagging", 1, network.blocks.subList(0, 2));
     network.storePeer(cluster, "empty", 1, List.of());

@@ -11,4 +11,11 @@ public final class ChainMismatchException extends IOException {
         "its stored blocks and the confirmed ones are of different chains, or have different flags, at height "
             + height);
   }
+
+  /** Records the halt for the next opening of the ledger. An earlier reason stays. */
+  public void haltClosedLedger(LedgerEnvironment environment) {
+    Halt.readFile(environment)
+        .orElse(new Halt(String.valueOf(getMessage())))
+        .writeFile(environment);
+  }
 }

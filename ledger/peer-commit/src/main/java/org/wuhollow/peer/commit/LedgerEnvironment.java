@@ -31,6 +31,15 @@ public record LedgerEnvironment(
     return new AtomicFile(fileSystem, getInitialStateIndexFile(dataDirectory));
   }
 
+  /**
+   * Exists from a snapshot on the admin's word to the end of its backfill, which that word covers
+   * too. Without another peer of its organization, the peer needs those blocks for its reference
+   * index.
+   */
+  public Path getAdminApprovalFile() {
+    return dataDirectory.resolve("backfill-approval");
+  }
+
   public Path getBlockDirectory() {
     return dataDirectory.resolve("blocks");
   }

@@ -44,14 +44,6 @@ record LedgerStorage(
     try {
       BlockLog blockLog = new BlockLog(environment);
       opened.push(blockLog);
-      try {
-        blockLog.requireLinkedArchive();
-      } catch (ChainMismatchException e) {
-        throw new IOException(
-            environment.getArchiveDirectory()
-                + " holds another chain than the block log; detach it",
-            e);
-      }
       StateStore store = openStateStore(environment, blockLog, shouldCreateState);
       opened.push(store);
       Savepoint savepoint = readSavepoint(store, environment);

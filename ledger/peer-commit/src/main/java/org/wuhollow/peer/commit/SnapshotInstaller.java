@@ -76,7 +76,8 @@ public final class SnapshotInstaller {
 
   /** The rows replace every later change, so the state can be at any height from their base on. */
   private static void checkBase(
-      LedgerEnvironment environment, SnapshotManifest manifest, Savepoint state) {
+      LedgerEnvironment environment, SnapshotManifest manifest, Savepoint state)
+      throws IOException {
     long baseHeight = manifest.getFirstHeight() - 1;
     if (baseHeight < 0
         || manifest.getRowCount() < 0
@@ -126,7 +127,7 @@ public final class SnapshotInstaller {
         }
       }
       if (log.getLastHeight() + 1 < firstHeight) {
-        log.skipTo(firstHeight);
+        log.getSegmentStore().skipTo(firstHeight);
       }
       for (long height = log.getLastHeight() + 1; height <= manifest.getHeight(); height++) {
         log.appendBlock(height, windowBlocks.apply(height));

@@ -20,9 +20,9 @@ class AbsentBlocksTest {
   private final TestChain chain = new TestChain();
 
   private static void archiveSealedSegments(TestLedger ledger) throws IOException {
-    BlockLog log = ledger.get().getBlockLog();
-    log.sealSegmentOf(log.getLastHeight());
-    assertThat(log.archiveOldestSegment(0)).isTrue();
+    SegmentStore store = ledger.get().getBlockLog().getSegmentStore();
+    store.sealAllBlocks();
+    assertThat(store.archiveOldestSegment(0)).isTrue();
   }
 
   @Test

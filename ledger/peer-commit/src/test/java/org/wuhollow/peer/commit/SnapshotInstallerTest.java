@@ -13,7 +13,6 @@ import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.TransactionStatus.State;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.storage.SegmentWriter;
 
 /** Installs a snapshot above a gap, into a ledger that holds the first two blocks. */
 class SnapshotInstallerTest {
@@ -69,15 +68,23 @@ class SnapshotInstallerTest {
     assertThat(lastMissingHeight).isEqualTo(30);
     assertThat(target.getStatus(skipped).getState()).isEqualTo(State.UNKNOWN);
     assertThat(target.getStatus(neverOrdered).getState()).isEqualTo(State.UNKNOWN);
-    assertThat(log.findDetachedSegment()).contains(new BlockLog.HeightRange(1, 2));
+    SegmentStore store = log.getSegmentStore();
+    assertThat(store.getManifest().findSegment(2).orElseThrow().state())
+        .isEqualTo(Segment.State.ONLINE);
+    assertThat(store.getManifest().findSegment(3))
+        .contains(new Segment(3, 30, Segment.State.MISSING, 0));
 
-    try (SegmentWriter writer = log.writeSegment(3)) {
-      while (writer.getNextIndex() <= lastMissingHeight) {
-        writer.append(source.get().readBlock(writer.getNextIndex()).toByteArray());
-      }
-      writer.finish();
-    }
-    log.lowerFirstHeight(1);
+    store.writeSegment(
+        3,
+        lastMissingHeight,
+        writer -> {
+          while (writer.getNextIndex() <= lastMissingHeight) {
+            writer.append(source.get().readBlock(writer.getNextIndex()).toByteArray());
+          }
+        });
+    assertThat(store.attachSegment()).isPresent();
+    assertThat(store.attachSegment()).isPresent();
+    assertThat(log.getFirstHeight()).isEqualTo(1);
     target.get().indexBackfilledBlocks(1, lastMissingHeight);
 
     assertThat(target.getStatus(skipped)).isEqualTo(source.getStatus(skipped));

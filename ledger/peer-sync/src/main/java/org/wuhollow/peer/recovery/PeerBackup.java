@@ -96,7 +96,7 @@ public final class PeerBackup {
         height =
             source.stageSnapshot(
                 getNewSnapshotDirectory(backup),
-                readSnapshotHeight(Recovery.getStagingDirectory(backup.getDataDirectory()), log));
+                readSnapshotHeight(StagedSnapshot.getDirectory(backup.getDataDirectory()), log));
       }
       log.appendBlocks(peer.getDataDirectory(), height, throttle);
       requireIntactSnapshot(getNewSnapshotDirectory(backup), log);
@@ -144,7 +144,7 @@ public final class PeerBackup {
       }
       try (BackupLog log = openLog(peer, peer, height)) {
         IndexBackup.deleteRunsAbove(peer.getDataDirectory(), log.getLastHeight());
-        requireIntactSnapshot(Recovery.getStagingDirectory(peer.getDataDirectory()), log);
+        requireIntactSnapshot(StagedSnapshot.getDirectory(peer.getDataDirectory()), log);
       }
       new AtomicFile(FILE_SYSTEM, restoreMarker).delete();
     }
@@ -371,7 +371,7 @@ public final class PeerBackup {
 
   /** Between the two moves the backup has no snapshot, and a restored peer rebuilds its state. */
   private static void replaceSnapshot(NodeDirectory backup) throws IOException {
-    Path current = Recovery.getStagingDirectory(backup.getDataDirectory());
+    Path current = StagedSnapshot.getDirectory(backup.getDataDirectory());
     Path previous = backup.getDataDirectory().resolve(PREVIOUS_SNAPSHOT_NAME);
     FILE_SYSTEM.deleteRecursively(previous);
     if (!Files.exists(getNewSnapshotDirectory(backup))) {

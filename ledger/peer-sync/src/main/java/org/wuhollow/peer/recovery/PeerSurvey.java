@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -34,7 +35,7 @@ final class PeerSurvey {
   private final int nodeId;
   private final Supplier<NetworkConfiguration> configuration;
   private final PeerConnections connections;
-  private volatile boolean hasAdminApproval;
+  private BooleanSupplier hasAdminApproval = () -> false;
 
   PeerSurvey(
       int nodeId, Supplier<NetworkConfiguration> configuration, PeerConnections connections) {
@@ -53,13 +54,8 @@ final class PeerSurvey {
     return self == null ? 0 : self.getOrganizationId();
   }
 
-  boolean isOnlyPeerOfOrganization() {
-    int ownId = getOwnOrganizationId();
-    return ownId != 0 && configuration.get().getPeers(ownId).size() == 1;
-  }
-
-  /** While set, blocks need no word of a peer of the own organization. */
-  void setAdminApproval(boolean isApproved) {
+  /** While it holds, blocks need no word of a peer of the own organization. */
+  void setAdminApproval(BooleanSupplier isApproved) {
     hasAdminApproval = isApproved;
   }
 
@@ -70,7 +66,7 @@ final class PeerSurvey {
     return new TrustRule(
         current.getActiveOrganizationIds(),
         ownId,
-        ownId != 0 && current.getPeers(ownId).size() > 1 && !hasAdminApproval);
+        ownId != 0 && current.getPeers(ownId).size() > 1 && !hasAdminApproval.getAsBoolean());
   }
 
   TrustRule createSnapshotRule(NetworkConfiguration snapshotConfiguration) {

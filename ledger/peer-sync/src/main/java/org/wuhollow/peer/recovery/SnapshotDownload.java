@@ -38,6 +38,19 @@ final class SnapshotDownload {
   /** The snapshot's height lies this far ahead, so that every request arrives before that block. */
   private static final Duration LEAD_TIME = Duration.ofSeconds(2);
 
+  /**
+   * Follows a download.
+   *
+   * @param isObsolete ends it with a {@link CancellationException}
+   * @param onStart runs at least once when data begins to flow
+   */
+  record Observer(
+      BooleanSupplier isObsolete, Runnable onStart, ChunkPrefetcher.Listener chunkListener) {
+    static Observer forChunks(ChunkPrefetcher.Listener listener) {
+      return new Observer(() -> false, () -> {}, listener);
+    }
+  }
+
   private final FileSystem fileSystem;
   private final NetworkConfiguration genesis;
   private final Function<NetworkConfiguration, TrustRule> trustRules;
@@ -52,9 +65,7 @@ final class SnapshotDownload {
   private int failedAttemptCount;
 
   private int timeoutCount;
-  private BooleanSupplier isObsolete = () -> false;
-  private Runnable downloadListener = () -> {};
-  private ChunkPrefetcher.Listener prefetchListener = ChunkPrefetcher.Listener.NONE;
+  private Observer observer = Observer.forChunks(ChunkPrefetcher.Listener.NONE);
 
   SnapshotDownload(
       FileSystem fileSystem,
@@ -127,18 +138,8 @@ final class SnapshotDownload {
     }
   }
 
-  /** Makes a download end with a {@link CancellationException} once {@code condition} holds. */
-  void setCancellationCondition(BooleanSupplier condition) {
-    isObsolete = condition;
-  }
-
-  /** {@code listener} runs at least once when a download begins. */
-  void setDownloadListener(Runnable listener) {
-    downloadListener = listener;
-  }
-
-  void setPrefetchListener(ChunkPrefetcher.Listener listener) {
-    prefetchListener = listener;
+  void setObserver(Observer newObserver) {
+    observer = newObserver;
   }
 
   /** Returns a call that fetches one chunk of a snapshot, or of the initial state at height 0. */
@@ -227,7 +228,7 @@ final class SnapshotDownload {
     long stateBytes =
         Math.max(1, SnapshotHeights.computeMedian(ledgers, LedgerDescription::getStateBytes));
     try (var prefetcher =
-        new ChunkPrefetcher(connections, peers, range, chunks, prefetchListener)) {
+        new ChunkPrefetcher(connections, peers, range, chunks, observer.chunkListener())) {
       var collector =
           new ManifestCollector(connections, survey, trustRules, genesis, adminKey, range);
       return collectManifest(collector, peers, stateBytes, prefetcher);
@@ -262,7 +263,7 @@ final class SnapshotDownload {
               (double) hashedBytes / stateBytes,
               CatchUpEstimates.estimateInstallSeconds(stateBytes));
           if (shouldPrefetch && hashedBytes > 0) {
-            downloadListener.run();
+            observer.onStart().run();
             prefetcher.startOnce();
           }
         };
@@ -316,7 +317,7 @@ final class SnapshotDownload {
                 1 - (missingChunkCount + staged.listMissingBlocks().size() / 8.0) / partCount,
                 installSeconds);
     onPart.accept(missingChunks.size());
-    downloadListener.run();
+    observer.onStart().run();
     new ParallelDownload(connections, sources, ParallelDownload.CATCH_UP_WINDOW_PARTS)
         .downloadParts(
             missingChunks.size(),
@@ -345,7 +346,7 @@ final class SnapshotDownload {
   }
 
   private void reportProgress(RecoveryProgress.Phase phase, double fraction, double laterSeconds) {
-    if (isObsolete.getAsBoolean()) {
+    if (observer.isObsolete().getAsBoolean()) {
       throw new CancellationException("the snapshot is no longer needed");
     }
     progress.update(phase, fraction, laterSeconds);

@@ -74,6 +74,10 @@ final class StagedSnapshot implements AutoCloseable {
     }
   }
 
+  static Path getDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("snapshot");
+  }
+
   /** Prepares the directory for another snapshot. Chunk files stay, since some may belong to it. */
   static ChunkFiles resetDirectory(FileSystem fileSystem, Path directory) throws IOException {
     fileSystem.createDirectories(directory);

@@ -105,7 +105,8 @@ class SnapshotDownloadTest {
   void restartBeforeTheManifestKeepsThePrefetchedChunks() throws Exception {
     isSigning = false;
     SnapshotDownload cancelled = createDownload();
-    cancelled.setCancellationCondition(this::hasLastChunk);
+    cancelled.setObserver(
+        new SnapshotDownload.Observer(this::hasLastChunk, () -> {}, ChunkPrefetcher.Listener.NONE));
     assertThatThrownBy(() -> stageSnapshot(cancelled)).isInstanceOf(CancellationException.class);
     assertThat(StagedSnapshot.open(LocalFileSystem.INSTANCE, stagingDirectory)).isEmpty();
     isSigning = true;
@@ -235,7 +236,11 @@ class SnapshotDownloadTest {
       SnapshotDownload download = createDownload();
       // The source never signs after a failed prefetch.
       long deadlineNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
-      download.setCancellationCondition(() -> System.nanoTime() - deadlineNanos > 0);
+      download.setObserver(
+          new SnapshotDownload.Observer(
+              () -> System.nanoTime() - deadlineNanos > 0,
+              () -> {},
+              ChunkPrefetcher.Listener.NONE));
       try {
         assertThat(stageSnapshot(download)).isEqualTo(HEIGHT);
         assertSignedChunksAreStaged();
