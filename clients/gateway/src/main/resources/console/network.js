@@ -157,6 +157,7 @@ function describeNodes(network) {
     ["Role", (node) => node.role],
     ["Organization", (node) => node.organization],
     ["State", (node) => createBadge(node.warming_up ? "warming up" : node.state, "notice")],
+    ["Release", (node) => node.release],
     ["Height", (node) => node.height && formatNumber(node.height), "number"],
     ["Commit hash", (node) => node.commit_hash && createCode(truncateText(node.commit_hash, 20))],
   ];
@@ -166,6 +167,15 @@ function describeNodes(network) {
     createDetails([
       ["Genesis hash", createCode(network.genesis_hash)],
       ["Configuration", network.configuration_number],
+      ["Rules version", describeRulesVersion(network)],
     ]),
   );
+}
+
+/** @param {Schemas["Network"]} network */
+function describeRulesVersion({ nodes, rules_version }) {
+  const upgraded = nodes.filter((node) => (node.max_rules_version ?? 0) > rules_version);
+  return upgraded.length === 0
+    ? String(rules_version)
+    : `${rules_version}; ${upgraded.length} of ${nodes.length} nodes support a later one`;
 }

@@ -8,6 +8,8 @@ import org.wuhollow.node.NodeRole;
 /**
  * One node in {@code cluster status}. A value that is unknown because the node does not respond is
  * null, and so is the height of a node that is opening its stored blocks.
+ *
+ * @param rulesVersion the version in force, which a node before release 0.4.0 does not report
  */
 public record NodeReport(
     String name,
@@ -19,6 +21,8 @@ public record NodeReport(
     @Nullable Long height,
     @Nullable String commitHash,
     boolean leader,
+    @Nullable String release,
+    @Nullable Integer rulesVersion,
     String metricsUrl,
     JsonNode details) {
 

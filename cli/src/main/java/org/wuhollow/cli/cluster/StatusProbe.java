@@ -12,6 +12,7 @@ import java.net.URLConnection;
 import java.util.OptionalLong;
 import org.wuhollow.cli.cluster.NodeReport.State;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.Release;
 import org.wuhollow.node.DirectoryLock;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeSettings;
@@ -61,6 +62,8 @@ final class StatusProbe {
         status.hasNonNull("height") ? status.path("height").asLong() : null,
         status.path("commit_hash").textValue(),
         status.path("leader").asBoolean(),
+        status.isMissingNode() ? null : status.path("release").asText(Release.UNREPORTED.name()),
+        status.has("rules_version") ? status.path("rules_version").asInt() : null,
         createUri("/metrics").toString(),
         status.has("details") ? status.path("details") : JSON.createObjectNode());
   }

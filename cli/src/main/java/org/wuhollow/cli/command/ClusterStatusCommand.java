@@ -26,7 +26,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   static void printStatus(Output output, List<NodeReport> reports) throws IOException {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NAME", "ORGANIZATION", "STATE", "PID", "HEIGHT", "COMMIT HASH", "NOTE"));
+    rows.add(
+        List.of(
+            "NAME", "ORGANIZATION", "STATE", "PID", "HEIGHT", "COMMIT HASH", "RELEASE", "NOTE"));
     for (NodeReport report : reports) {
       String hash = report.commitHash();
       rows.add(
@@ -37,6 +39,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
               Objects.toString(report.pid(), "-"),
               Objects.toString(report.height(), "-"),
               hash == null ? "-" : hash.substring(0, Math.min(hash.length(), HASH_PREFIX_LENGTH)),
+              Objects.toString(report.release(), "-"),
               formatNote(report)));
     }
     output.printResult(Map.of("nodes", reports), Output.formatTable(rows));

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.wuhollow.cli.cluster.LocalCluster;
-import org.wuhollow.governance.ReleaseUpgrade;
+import org.wuhollow.governance.ClusterUpgrade;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
@@ -28,6 +28,12 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "How long to wait for readiness (default: ${DEFAULT-VALUE}).")
   private int timeoutSeconds = 1800;
 
+  @Option(
+      names = "--no-activation",
+      description =
+          "Keep the rules and contracts of a cluster of the previous release, so that it can go back to that release.")
+  private boolean skipsActivation;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = clusterOption.getDirectory();
@@ -35,7 +41,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       networkOptions.checkMatches(directory.loadGenesisConfiguration());
       networkOptions.checkPreload(directory, output::printProgress);
       output.printProgress("Using the existing network, data and settings in " + directory.path());
-      ReleaseUpgrade.renewAmbiguousCertificates(directory, output::printProgress);
+      ClusterUpgrade.renewAmbiguousCertificates(directory, output::printProgress);
     } else {
       NetworkSpecification specification =
           networkOptions.createSpecification(output::printProgress);
@@ -46,7 +52,9 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
     LocalCluster cluster = clusterOption.openCluster();
     cluster.startAll(Duration.ofSeconds(timeoutSeconds), output::printProgress);
-    ReleaseUpgrade.upgradeCluster(directory, output::printProgress);
+    if (!skipsActivation) {
+      ClusterUpgrade.activateRelease(directory, output::printProgress);
+    }
     ClusterStatusCommand.printStatus(output, cluster.fetchStatus());
     return ExitCodes.SUCCESS;
   }

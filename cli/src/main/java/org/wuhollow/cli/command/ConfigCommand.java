@@ -7,13 +7,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.governance.ConfigurationText;
 import org.wuhollow.governance.Member;
 import org.wuhollow.governance.NetworkInstaller;
 import org.wuhollow.governance.ProposalFile;
+import org.wuhollow.governance.ReleaseUpgrade;
 import org.wuhollow.governance.UpdateProposal;
 import org.wuhollow.governance.UpdateSubmitter;
 import org.wuhollow.protocol.NodeDefinition;
@@ -75,14 +79,27 @@ final class ConfigCommand {
       name = "submit",
       description =
           "Orders a proposal with the approvals beside it, and then acts as 'member sync'.")
-  void submitProposal(
+  int submitProposal(
       @Parameters(paramLabel = "F", description = "The proposal.") Path file,
       @Mixin ClientOptions clientOptions,
       @Mixin Output output)
       throws IOException, InterruptedException {
     UpdateProposal proposal = new ProposalFile(file).readProposal();
     Member member = clientOptions.loadMember();
-    UpdateSubmitter.Result result = new UpdateSubmitter(member).submitProposal(proposal);
+    UpdateSubmitter.Result result;
+    try {
+      result = new UpdateSubmitter(member).submitProposal(proposal);
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof LedgerException cause)
+          || cause.getCode() == ErrorCode.REJECTED) {
+        throw e;
+      }
+      output.printProgress(
+          "error: the outcome is unknown: "
+              + cause.getMessage()
+              + ". An orderer that has the update orders it once a quorum runs. Repeat this command until it succeeds or calls the update stale.");
+      return ExitCodes.UNSETTLED;
+    }
     List<String> effects =
         new ArrayList<>(new NetworkInstaller(member).installConfiguration(result.configuration()));
     for (NodeDefinition node : proposal.base().listAllNodes()) {
@@ -107,6 +124,10 @@ final class ConfigCommand {
                 result.height(),
                 String.join("\n", effects))
             .strip());
+    ReleaseUpgrade.describeNextStage(
+            proposal.base().getMessage(), result.configuration().getMessage())
+        .ifPresent(output::printProgress);
+    return ExitCodes.SUCCESS;
   }
 
   static void printConfiguration(Output output, NetworkConfiguration configuration)

@@ -90,7 +90,9 @@ public abstract class NodeCommand implements Callable<Integer> {
       Thread.setDefaultUncaughtExceptionHandler((_, cause) -> context.reportFatalError(cause));
       if (warmUpSeconds > 0) {
         WarmUp.start(
-            context, Duration.ofSeconds(warmUpSeconds), BundledDefinitions::createDefinitions);
+            context,
+            Duration.ofSeconds(warmUpSeconds),
+            () -> BundledDefinitions.createDefinitionsInForce(context.getConfiguration()));
       }
       node = startNode(context);
       // Last, because an error in the data directory names a more useful path.

@@ -275,16 +275,21 @@ final class ProposeCommand {
   @Command(
       name = "upgrade",
       description =
-          "Activates this release's validation rules, bundled contracts and default limits.")
-  void upgradeNetwork(@Mixin ProposalOptions options) throws IOException, InterruptedException {
-    options.proposeChange((draft, _) -> ReleaseUpgrade.applyTo(draft));
+          "Activates the next stage of this release: its validation rules, or else its bundled contracts.")
+  void upgradeNetwork(@Mixin LeaveBehindOption nodes, @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange(nodes.getNames(), (draft, _) -> ReleaseUpgrade.applyNextStage(draft));
   }
 
   @Command(
       name = "rules-version",
       description = "Activates a version of the validation rules. A node that lacks it halts.")
-  void setRulesVersion(@Parameters(paramLabel = "N") int version, @Mixin ProposalOptions options)
+  void setRulesVersion(
+      @Parameters(paramLabel = "N") int version,
+      @Mixin LeaveBehindOption nodes,
+      @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
-    options.proposeChange((draft, _) -> draft.getBuilder().setRulesVersion(version));
+    options.proposeChange(
+        nodes.getNames(), (draft, _) -> draft.getBuilder().setRulesVersion(version));
   }
 }

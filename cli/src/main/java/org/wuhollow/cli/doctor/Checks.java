@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
 import org.wuhollow.cli.doctor.Finding.Severity;
+import org.wuhollow.core.config.Release;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.transport.Transport;
 
@@ -81,5 +82,33 @@ final class Checks {
         "certificate",
         "the TLS certificate %s at %s; its organization must run 'wuhollow member renew'"
             .formatted(remaining.isPositive() ? "expires" : "expired", expiry));
+  }
+
+  /** {@code rulesVersion} is the one in force. */
+  static Finding checkRelease(String subject, Release release, int rulesVersion) {
+    Severity severity = Severity.OK;
+    String advice = "";
+    if (!release.canValidate(rulesVersion)) {
+      severity = Severity.ERROR;
+      advice = "; upgrade the node";
+    } else if (rulesVersion < release.minRulesVersion()) {
+      severity = Severity.ERROR;
+      advice = "; nothing commits until the members approve 'wuhollow config propose upgrade'";
+    } else if (!release.canValidate(Release.CURRENT.maxRulesVersion())) {
+      severity = Severity.WARNING;
+      advice = "; upgrade the node before the members activate " + Release.CURRENT.name();
+    }
+    return new Finding(
+        severity,
+        subject,
+        "release",
+        String.format(
+            Locale.ROOT,
+            "%s supports rules versions %d to %d, and %d is in force%s",
+            release.name(),
+            release.minRulesVersion(),
+            release.maxRulesVersion(),
+            rulesVersion,
+            advice));
   }
 }

@@ -28,6 +28,7 @@ import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.NodeDescription;
+import org.wuhollow.transport.NodeRelease;
 import org.wuhollow.transport.Transport;
 
 /** Calls every node of the configuration on its gRPC port, as another member would. */
@@ -90,6 +91,11 @@ public final class NetworkDoctor {
       findings.add(
           Checks.checkCertificate(
               name, Instant.ofEpochMilli(description.getCertificateExpiryMs()), Instant.now()));
+      findings.add(
+          Checks.checkRelease(
+              name,
+              NodeRelease.parseRelease(description),
+              transport.getConfiguration().getRulesVersion()));
       findings.add(checkReadiness(name, channel));
     } catch (StatusRuntimeException e) {
       findings.add(explainFailure(node, e));

@@ -18,12 +18,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.cli.doctor.DirectoryDoctor;
 import org.wuhollow.cli.doctor.Finding;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.governance.ClusterUpgrade;
 import org.wuhollow.governance.ConfigurationDraft;
 import org.wuhollow.governance.Endpoint;
 import org.wuhollow.governance.Member;
 import org.wuhollow.governance.NetworkInstaller;
 import org.wuhollow.governance.NodeRequest;
-import org.wuhollow.governance.ReleaseUpgrade;
 import org.wuhollow.governance.UpdateProposal;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
@@ -62,7 +62,7 @@ class ClusterUpCommandTest {
     assertThat(DirectoryDoctor.checkNode(cluster.getNode("trader1-peer1"), 0))
         .noneMatch(isReuseError);
 
-    ReleaseUpgrade.renewAmbiguousCertificates(cluster, _ -> {});
+    ClusterUpgrade.renewAmbiguousCertificates(cluster, _ -> {});
 
     assertThat(DirectoryDoctor.checkNode(cluster.getNode(REUSED_NAME), 0)).noneMatch(isReuseError);
   }

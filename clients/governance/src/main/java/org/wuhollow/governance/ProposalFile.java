@@ -23,7 +23,11 @@ public record ProposalFile(Path path) {
   /** Checks and writes the proposal, and deletes the approvals of an earlier one. */
   public UpdateProposal writeProposal(NetworkConfiguration base, Configuration next)
       throws IOException {
-    UpdateProposal proposal = UpdateProposal.create(base, next);
+    return writeProposal(UpdateProposal.create(base, next));
+  }
+
+  /** Writes the proposal, and deletes the approvals of an earlier one. */
+  public UpdateProposal writeProposal(UpdateProposal proposal) throws IOException {
     PublicFiles.writeFile(path, proposal.encode());
     for (Path file : listApprovalFiles()) {
       Files.delete(file);

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import org.wuhollow.protocol.Approval;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ConfigurationProposal;
 import org.wuhollow.protocol.ConfigurationUpdate;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 
@@ -40,12 +42,25 @@ public record UpdateProposal(
 
   public static UpdateProposal create(NetworkConfiguration base, Configuration next)
       throws IOException {
+    return create(base, next, List.of());
+  }
+
+  /** {@code leftBehindNames} are the nodes that may halt at the rules version of {@code next}. */
+  public static UpdateProposal create(
+      NetworkConfiguration base, Configuration next, List<String> leftBehindNames)
+      throws IOException {
     if (next.toBuilder().setNumber(base.getNumber()).build().equals(base.getMessage())) {
       throw new IllegalArgumentException(
           "the proposal changes nothing in configuration " + base.getNumber());
     }
-    var proposal =
-        new UpdateProposal(base, UpdateRules.createUpdate(base, next).toByteString(), List.of());
+    ConfigurationUpdate.Builder update = UpdateRules.createUpdate(base, next).toBuilder();
+    var nodes = new ConfigurationDraft(base.getMessage());
+    leftBehindNames.stream()
+        .map(name -> nodes.getNode(name).getId())
+        .distinct()
+        .sorted()
+        .forEach(update::addLeftBehindNodeIds);
+    var proposal = new UpdateProposal(base, update.build().toByteString(), List.of());
     proposal.checkUpdate("the proposal");
     return proposal;
   }
@@ -92,6 +107,10 @@ public record UpdateProposal(
           sourceName
               + " has fields that this release does not know, or does not replace the configuration that it holds");
     }
+    if (update.getLeftBehindNodeIdsCount() > 0 && !ActivationCheck.isActivation(base, update)) {
+      throw new IllegalArgumentException(
+          sourceName + " leaves nodes behind, but does not raise rules_version");
+    }
     NetworkConfiguration.requireSupportedRules(getNext());
     UpdateRules.checkTransition(base, getNext());
     ValueChecks.checkNewValues(base.getMessage(), getNext());
@@ -113,7 +132,33 @@ public record UpdateProposal(
   }
 
   public List<String> formatDifference() {
-    return ConfigurationText.formatDifference(base.getMessage(), getNext());
+    return Stream.concat(
+            ConfigurationText.formatDifference(base.getMessage(), getNext()).stream(),
+            listLeftBehindNames().stream()
+                .map(name -> "! " + name + " is left behind, and halts until it is upgraded"))
+        .toList();
+  }
+
+  public List<String> listLeftBehindNames() {
+    Set<Integer> ids = Set.copyOf(UpdateRules.parseUpdate(updateBytes).getLeftBehindNodeIdsList());
+    return Stream.concat(base.getOrderers().stream(), base.getPeers().stream())
+        .filter(node -> ids.contains(node.getId()))
+        .map(NodeDefinition::getName)
+        .toList();
+  }
+
+  /**
+   * Throws if the update raises the rules version and the nodes are not ready for it. Returns
+   * warnings about stopped nodes.
+   */
+  public List<String> checkNodeReleases(Member member) throws IOException {
+    ConfigurationUpdate update = UpdateRules.parseUpdate(updateBytes);
+    if (!ActivationCheck.isActivation(base, update)) {
+      return List.of();
+    }
+    ActivationCheck check = ActivationCheck.probeNodes(member, base, update);
+    check.requireUpgradedNodes();
+    return check.listWarnings();
   }
 
   public String formatGovernancePolicy() {

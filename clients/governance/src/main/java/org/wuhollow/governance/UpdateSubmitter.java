@@ -14,6 +14,8 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
+import org.wuhollow.protocol.ConfigurationUpdate;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
@@ -63,6 +65,7 @@ public final class UpdateSubmitter {
       }
       checkRunningOrderers(current, updated, PROBE_TIMEOUT);
       EncryptionKeyProbe.checkPeers(member, current, updated);
+      checkActivation(current, UpdateRules.parseUpdate(update.getUpdate()));
     }
     long height = orderUpdate(update);
 
@@ -122,20 +125,48 @@ public final class UpdateSubmitter {
                 getOwner(current, orderer).getTlsRootsList(),
                 getOwner(next, orderer).getTlsRootsList()));
     int toleratedCount = Math.max(0, unready.size() - next.getOrdererQuorum());
+    if (!tryAwaitOrderers(next, unready, toleratedCount, timeout)) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "the update would lose the quorum: it needs %d running orderers that it does not change, but %s are not ready, or have a certificate that it refuses; start, renew or replace those first",
+              next.getOrdererQuorum(),
+              unready.stream().map(NodeDefinition::getName).toList()));
+    }
+  }
+
+  private void checkActivation(NetworkConfiguration current, ConfigurationUpdate update)
+      throws IOException, InterruptedException {
+    if (!ActivationCheck.isActivation(current, update)) {
+      return;
+    }
+    ActivationCheck check = ActivationCheck.probeNodes(member, current, update);
+    check.requireUpgradedNodes();
+    List<NodeDefinition> unready = new ArrayList<>(check.listUpgradedOrderers());
+    int toleratedCount = unready.size() - current.getOrdererQuorum();
+    if (!tryAwaitOrderers(current, unready, toleratedCount, PROBE_TIMEOUT)) {
+      throw check.createRefusal(
+          "cannot be ordered until enough of %s are ready"
+              .formatted(unready.stream().map(NodeDefinition::getName).toList()));
+    }
+  }
+
+  /** Removes ready orderers from {@code unready} until at most {@code toleratedCount} remain. */
+  private boolean tryAwaitOrderers(
+      NetworkConfiguration configuration,
+      List<NodeDefinition> unready,
+      int toleratedCount,
+      Duration timeout)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    try (Transport transport = member.organization().openTransport(() -> next)) {
+    try (Transport transport = member.organization().openTransport(() -> configuration)) {
       while (true) {
         unready.removeAll(findCurrentOrderers(transport, unready));
         if (unready.size() <= toleratedCount) {
-          return;
+          return true;
         }
         if (System.nanoTime() - deadlineNanos > 0) {
-          throw new IOException(
-              String.format(
-                  Locale.ROOT,
-                  "the update would lose the quorum: it needs %d running orderers that it does not change, but %s are not ready, or have a certificate that it refuses; start, renew or replace those first",
-                  next.getOrdererQuorum(),
-                  unready.stream().map(NodeDefinition::getName).toList()));
+          return false;
         }
         Thread.sleep(PROBE_INTERVAL);
       }

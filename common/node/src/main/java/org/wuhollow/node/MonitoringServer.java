@@ -13,9 +13,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.Release;
 
 /** Serves {@code /metrics}, {@code /health/live}, {@code /health/ready} and {@code /status}. */
 final class MonitoringServer implements AutoCloseable {
@@ -37,16 +39,21 @@ final class MonitoringServer implements AutoCloseable {
   private final NodeSettings settings;
   private final PrometheusMeterRegistry registry;
   private final Supplier<NodeStatus> statusSupplier;
+  private final IntSupplier rulesVersion;
   private final HttpServer server;
 
   /** A thread per request, so that a stalled client delays no other. */
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
   MonitoringServer(
-      NodeSettings settings, PrometheusMeterRegistry registry, Supplier<NodeStatus> statusSupplier)
+      NodeSettings settings,
+      PrometheusMeterRegistry registry,
+      Supplier<NodeStatus> statusSupplier,
+      IntSupplier rulesVersion)
       throws IOException {
     this.settings = settings;
     this.registry = registry;
+    this.rulesVersion = rulesVersion;
     this.statusSupplier = statusSupplier;
     try {
       server =
@@ -106,7 +113,11 @@ final class MonitoringServer implements AutoCloseable {
             .put("pid", ProcessHandle.current().pid())
             .put("height", status.hasHeight() ? Long.valueOf(status.height()) : null)
             .put("commit_hash", status.commitHash())
-            .put("leader", status.isLeader());
+            .put("leader", status.isLeader())
+            .put("release", Release.CURRENT.name())
+            .put("min_rules_version", Release.CURRENT.minRulesVersion())
+            .put("max_rules_version", Release.CURRENT.maxRulesVersion())
+            .put("rules_version", rulesVersion.getAsInt());
     document.set("details", JSON.valueToTree(status.details()));
     return document + "\n";
   }

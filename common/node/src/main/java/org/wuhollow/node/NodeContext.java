@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.Release;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.storage.DiskErrors;
@@ -123,7 +124,11 @@ public final class NodeContext implements AutoCloseable {
     resources.push(certificateMonitor);
     certificateMonitor.start();
     resources.push(
-        new MonitoringServer(settings, registry, () -> certificateMonitor.addDetails(getStatus())));
+        new MonitoringServer(
+            settings,
+            registry,
+            () -> certificateMonitor.addDetails(getStatus()),
+            () -> getConfiguration().getRulesVersion()));
     resources.push(transport);
   }
 
@@ -170,6 +175,13 @@ public final class NodeContext implements AutoCloseable {
             "wuhollow.tls.certificate.expiry.seconds",
             () -> transport.getCertificateExpiry().getEpochSecond())
         .description("Unix time at which the node's TLS certificate expires")
+        .register(registry);
+    Gauge.builder("wuhollow.node.rules.version", () -> getConfiguration().getRulesVersion())
+        .description("The rules version in force")
+        .register(registry);
+    Gauge.builder("wuhollow.node.supported.rules.version", Release.CURRENT::maxRulesVersion)
+        .description("The highest rules version that the node's release implements")
+        .tag("release", Release.CURRENT.name())
         .register(registry);
     TrafficCounters traffic = transport.getCounters();
     Gauge.builder("wuhollow.transport.connections", traffic::getConnectionCount).register(registry);

@@ -76,7 +76,13 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
     }
     Objects.requireNonNull(CallMeter.CONTEXT_KEY.get()).chargeCall(connection.memory);
     call.setOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES);
-    Context context = Context.current().withValue(CallerIdentity.CONTEXT_KEY, caller);
+    Context context =
+        Context.current()
+            .withValues(
+                CallerIdentity.CONTEXT_KEY,
+                caller,
+                CallerVersion.CONTEXT_KEY,
+                CallerVersion.fromHeaders(headers));
     var checkedCall = new CheckedCall<>(call, connection, caller);
     return new SimpleForwardingServerCallListener<>(
         Contexts.interceptCall(context, checkedCall, headers, next)) {

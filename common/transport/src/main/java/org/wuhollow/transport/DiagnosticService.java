@@ -2,11 +2,12 @@ package org.wuhollow.transport;
 
 import io.grpc.stub.StreamObserver;
 import java.time.Clock;
+import org.wuhollow.core.config.Release;
 import org.wuhollow.protocol.DescribeNodeRequest;
 import org.wuhollow.protocol.DiagnosticServiceGrpc;
 import org.wuhollow.protocol.NodeDescription;
 
-/** Tells a member this node's genesis hash, time and certificate expiry. */
+/** Tells a member this node's release, genesis hash, time and certificate expiry. */
 final class DiagnosticService extends DiagnosticServiceGrpc.DiagnosticServiceImplBase {
   private final CertificateVerifier verifier;
   private final ReloadingKeyManager keyManager;
@@ -23,6 +24,9 @@ final class DiagnosticService extends DiagnosticServiceGrpc.DiagnosticServiceImp
     observer.onNext(
         NodeDescription.newBuilder()
             .setNetworkId(verifier.getConfiguration().getNetworkId().toByteString())
+            .setRelease(Release.CURRENT.name())
+            .setMinRulesVersion(Release.CURRENT.minRulesVersion())
+            .setMaxRulesVersion(Release.CURRENT.maxRulesVersion())
             .setTimeMs(clock.millis())
             .setCertificateExpiryMs(
                 keyManager

@@ -187,6 +187,7 @@ final class NodeChannel extends ManagedChannel {
 
     @Override
     public void start(Listener<O> listener, Metadata headers) {
+      CallerVersion.addOwnHeader(headers);
       if (!isIdleBetweenRequests) {
         waitingCallCount.incrementAndGet();
       }

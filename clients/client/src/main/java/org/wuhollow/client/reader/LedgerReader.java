@@ -41,6 +41,7 @@ import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.transport.GenesisFile;
+import org.wuhollow.transport.NodeRelease;
 import org.wuhollow.transport.OrganizationDirectory;
 
 /**
@@ -333,6 +334,11 @@ public final class LedgerReader implements AutoCloseable {
     return IntStream.range(0, nodes.size())
         .mapToObj(index -> describeHead(configuration, nodes.get(index), heads.get(index)))
         .toList();
+  }
+
+  /** Asks all orderers and peers at once, and waits up to 3 s for each. */
+  public List<NodeRelease> fetchReleases() {
+    return caller.requestReleases();
   }
 
   /** Opens a stream of the events after {@code cursor}. The caller closes it. */

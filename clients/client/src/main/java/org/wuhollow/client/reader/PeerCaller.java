@@ -37,6 +37,7 @@ import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.InspectionServiceGrpc;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.transport.NodeRelease;
 import org.wuhollow.transport.Transport;
 
 /** Makes blocking calls to an organization's peers, with failover. Thread-safe. */
@@ -314,6 +315,10 @@ final class PeerCaller {
    */
   List<Optional<HeadResponse>> requestHeads(List<NodeDefinition> nodes) {
     return findHeads(nodes, HEAD_TIMEOUT_MS);
+  }
+
+  List<NodeRelease> requestReleases() {
+    return NodeRelease.fetchReleases(transport, Duration.ofMillis(HEAD_TIMEOUT_MS));
   }
 
   /**

@@ -3,15 +3,19 @@ package org.wuhollow.gateway.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.NodeHead;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.Release;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.access.EnrollmentChecker;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
@@ -22,6 +26,7 @@ import org.wuhollow.gateway.metrics.HealthMonitor;
 import org.wuhollow.gateway.metrics.MetricsWindow;
 import org.wuhollow.gateway.metrics.NetworkSampler;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.transport.NodeRelease;
 
 /** The caller, the nodes and the load. */
 final class NetworkRoutes {
@@ -97,10 +102,12 @@ final class NetworkRoutes {
         Json.createObject()
             .put("genesis_hash", configuration.getNetworkId().toHex())
             .put("configuration_number", Long.toString(configuration.getNumber()))
+            .put("rules_version", configuration.getRulesVersion())
             .put("ordering", configuration.getMessage().getOrderingPlugin())
             .put("orderer_quorum", configuration.getOrdererQuorum());
     ArrayNode nodes = json.putArray("nodes");
-    List<NodeHead> heads = probeLimit.callWithPermit(reader::fetchHeads);
+    NodeAnswers answers = probeLimit.callWithPermit(this::probeNodes);
+    List<NodeHead> heads = answers.heads();
     listHaltedContracts(configuration, heads).forEach(json.putArray("halted_contracts")::add);
     for (NodeHead head : heads) {
       ObjectNode node =
@@ -113,6 +120,10 @@ final class NetworkRoutes {
       if (head.state() != NodeHead.State.DOWN) {
         node.put("height", Long.toString(head.height()));
       }
+      Release release = answers.releasesByNodeName().get(head.name());
+      if (release != null) {
+        node.put("release", release.name()).put("max_rules_version", release.maxRulesVersion());
+      }
       if (head.isWarmingUp()) {
         node.put("warming_up", true);
       }
@@ -121,6 +132,22 @@ final class NetworkRoutes {
       }
     }
     return json;
+  }
+
+  private record NodeAnswers(List<NodeHead> heads, Map<String, Release> releasesByNodeName) {}
+
+  /** Asks for both at once, so that a silent node costs one timeout. */
+  private NodeAnswers probeNodes() {
+    CompletableFuture<List<NodeRelease>> releases =
+        CompletableFuture.supplyAsync(reader::fetchReleases, Thread::startVirtualThread);
+    var answers = new NodeAnswers(reader.fetchHeads(), new HashMap<>());
+    for (NodeRelease answer : releases.join()) {
+      Release release = answer.release();
+      if (release != null) {
+        answers.releasesByNodeName().put(answer.node().getName(), release);
+      }
+    }
+    return answers;
   }
 
   /** Returns the contracts whose policy the members with a serving peer do not satisfy. */

@@ -456,10 +456,11 @@ components:
         height: {$ref: "#/components/schemas/Height"}
     Network:
       type: object
-      required: [genesis_hash, configuration_number, ordering, orderer_quorum, nodes, halted_contracts]
+      required: [genesis_hash, configuration_number, rules_version, ordering, orderer_quorum, nodes, halted_contracts]
       properties:
         genesis_hash: {$ref: "#/components/schemas/Hash"}
         configuration_number: {type: string}
+        rules_version: {type: integer, description: The version of the validation rules in force.}
         ordering: {type: string}
         orderer_quorum: {type: integer}
         halted_contracts:
@@ -476,6 +477,8 @@ components:
               role: {type: string, enum: [peer, orderer]}
               organization: {type: string}
               state: {type: string, enum: [ready, recovering, down]}
+              release: {type: string, description: Absent if the node does not answer.}
+              max_rules_version: {type: integer, description: The highest version that its release implements.}
               warming_up:
                 type: boolean
                 description: True if the node serves, and its state is recovering only until its warm-up ends.

@@ -2,6 +2,7 @@ package org.wuhollow.peer.session;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -18,6 +19,9 @@ import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.protocol.ConfigurationResponse;
 import org.wuhollow.protocol.EndorseResponse;
 import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.ProposalOutcome;
+import org.wuhollow.protocol.QueryOutcome;
+import org.wuhollow.protocol.QueryResponse;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 
@@ -36,6 +40,9 @@ final class RequestHandler {
 
   private static final int MAX_UPDATES_PER_RESPONSE = 8;
   private static final int UPDATE_PAGE_BYTES = 2 << 20;
+
+  /** Bounds the response to an outdated client, which repeats the error for each item. */
+  private static final int MAX_REFUSED_ITEMS = 4_096;
 
   /** A shorter wait for the root does not justify a second response. */
   private static final long MIN_EARLY_RESULT_GAIN_MS = 3;
@@ -104,6 +111,16 @@ final class RequestHandler {
       NetworkConfiguration configuration = snapshot.getConfiguration();
       SessionResponse.Builder response =
           SessionResponse.newBuilder().setHeight(snapshot.getHeight());
+      Optional<String> refusal = request.session().getClientVersion().findRefusal(configuration);
+      // An outdated client still gets the verdicts of its transactions in flight.
+      if (refusal.isPresent() && (message.hasEndorse() || message.hasQuery())) {
+        // A client reads no outcome until it has the configuration that the response names.
+        sendResponse(
+            request,
+            refuseItems(request, response, refusal.get()),
+            request.session().getLastSupportedNumber(configuration));
+        return;
+      }
       switch (message.getRequestCase()) {
         case ENDORSE -> endorseProposals(request, snapshot, response);
         case QUERY ->
@@ -133,6 +150,29 @@ final class RequestHandler {
                 Failure.Code.INVALID_REQUEST, "the request is empty or of an unknown kind");
       }
     }
+  }
+
+  /** A client retries the failure of a whole request until its timeout, but reports an item's. */
+  private SessionResponse.Builder refuseItems(
+      PendingRequest request, SessionResponse.Builder response, String message) {
+    int itemCount = request.countItems();
+    if (itemCount > MAX_REFUSED_ITEMS) {
+      throw new RequestFailure(Failure.Code.INVALID_REQUEST, message);
+    }
+    Failure failure =
+        Failure.newBuilder().setCode(Failure.Code.INVALID_REQUEST).setMessage(message).build();
+    metrics.recordFailure(failure.getCode(), itemCount);
+    return request.message().hasQuery()
+        ? response.setQuery(
+            QueryResponse.newBuilder()
+                .addAllOutcomes(
+                    Collections.nCopies(
+                        itemCount, QueryOutcome.newBuilder().setFailure(failure).build())))
+        : response.setEndorse(
+            EndorseResponse.newBuilder()
+                .addAllOutcomes(
+                    Collections.nCopies(
+                        itemCount, ProposalOutcome.newBuilder().setFailure(failure).build())));
   }
 
   private ConfigurationResponse.Builder listUpdates(long knownNumber) {
@@ -202,6 +242,11 @@ final class RequestHandler {
       PendingRequest request,
       SessionResponse.Builder response,
       NetworkConfiguration configuration) {
+    sendResponse(request, response, configuration.getNumber());
+  }
+
+  private void sendResponse(
+      PendingRequest request, SessionResponse.Builder response, long configurationNumber) {
     if (!response.getIsPartial()) {
       request.session().getRequestMemory().release(request.estimateHeapBytes());
     }
@@ -210,7 +255,7 @@ final class RequestHandler {
         .sendResponse(
             response
                 .setRequestId(request.message().getRequestId())
-                .setConfigurationNumber(configuration.getNumber())
+                .setConfigurationNumber(configurationNumber)
                 .setHasExactReaders(endorser.hasExactReaders())
                 .setBacklogAgeMs((int) TimeUnit.NANOSECONDS.toMillis(ledger.getBacklogAgeNanos()))
                 .setUtilizationPercent(utilizationMeter.getUtilizationPercent()));

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.endorse.QueryEvaluator;
 import org.wuhollow.peer.endorse.Requester;
@@ -12,6 +13,7 @@ import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.transport.Budget;
+import org.wuhollow.transport.CallerVersion;
 import org.wuhollow.transport.StreamWriter;
 
 /** One client stream. Thread-safe. */
@@ -24,6 +26,7 @@ final class Session implements Requester {
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
 
   private final int organizationId;
+  private final CallerVersion clientVersion;
   private final StreamWriter<SessionResponse> writer;
   private final LedgerView ledger;
   private final Budget.Lease requestMemory;
@@ -31,17 +34,20 @@ final class Session implements Requester {
   private final AtomicReference<Runnable> onClose = new AtomicReference<>(() -> {});
   private volatile boolean hasQueried;
   private volatile boolean hasSubmitted;
+  private volatile long lastSupportedNumber = -1;
   private volatile long lastSentHeight;
   private volatile long lastSentConfigurationNumber;
 
   /** {@code loadMeter} is null for a client of another organization. */
   Session(
       int organizationId,
+      CallerVersion clientVersion,
       StreamWriter<SessionResponse> writer,
       LedgerView ledger,
       Budget requestBudget,
       @Nullable LoadMeter loadMeter) {
     this.organizationId = organizationId;
+    this.clientVersion = clientVersion;
     this.writer = writer;
     this.ledger = ledger;
     this.loadMeter = loadMeter;
@@ -58,6 +64,23 @@ final class Session implements Requester {
     SessionResponse.Builder notification = SessionResponse.newBuilder();
     transactionIds.forEach(id -> notification.addKeyTurns(id.toByteString()));
     sendNotification(notification);
+  }
+
+  CallerVersion getClientVersion() {
+    return clientVersion;
+  }
+
+  /** Returns the number of the last configuration that an outdated client can follow. */
+  long getLastSupportedNumber(NetworkConfiguration unsupported) {
+    // The rules version never falls, so the number is final.
+    if (lastSupportedNumber < 0) {
+      lastSupportedNumber =
+          unsupported.listUpdates().stream()
+              .map(signed -> UpdateRules.parseUpdate(signed.getUpdate()).getConfiguration())
+              .takeWhile(next -> next.getRulesVersion() <= clientVersion.maxRulesVersion())
+              .count();
+    }
+    return lastSupportedNumber;
   }
 
   Budget.Lease getRequestMemory() {

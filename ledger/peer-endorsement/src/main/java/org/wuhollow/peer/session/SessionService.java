@@ -38,6 +38,7 @@ import org.wuhollow.protocol.SessionServiceGrpc;
 import org.wuhollow.protocol.StatusResponse;
 import org.wuhollow.transport.Budget;
 import org.wuhollow.transport.CallerIdentity;
+import org.wuhollow.transport.CallerVersion;
 import org.wuhollow.transport.StreamWriter;
 import org.wuhollow.transport.TransportLimits;
 
@@ -172,6 +173,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     Session session =
         new Session(
             callerOrganizationId,
+            CallerVersion.getCurrent(),
             StreamWriter.forServer(responses, MAX_QUEUED_RESPONSE_BYTES, () -> {}),
             ledger,
             requestBudget,

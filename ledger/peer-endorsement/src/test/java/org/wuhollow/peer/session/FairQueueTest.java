@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.StatusRequest;
 import org.wuhollow.transport.Budget;
+import org.wuhollow.transport.CallerVersion;
 
 class FairQueueTest {
   private static final long MILLISECOND = 1_000_000;
@@ -152,7 +153,7 @@ class FairQueueTest {
 
   private static PendingRequest createRequest(int organizationId, boolean isWatch) {
     return new PendingRequest(
-        new Session(organizationId, null, null, new Budget(1), null),
+        new Session(organizationId, CallerVersion.getCurrent(), null, null, new Budget(1), null),
         SessionRequest.newBuilder().setStatus(StatusRequest.newBuilder().setWatch(isWatch)).build(),
         0);
   }

@@ -10,6 +10,7 @@ import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.StatusRequest;
 import org.wuhollow.testsupport.FakeServerStream;
 import org.wuhollow.transport.Budget;
+import org.wuhollow.transport.CallerVersion;
 import org.wuhollow.transport.StreamWriter;
 
 class StatusWatcherTest {
@@ -21,7 +22,7 @@ class StatusWatcherTest {
       var ledger = new FakeLedger(realLedger.get().getConfiguration());
       var watcher = new StatusWatcher(ledger);
       var writer = StreamWriter.forServer(new FakeServerStream<SessionResponse>(), 0, () -> {});
-      var session = new Session(1, writer, ledger, new Budget(1), null);
+      var session = new Session(1, CallerVersion.getCurrent(), writer, ledger, new Budget(1), null);
 
       for (int interval = 1; interval <= 20; interval++) {
         watcher.getStatuses(session, createWatchRequest(0));

@@ -23,6 +23,7 @@ import org.wuhollow.protocol.SecretServiceGrpc;
 import org.wuhollow.protocol.SessionServiceGrpc;
 import org.wuhollow.transport.Budget;
 import org.wuhollow.transport.CallerIdentity;
+import org.wuhollow.transport.CallerVersion;
 import org.wuhollow.transport.ReaderCredential;
 
 /**
@@ -58,10 +59,19 @@ public final class AccessPolicy implements ServerInterceptor {
   public <I, O> ServerCall.Listener<I> interceptCall(
       ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
     CallerIdentity caller = CallerIdentity.getCurrent();
+    String methodName = call.getMethodDescriptor().getFullMethodName();
+    // A gateway's readiness check asks for the head, and must fail once it can serve nothing.
+    if (!caller.isNode()
+        && !caller.isRemovedNode()
+        && methodName.equals(DeliveryServiceGrpc.getGetHeadMethod().getFullMethodName())) {
+      Status status = checkVersion(CallerVersion.getCurrent());
+      if (!status.isOk()) {
+        call.close(status, new Metadata());
+        return new ServerCall.Listener<>() {};
+      }
+    }
     // The transport allows a removed node only the methods by which it learns of its removal.
-    if (caller.isNode()
-        || caller.isRemovedNode()
-        || UNRESTRICTED_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
+    if (caller.isNode() || caller.isRemovedNode() || UNRESTRICTED_METHODS.contains(methodName)) {
       return next.startCall(call, headers);
     }
     ReaderCredential reader = ReaderCredential.fromHeaders(headers);
@@ -89,8 +99,16 @@ public final class AccessPolicy implements ServerInterceptor {
     };
   }
 
+  private Status checkVersion(CallerVersion clientVersion) {
+    return clientVersion
+        .findRefusal(ledger.getConfiguration())
+        .map(Status.INVALID_ARGUMENT::withDescription)
+        .orElse(Status.OK);
+  }
+
   private final class ReaderCall<I, O> extends SimpleForwardingServerCall<I, O> {
     private final ReaderCredential reader;
+    private final CallerVersion clientVersion = CallerVersion.getCurrent();
     private @Nullable Credential verified;
     private volatile boolean isDenied;
 
@@ -132,6 +150,10 @@ public final class AccessPolicy implements ServerInterceptor {
         return Status.UNAVAILABLE.withDescription("the peer is catching up with the network");
       }
       try (LedgerSnapshot snapshot = ledger.acquireSnapshot()) {
+        Status versionStatus = checkVersion(clientVersion);
+        if (!versionStatus.isOk()) {
+          return versionStatus;
+        }
         Credential current =
             credentials.loadCredential(snapshot, organizationId, reader.identity());
         if (!current.equals(verified)

@@ -33,7 +33,7 @@ import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.governance.ReleaseUpgrade;
+import org.wuhollow.governance.ClusterUpgrade;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.commit.Ledger;
@@ -226,7 +226,7 @@ final class FormatCompatibilityTest {
       int rulesVersion = fixture.getCluster().loadGenesisConfiguration().getRulesVersion();
       boolean needsUpgrade = rulesVersion < NetworkConfiguration.RULES_VERSION;
       long upgradedHeight = expected.height() + (needsUpgrade ? 1 : 0);
-      ReleaseUpgrade.upgradeCluster(fixture.getCluster(), _ -> {});
+      ClusterUpgrade.activateRelease(fixture.getCluster(), _ -> {});
       network.waitUntilAll(status -> status.height() >= upgradedHeight);
       assertThat(network.fetchHoldings()).isEqualTo(expected.holdings());
       LedgerClient client = network.getClient();

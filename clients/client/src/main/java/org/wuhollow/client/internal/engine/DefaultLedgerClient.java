@@ -168,7 +168,14 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
         Query.DEFAULT_TIMEOUT,
         call -> {
           call.setProgress(follower.describeSilence());
-          follower.refresh(call::isOpen, () -> call.complete(getConfiguration()));
+          follower.refresh(
+              call::isOpen,
+              () -> call.complete(getConfiguration()),
+              cause ->
+                  call.fail(
+                      new LedgerException(
+                          ErrorCode.INVALID_REQUEST,
+                          "this client is too old: " + cause.getMessage())));
         });
   }
 

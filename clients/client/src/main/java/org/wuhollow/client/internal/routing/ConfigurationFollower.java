@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,15 @@ public final class ConfigurationFollower implements Peer.Listener {
 
   /** Fetches updates, with retries while {@code isNeeded}, and then runs {@code callback}. */
   public void refresh(BooleanSupplier isNeeded, Runnable callback) {
-    new Fetch(isNeeded, callback).start();
+    refresh(isNeeded, callback, unused -> {});
+  }
+
+  /** {@code onUnsupported} is told of an ordered update that needs a later release. */
+  public void refresh(
+      BooleanSupplier isNeeded,
+      Runnable callback,
+      Consumer<UnsupportedVersionException> onUnsupported) {
+    new Fetch(isNeeded, callback, onUnsupported).start();
   }
 
   /** Returns what a user can do if no peer answers. */
@@ -62,7 +71,7 @@ public final class ConfigurationFollower implements Peer.Listener {
     if (loop.getTimeMs() >= backgroundTimeMs) {
       long endTimeMs = loop.getTimeMs() + BACKGROUND_INTERVAL_MS;
       backgroundTimeMs = endTimeMs;
-      Fetch fetch = new Fetch(() -> loop.getTimeMs() < endTimeMs, () -> {});
+      Fetch fetch = new Fetch(() -> loop.getTimeMs() < endTimeMs, () -> {}, unused -> {});
       // A try at an own peer that is silent would outlast the interval.
       fetch.hasFailed = true;
       fetch.start();
@@ -98,14 +107,19 @@ public final class ConfigurationFollower implements Peer.Listener {
   private final class Fetch extends RetryingCall {
     private final BooleanSupplier isNeeded;
     private final Runnable callback;
+    private final Consumer<UnsupportedVersionException> onUnsupported;
     private long knownNumber;
     private int organizationId;
     private boolean hasFailed;
 
-    Fetch(BooleanSupplier isNeeded, Runnable callback) {
+    Fetch(
+        BooleanSupplier isNeeded,
+        Runnable callback,
+        Consumer<UnsupportedVersionException> onUnsupported) {
       super(loop);
       this.isNeeded = isNeeded;
       this.callback = callback;
+      this.onUnsupported = onUnsupported;
     }
 
     @Override
@@ -159,6 +173,9 @@ public final class ConfigurationFollower implements Peer.Listener {
             getNumber() + 1,
             peer.getDefinition().getName(),
             e.getMessage());
+        if (e instanceof UnsupportedVersionException unsupported) {
+          onUnsupported.accept(unsupported);
+        }
         return false;
       }
       return updates.isEmpty() ? response.getConfigurationNumber() <= getNumber() : usableCount > 0;

@@ -1,0 +1,90 @@
+package org.wuhollow.system.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.cli.cluster.NodeProcess;
+import org.wuhollow.system.TestCluster;
+
+final class ActivationTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  @Test
+  void nodesThatAreLeftBehindHaltAndContinueAfterTheirUpgrade() throws Exception {
+    PreviousRelease previous = PreviousRelease.buildFromHistory();
+    try (var mixed = new MixedCluster(previous, new TestCluster(directory.resolve("cluster")))) {
+      TestCluster cluster = mixed.current();
+      mixed.startWithPreviousRelease("--ordering bft --orgs 4 --orderers 4 --peers-per-org 1");
+      List<String> outdatedNames = List.of(cluster.findLeader(), "warehouse1-peer1");
+      List<String> upgradedNames = new ArrayList<>(cluster.getDirectory().listNodeNames());
+      upgradedNames.removeAll(outdatedNames);
+      mixed.upgradeNodes(upgradedNames);
+      assertThat(cluster.startCluster().assertSuccess().error())
+          .contains("not activated yet", "warehouse1-peer1 (0.3.0)");
+
+      Path proposal = directory.resolve("rules");
+      assertThat(
+              mixed
+                  .proposeChange(
+                      "bank1",
+                      proposal,
+                      "upgrade --leave-behind " + String.join(",", outdatedNames))
+                  .assertSuccess()
+                  .output())
+          .contains("warehouse1-peer1 is left behind");
+      mixed.signProposal(proposal);
+      assertRefusedWithoutQuorum(mixed, proposal, upgradedNames);
+      mixed.submitProposal(proposal).assertSuccess();
+      cluster.invokeGrain("bank1", "open_account owner=trader1 account=main").assertSuccess();
+      for (String name : outdatedNames) {
+        assertHalts(cluster, name);
+      }
+
+      assertThat(cluster.startCluster().assertSuccess().error()).contains("Upgraded the network");
+      cluster
+          .invokeGrain("warehouse1", "register_site site=ames location=Iowa license=L1")
+          .assertSuccess();
+      cluster
+          .invokeGrain("bank1", "deposit_cash owner=trader1 account=main amount=1")
+          .assertSuccess();
+      cluster.assertConsistent();
+    }
+  }
+
+  /** An orderer would keep the update, and order it at the stopped one's return. */
+  private static void assertRefusedWithoutQuorum(
+      MixedCluster mixed, Path proposal, List<String> upgradedNames) throws Exception {
+    TestCluster cluster = mixed.current();
+    String orderer =
+        upgradedNames.stream().filter(name -> name.contains("orderer")).findFirst().orElseThrow();
+    cluster.runCommand("cluster stop", orderer).assertSuccess();
+    mixed.submitProposal(proposal).assertFailure("needs 3 orderers", orderer);
+
+    cluster.startCluster("--no-activation").assertSuccess();
+    cluster.invokeGrain("bank1", "open_account owner=trader1 account=earlier").assertSuccess();
+    assertThat(
+            cluster
+                .runCommand("config show --json --as bank1")
+                .parseJson()
+                .path("configuration")
+                .asText())
+        .isEqualTo("0");
+  }
+
+  private static void assertHalts(TestCluster cluster, String name) throws Exception {
+    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+    while (cluster.getProcesses().findPid(name).isPresent()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("%s halts", name).isNegative();
+      Thread.sleep(100);
+    }
+    assertThat(NodeProcess.getLogFile(cluster.getDirectory().getNode(name)))
+        .content()
+        .contains("this release implements 3; upgrade");
+  }
+}
