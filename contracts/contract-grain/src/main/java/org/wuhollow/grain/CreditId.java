@@ -1,6 +1,8 @@
 package org.wuhollow.grain;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.GrainKeys;
@@ -10,9 +12,22 @@ import org.wuhollow.grain.model.TitleStatus;
 
 /** Names a letter of credit or a request for one, and reads its records. */
 record CreditId(int bankId, int applicantId, int beneficiaryId, String name) {
-  /** Returns the bank's status record for {@code name}, whoever its parties are. */
+  /**
+   * Returns the bank's status record for {@code name}, whoever its parties are. A reclaimed
+   * presentation, which that record does not show, has reopened the credit.
+   */
   static Optional<Credit> findOpened(GrainState state, int bankId, String name) {
-    return state.findRecord(GrainKeys.buildCreditKey(bankId, name), Credit::decode);
+    return state
+        .findRecord(GrainKeys.buildCreditKey(bankId, name), Credit::decode)
+        .map(
+            credit ->
+                credit.status() == Credit.Status.PRESENTED
+                        && new CreditId(bankId, credit.applicantId(), credit.beneficiaryId(), name)
+                            .findPresentation(state)
+                            .filter(SignedPresentation::isReclaimed)
+                            .isPresent()
+                    ? credit.withRefusal(List.of())
+                    : credit);
   }
 
   String buildTermsKey() {
@@ -69,12 +84,12 @@ record CreditId(int bankId, int applicantId, int beneficiaryId, String name) {
 
   /** Consults the bank's record only for what the terms do not record. */
   String formatStatus(GrainState state, CreditTerms terms) {
-    Optional<String> bankStatus =
-        findCredit(state).map(Credit::status).map(GrainState::formatConstant);
+    Supplier<Optional<String>> bankStatus =
+        () -> findCredit(state).map(Credit::status).map(GrainState::formatConstant);
     return switch (terms.status()) {
-      case UNTRACKED -> bankStatus.orElse("requested");
-      case OPEN, CONFIRMED -> bankStatus.orElse("open");
-      case PAID -> bankStatus.filter("closed"::equals).orElse("honored");
+      case UNTRACKED -> bankStatus.get().orElse("requested");
+      case OPEN, CONFIRMED -> bankStatus.get().orElse("open");
+      case PAID -> bankStatus.get().filter("closed"::equals).orElse("honored");
       case REQUESTED, WITHDRAWN -> GrainState.formatConstant(terms.status());
     };
   }

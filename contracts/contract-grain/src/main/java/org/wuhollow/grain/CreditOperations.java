@@ -3,9 +3,11 @@ package org.wuhollow.grain;
 import java.util.List;
 import java.util.Optional;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.Secrets;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
+import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.TermsStatus;
 import org.wuhollow.grain.model.WeightUnit;
 
@@ -32,10 +34,24 @@ final class CreditOperations {
         state
             .findRecord(id.buildTermsKey(), CreditTerms::decode)
             .filter(stored -> stored.status() == TermsStatus.UNTRACKED);
+    SecretMoney amount =
+        arguments.getSecretMoney(
+            "amount", arguments.getCurrency(), 1, List.of(id.bankId(), id.beneficiaryId()));
+    Secrets secrets = request.context().getSecrets();
+    Optional<SecretMoney> unconfirmedAmount =
+        unconfirmed
+            .map(CreditTerms::amount)
+            .filter(stored -> stored.currency().equals(amount.currency()));
+    unconfirmedAmount.ifPresent(
+        stored ->
+            secrets.requireEqual(
+                amount.amount(),
+                stored.amount(),
+                _ -> id.describeCredit(state) + " already exists"));
     var terms =
         new CreditTerms(
             TermsStatus.REQUESTED,
-            arguments.getMoney("amount", 1),
+            unconfirmedAmount.orElseGet(() -> amount.toStorable(secrets)),
             commodity,
             unit,
             arguments.getWeight("quantity", commodity, unit, 1),

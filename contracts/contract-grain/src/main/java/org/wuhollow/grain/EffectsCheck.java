@@ -10,7 +10,7 @@ import org.wuhollow.grain.model.GrainKeys;
 
 /**
  * Checks that a valid transaction changed each record that its arguments name, and that each party
- * that must endorse it did. Both hold in every version of the contract.
+ * that must endorse it did.
  */
 record EffectsCheck(Request request, CommittedEffects effects) {
   private static final List<String> PARTY_PARAMETERS =
@@ -18,16 +18,36 @@ record EffectsCheck(Request request, CommittedEffects effects) {
 
   /** These name a party that endorses only a later transaction. */
   private static final Set<String> PREPARING_FUNCTIONS =
-      Set.of("offer_trade", "set_correspondent", "request_correction", "tender_repayment");
+      Set.of("offer_trade", "set_correspondent", "request_correction");
 
   private static final List<String> AGREEMENT_PARAMETERS =
       List.of("loan", "credit", "correction", "reversal");
 
   void checkEffects() {
+    switch (effects.function()) {
+      case "tender_repayment", "collect_repayment" -> throw new ContractRejection("it is retired");
+      case "dispute_loan", "decide_dispute" -> checkDispute();
+      default -> checkRecordsAndParties();
+    }
+  }
+
+  /** These name parties that need not endorse. */
+  private void checkDispute() {
+    var id =
+        new LoanId(
+            getPartyId("bank"), getPartyId("borrower"), request.arguments().getIdentifier("loan"));
+    List<String> keys =
+        effects.function().equals("dispute_loan")
+            ? List.of(id.buildDisputeKey())
+            : List.of(id.buildArbitrationKey(getCallerId()), id.buildRulingKey());
+    requireChange("the dispute of " + id.describeLoan(request.state()), keys::contains);
+  }
+
+  private void checkRecordsAndParties() {
     GrainArguments arguments = request.arguments();
     listExpectedKeys().forEach(key -> requireChange(key, key::equals));
     for (String parameter : AGREEMENT_PARAMETERS) {
-      if (isGiven(parameter) && !effects.function().equals("tender_repayment")) {
+      if (isGiven(parameter) && !effects.function().equals("reclaim_documents")) {
         requireAgreementChange(parameter);
       }
     }
@@ -86,12 +106,10 @@ record EffectsCheck(Request request, CommittedEffects effects) {
           List.of(
               GrainKeys.buildCorrespondentKey(
                   getCallerId(), arguments.getOrganizationId("bank"), arguments.getCurrency()));
-      case "tender_repayment" ->
+      case "reclaim_documents" ->
           List.of(
-              GrainKeys.buildTenderKey(
-                  getCallerId(),
-                  arguments.getOrganizationId("bank"),
-                  arguments.getIdentifier("loan")));
+              GrainKeys.buildPresentationKey(
+                  getPartyId("bank"), getCallerId(), arguments.getIdentifier("credit")));
       case "merge_receipts" ->
           arguments.getDistinctList(
               "serials",

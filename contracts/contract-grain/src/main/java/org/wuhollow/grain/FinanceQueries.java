@@ -1,5 +1,6 @@
 package org.wuhollow.grain;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.wuhollow.grain.model.Credit;
@@ -27,17 +28,45 @@ final class FinanceQueries {
   static void writeLoan(Request request, LoanId id, JsonObject json) {
     LoanTerms terms = id.getTerms(request.state());
     List<String> statuses = listStatuses(request, id);
-    new RecordJson(request.state(), json).writeLoanTerms(id, terms, statuses.getFirst());
+    new LoanJson(new RecordJson(request.state(), json))
+        .writeTerms(
+            id,
+            id.isReleased(request.state()) ? terms.withCollateral(List.of(), List.of()) : terms,
+            statuses.getFirst());
     json.putFlag("overdue", statuses.contains("overdue"));
+    new LoanDispute(request, id, terms)
+        .findStatus()
+        .ifPresent(
+            status -> json.putObject("dispute", item -> writeDispute(request, id, status, item)));
   }
 
-  /** Returns the loan's status, and then "overdue" if it is. */
+  private static void writeDispute(
+      Request request, LoanId id, LoanDispute.Status status, JsonObject json) {
+    var writer = new LoanJson(new RecordJson(request.state(), json));
+    json.putConstant("status", status);
+    request
+        .context()
+        .get(id.buildDisputeKey())
+        .ifPresent(entry -> writer.writeReason(entry.value()));
+    writer.writeRuling(id.getRuling(request.state()));
+  }
+
+  /** Returns the loan's status, and then "overdue" and "disputed" if it is. */
   static List<String> listStatuses(Request request, LoanId id) {
     LoanTerms terms = id.getTerms(request.state());
-    String status = id.formatStatus(request.state(), terms);
-    return status.equals("open") && request.hasPassed(terms.maturityMs())
-        ? List.of(status, "overdue")
-        : List.of(status);
+    List<String> statuses = new ArrayList<>(List.of(id.formatStatus(request.state(), terms)));
+    if (!statuses.contains("open")) {
+      return statuses;
+    }
+    if (request.hasPassed(terms.maturityMs())) {
+      statuses.add("overdue");
+    }
+    new LoanDispute(request, id, terms)
+        .findStatus()
+        .filter(
+            status -> status == LoanDispute.Status.PENDING || status == LoanDispute.Status.BARRED)
+        .ifPresent(_ -> statuses.add("disputed"));
+    return statuses;
   }
 
   /** Returns the credit's status, and then "expired" if it is. */

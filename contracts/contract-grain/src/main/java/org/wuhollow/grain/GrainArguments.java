@@ -1,7 +1,9 @@
 package org.wuhollow.grain;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -241,6 +243,28 @@ final class GrainArguments {
     return new SecretMoney(
         currency,
         context.getSecrets().getAmount(name, Money.getScale(currency), minimum, readerIds));
+  }
+
+  /** Returns an ISO 8601 duration of at least {@code minimumMs}, which is also the default. */
+  long getDurationMs(String name, long minimumMs) {
+    if (!isPresent(name)) {
+      return minimumMs;
+    }
+    long durationMs;
+    try {
+      durationMs = Duration.parse(arguments.getText(name, MAX_TEXT_BYTES)).toMillis();
+    } catch (DateTimeParseException | ArithmeticException _) {
+      throw rejectValue(name, "an ISO 8601 duration in days or shorter units, such as P30D");
+    }
+    if (durationMs < minimumMs) {
+      throw rejectValue(name, "at least " + Duration.ofMillis(minimumMs));
+    }
+    return durationMs;
+  }
+
+  /** Returns a positive number with up to three decimals, in thousandths. */
+  long getShare(String name) {
+    return arguments.getDecimal(name, Weights.SCALE, 1, Long.MAX_VALUE);
   }
 
   long getFutureTimeMs(String name) {

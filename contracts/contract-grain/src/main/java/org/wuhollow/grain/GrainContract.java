@@ -1,6 +1,7 @@
 package org.wuhollow.grain;
 
 import static org.wuhollow.grain.Request.defineQuery;
+import static org.wuhollow.grain.Request.defineRetired;
 import static org.wuhollow.grain.Request.defineTransaction;
 
 import java.util.List;
@@ -46,7 +47,10 @@ public final class GrainContract implements Contract, KeyPredictor {
           GuardRule.of("tender", 1),
           GuardRule.of("tender-queue", 1),
           ACCOUNT_RULE.forDebits(),
-          GuardRule.of("deposit", 1, 2));
+          GuardRule.of("deposit", 1, 2),
+          GuardRule.of("dispute", 2),
+          GuardRule.of("arbitration", 3),
+          GuardRule.of("ruling", 3));
 
   // Ledgers store functions and arguments by index: only append.
   private static final List<ContractFunction> FUNCTIONS =
@@ -196,37 +200,50 @@ public final class GrainContract implements Contract, KeyPredictor {
               "base_moisture",
               "shrink"),
           defineTransaction(
-              "request_loan",
-              LoanOperations::requestLoan,
-              "bank",
-              "loan",
-              "receipts",
-              "principal",
-              "maturity",
-              "account",
-              "interest",
-              "currency"),
+                  "request_loan",
+                  LoanOperations::requestLoan,
+                  "bank",
+                  "loan",
+                  "receipts",
+                  "principal",
+                  "maturity",
+                  "account",
+                  "interest",
+                  "currency",
+                  "shares",
+                  "grace_period",
+                  "dispute_period",
+                  "arbiter")
+              .withSecretParameters("principal", "interest"),
           defineTransaction(
               "withdraw_loan_request", LoanOperations::withdrawRequest, "bank", "loan"),
           defineTransaction(
               "open_loan", LoanOperations::openLoan, "borrower", "loan", "bank_account"),
           defineTransaction(
-              "repay_loan", LoanOperations::repayLoan, "bank", "loan", "account", "amount"),
+                  "repay_loan",
+                  LoanRepayments::repayLoan,
+                  "bank",
+                  "loan",
+                  "account",
+                  "amount",
+                  "release")
+              .withSecretParameters("amount"),
           defineTransaction("enforce_loan", LoanOperations::enforceLoan, "loan"),
           defineTransaction(
-              "request_credit",
-              CreditOperations::requestCredit,
-              "bank",
-              "credit",
-              "beneficiary",
-              "amount",
-              "commodity",
-              "quantity",
-              "expires",
-              "account",
-              "tolerance",
-              "unit",
-              "currency"),
+                  "request_credit",
+                  CreditOperations::requestCredit,
+                  "bank",
+                  "credit",
+                  "beneficiary",
+                  "amount",
+                  "commodity",
+                  "quantity",
+                  "expires",
+                  "account",
+                  "tolerance",
+                  "unit",
+                  "currency")
+              .withSecretParameters("amount"),
           defineTransaction(
               "withdraw_credit_request",
               CreditOperations::withdrawRequest,
@@ -348,24 +365,36 @@ public final class GrainContract implements Contract, KeyPredictor {
               LoanOperations::requestCollateralChange,
               "bank",
               "loan",
-              "receipts"),
+              "receipts",
+              "shares"),
           defineTransaction(
               "approve_collateral_change",
               LoanOperations::approveCollateralChange,
               "borrower",
               "loan",
               "amendment"),
-          defineTransaction(
-              "tender_repayment", LoanOperations::tenderRepayment, "bank", "loan", "account"),
-          defineTransaction(
-              "collect_repayment", LoanOperations::collectRepayment, "borrower", "loan"),
+          defineRetired("tender_repayment", "dispute_loan", "bank", "loan", "account"),
+          defineRetired("collect_repayment", "repay_loan", "borrower", "loan"),
           defineTransaction(
               "divert_shipment",
               ShippingOperations::divertShipment,
               "shipper",
               "shipment",
               "destination",
-              "destination_site"));
+              "destination_site"),
+          defineTransaction(
+                  "dispute_loan", DisputeOperations::disputeLoan, "bank", "loan", "reason")
+              .withSuspendedCallers(),
+          defineTransaction(
+              "decide_dispute",
+              DisputeOperations::decideDispute,
+              "bank",
+              "borrower",
+              "loan",
+              "decision"),
+          defineTransaction(
+                  "protect_loan", LoanProtections::protectLoan, "bank", "borrower", "loan")
+              .withSuspendedCallers());
 
   private static final ContractDescriptor DESCRIPTOR =
       new ContractDescriptor(NAME, 4, "AnyOf(3)", GUARD_RULES, FUNCTIONS);

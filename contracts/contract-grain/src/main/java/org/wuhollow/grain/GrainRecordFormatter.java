@@ -21,6 +21,7 @@ import org.wuhollow.grain.model.Lot;
 import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Reversal;
+import org.wuhollow.grain.model.Ruling;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.SignedPresentation;
 import org.wuhollow.grain.model.Site;
@@ -29,6 +30,8 @@ import org.wuhollow.grain.model.Weights;
 
 /**
  * Decodes changed records for events and transaction pages. Each object has the key's {@code kind}.
+ * It has the status of a loan or credit only if the next status will rewrite the same record, so
+ * that no record's last value contradicts a query.
  */
 final class GrainRecordFormatter implements RecordFormatter {
   private record View(OrganizationNames names, SecretReader reader) implements MemberView {
@@ -147,8 +150,8 @@ final class GrainRecordFormatter implements RecordFormatter {
       case "shipment" -> writer.writeShipment(segments.toShipmentTitle(), Shipment.decode(value));
       case "correction" -> writer.writeCorrection(segments, Correction.decode(value));
       case "tender" -> {
-        writer.writeLoanStatus(
-            new LoanId(segments.getOrganizationId(2), issuerId, segments.getName()), "tendered");
+        new LoanJson(writer)
+            .writeParties(new LoanId(segments.getOrganizationId(2), issuerId, segments.getName()));
         writer.json().putText("account", new String(value, UTF_8));
       }
       case "tender-queue" ->
@@ -165,41 +168,57 @@ final class GrainRecordFormatter implements RecordFormatter {
       case "correspondent" -> writer.writeCorrespondent(key, Correspondent.decode(value));
       case "loan-terms" -> {
         LoanTerms terms = LoanTerms.decode(value);
-        writer.writeLoanTerms(key.toLoanId(), terms, formatStatus(terms.status(), "repaid"));
+        new LoanJson(writer)
+            .writeTerms(key.toLoanId(), terms, formatStatus(terms.status(), "repaid"));
       }
+      case "dispute", "arbitration", "ruling" -> writeDisputeRecord(writer, key, value);
       case "credit-terms" -> {
         CreditTerms terms = CreditTerms.decode(value);
-        writer.writeCreditTerms(key.toCreditId(), terms, formatStatus(terms.status(), "honored"));
+        writer.writeCreditTerms(key.toCreditId(), terms, formatStatus(terms.status(), ""));
       }
       case "loan" -> {
         Loan loan = Loan.decode(value);
-        writer.writeLoanStatus(
-            new LoanId(bankId, loan.borrowerId(), key.getName()),
-            GrainState.formatConstant(loan.status()));
+        new LoanJson(writer)
+            .writeStatus(
+                new LoanId(bankId, loan.borrowerId(), key.getName()),
+                GrainState.formatConstant(loan.status()));
       }
       case "credit" -> {
         Credit credit = Credit.decode(value);
         writer.writeCreditStatus(
             new CreditId(bankId, credit.applicantId(), credit.beneficiaryId(), key.getName()),
-            GrainState.formatConstant(credit.status()));
+            credit.status() == Credit.Status.PRESENTED
+                ? ""
+                : GrainState.formatConstant(credit.status()));
         writer.json().putTexts("discrepancies", credit.discrepancies());
       }
       case "presentation" -> {
         SignedPresentation signed = SignedPresentation.decode(value);
         writer.writeCreditStatus(
             new CreditId(bankId, signed.applicantId(), key.getOrganizationId(2), key.getName()),
-            "presented");
+            "");
         writer.writePresentation(signed);
+        writer.json().putFlag("reclaimed", signed.isReclaimed());
       }
       default -> throw new IllegalArgumentException("key type " + key.getType() + " is unknown");
     }
   }
 
+  private static void writeDisputeRecord(RecordJson writer, KeySegments key, byte[] value) {
+    var loanWriter = new LoanJson(writer);
+    loanWriter.writeParties(key.toLoanId());
+    switch (key.getType()) {
+      case "dispute" -> loanWriter.writeReason(value);
+      case "ruling" -> loanWriter.writeRuling(Ruling.decode(value));
+      default -> writer.writeOrganization("arbiter", key.getOrganizationId(3));
+    }
+  }
+
   private static String formatStatus(TermsStatus status, String paidName) {
     return switch (status) {
-      case UNTRACKED, REQUESTED -> "requested";
+      case REQUESTED -> "requested";
       case PAID -> paidName;
-      case OPEN, CONFIRMED -> "open";
+      case UNTRACKED, OPEN, CONFIRMED -> "";
       case WITHDRAWN -> "withdrawn";
     };
   }

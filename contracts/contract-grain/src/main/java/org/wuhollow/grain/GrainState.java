@@ -19,7 +19,6 @@ import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
-import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Shipment;
@@ -233,6 +232,13 @@ final class GrainState implements MemberView {
     putTitle(title, stored.encode(), stored.holding());
   }
 
+  void putReceiptKeepingGuards(Title.OfReceipt title, Receipt receipt) {
+    String key = getKey(title);
+    List<Integer> guards = context.get(key).orElseThrow().guards();
+    putReceipt(title, receipt);
+    context.put(key, context.get(key).orElseThrow().value(), guards);
+  }
+
   void putShipment(Title.OfShipment title, Shipment shipment) {
     putTitle(title, shipment.encode(), shipment.holding());
   }
@@ -257,11 +263,6 @@ final class GrainState implements MemberView {
                   goods.commodity().getName(),
                   Weights.formatWeight(weight)));
     }
-  }
-
-  /** Like the other form, for an amount that every member may read. */
-  void transferCash(Account debited, Account credited, Money amount) {
-    transferCash(debited, credited, SecretMoney.ofPublic(amount));
   }
 
   /** Moves cash between two accounts of one bank and currency. */

@@ -1,33 +1,63 @@
 package org.wuhollow.grain;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
+import org.wuhollow.grain.model.WeightUnit;
 import org.wuhollow.grain.model.Weights;
 
 /** Pledges and releases the receipts of one loan. */
 record LoanCollateral(GrainState state, LoanId id) {
-  /** Reads the argument receipts. Each must be pledgeable, or be among {@code current}. */
+  /**
+   * Reads the arguments receipts and shares. Each receipt must be pledgeable, or be among {@code
+   * current}.
+   */
   List<LoanTerms.Collateral> parseReceipts(
       GrainArguments arguments, List<LoanTerms.Collateral> current) {
     List<LoanTerms.Collateral> items = new ArrayList<>();
+    Set<WeightUnit> units = EnumSet.noneOf(WeightUnit.class);
     for (Title.OfReceipt title :
         arguments.getDistinctList("receipts", item -> item.getReceiptTitle("receipts"))) {
       Receipt receipt = state.getReceipt(title);
-      var item = new LoanTerms.Collateral(title, receipt.quantity(), receipt.goods());
-      if (current.contains(item.withoutGoods())) {
+      long weightKg =
+          Weights.convertUnit(receipt.quantity(), receipt.goods().unit(), WeightUnit.KG);
+      var item =
+          new LoanTerms.Collateral(
+              title, receipt.quantity(), receipt.goods(), Math.max(1, weightKg));
+      units.add(receipt.goods().unit());
+      if (item.withoutGoods().isAmong(current)) {
         item = item.withoutGoods();
-      } else if (!current.contains(item)) {
+      } else if (!item.isAmong(current)) {
         var _ = getPledgeableReceipt(item);
       }
       items.add(item);
     }
+    if (arguments.isPresent("shares")) {
+      replaceShares(items, arguments.getList("shares", ",", item -> item.getShare("shares")));
+    } else if (units.size() == 1) {
+      // A conversion to kilograms would round the shares.
+      items.replaceAll(item -> item.withShare(item.quantity()));
+    }
+    // An overflow must reject the request, not a repayment.
+    var _ = LoanTerms.sumShares(items);
     return items;
+  }
+
+  private static void replaceShares(List<LoanTerms.Collateral> items, List<Long> shares) {
+    if (shares.size() != items.size()) {
+      throw new ContractRejection(
+          "argument shares has " + shares.size() + " items, but receipts has " + items.size());
+    }
+    for (int i = 0; i < items.size(); i++) {
+      items.set(i, items.get(i).withShare(shares.get(i)));
+    }
   }
 
   /**
@@ -38,13 +68,13 @@ record LoanCollateral(GrainState state, LoanId id) {
       LoanTerms terms, List<LoanTerms.Collateral> oldItems, List<LoanTerms.Collateral> newItems) {
     List<Title.OfReceipt> priorPledges = new ArrayList<>(terms.servicing().priorPledges());
     for (LoanTerms.Collateral item : oldItems) {
-      if (!newItems.contains(item)) {
+      if (!item.isAmong(newItems)) {
         releaseReceipt(terms, item);
         priorPledges.remove(item.title());
       }
     }
     for (LoanTerms.Collateral item : newItems) {
-      if (!oldItems.contains(item)) {
+      if (!item.isAmong(oldItems)) {
         Receipt receipt = getPledgeableReceipt(item);
         if (receipt.holding().status() == TitleStatus.PLEDGED) {
           priorPledges.add(item.title());
@@ -66,19 +96,26 @@ record LoanCollateral(GrainState state, LoanId id) {
 
   /** Skips the frozen receipt of a warehouse that has left, which must not freeze the others. */
   void moveReceipt(LoanTerms.Collateral item, Holding newHolding) {
-    if (state.isMember(item.title().warehouseId())) {
+    if (!isFrozen(item)) {
       state.putReceipt(item.title(), getPledgedReceipt(item).withHolding(newHolding));
     }
   }
 
-  /** The end of a loan moves all receipts that are not frozen, so any one of them tells. */
-  boolean isSecured(LoanTerms terms) {
-    return terms.collateral().stream()
-        .filter(item -> state.isMember(item.title().warehouseId()))
-        .findFirst()
-        .flatMap(item -> state.findRecord(item.title().buildKey(), Receipt::decode))
-        .filter(receipt -> receipt.holding().equals(id.toPledge()))
-        .isPresent();
+  /** A receipt that stays pledged keeps its overridable guards, since new ones need the bank. */
+  void releaseWithoutBank(LoanTerms terms) {
+    for (LoanTerms.Collateral item : terms.collateral()) {
+      if (!terms.servicing().priorPledges().contains(item.title())) {
+        releaseReceipt(terms, item);
+      } else if (!isFrozen(item)) {
+        state.putReceiptKeepingGuards(
+            item.title(),
+            getPledgedReceipt(item).withHolding(Holding.ofPledge(id.borrowerId(), id.bankId())));
+      }
+    }
+  }
+
+  boolean isFrozen(LoanTerms.Collateral item) {
+    return !state.isMember(item.title().warehouseId());
   }
 
   /** Returns whether the receipt secures the loan with the quantity that the terms record. */

@@ -20,7 +20,7 @@ import org.wuhollow.grain.model.Shipment;
 final class PartyReports {
   private static final int ACCOUNTS_PER_PAGE = 10_000;
   private static final List<String> LOAN_STATUSES =
-      List.of("requested", "withdrawn", "open", "overdue", "repaid", "enforced");
+      List.of("requested", "withdrawn", "open", "overdue", "disputed", "repaid", "enforced");
   private static final List<String> CREDIT_STATUSES =
       List.of("requested", "withdrawn", "open", "presented", "expired", "honored", "closed");
   private static final List<String> SHIPMENT_STATUSES =
@@ -61,11 +61,20 @@ final class PartyReports {
   }
 
   static void listLoans(Request request, ReportSource source, JsonObject json) {
+    // Every member can vote on a dispute.
+    boolean includesAllParties =
+        !request.arguments().isPresent("party")
+            && request
+                .context()
+                .getArguments()
+                .findText("status")
+                .filter("disputed"::equalsIgnoreCase)
+                .isPresent();
     json.putRows(
         source,
         source.scanEntries(
             buildIssuerPrefix(request, "loan-terms/", "bank"),
-            createPartyFilter(request, 2),
+            includesAllParties ? _ -> true : createPartyFilter(request, 2),
             createStatusFilter(
                 request,
                 LOAN_STATUSES,

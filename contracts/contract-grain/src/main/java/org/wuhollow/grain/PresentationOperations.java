@@ -100,15 +100,32 @@ final class PresentationOperations {
     }
   }
 
-  /** Frees a title on which the bank has not decided by the expiry. */
+  /**
+   * Frees a title on which the bank has not decided by the expiry. It reads the bank's record only
+   * for a presentation of version 1, since the bank could rewrite it to keep the title.
+   */
   static void reclaimDocuments(Request request) {
     GrainState state = request.state();
-    OpenedCredit opened = loadAsBeneficiary(request, Credit.Status.PRESENTED);
+    int beneficiaryId = request.requireOwnerRole();
+    int bankId = request.arguments().getOrganizationId("bank");
+    String name = request.arguments().getIdentifier("credit");
+    SignedPresentation signed =
+        state
+            .findRecord(
+                GrainKeys.buildPresentationKey(bankId, beneficiaryId, name),
+                SignedPresentation::decode)
+            .orElseGet(
+                () -> getPresentation(state, loadAsBeneficiary(request, Credit.Status.PRESENTED)));
+    var id = new CreditId(bankId, signed.applicantId(), beneficiaryId, name);
+    if (signed.isReclaimed()) {
+      throw new ContractRejection(
+          "the presentation under " + id.describeCredit(state) + " is already reclaimed");
+    }
     request.requirePassed(
-        opened.terms().expiryMs(),
-        () -> "a presentation under " + opened.id().describeCredit(state) + " is binding until ");
-    releaseTitle(state, opened.id(), getPresentation(state, opened).presentation().title());
-    opened.putCredit(request, opened.credit().withRefusal(List.of()));
+        id.getTerms(state).expiryMs(),
+        () -> "a presentation under " + id.describeCredit(state) + " is binding until ");
+    releaseTitle(state, id, signed.presentation().title());
+    request.context().put(id.buildPresentationKey(), signed.toReclaimed().encode());
   }
 
   /**

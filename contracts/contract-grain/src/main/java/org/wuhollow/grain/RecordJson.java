@@ -1,7 +1,6 @@
 package org.wuhollow.grain;
 
 import java.math.BigInteger;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,6 @@ import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.Deposit;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
-import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Lot;
 import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Offer;
@@ -128,32 +126,6 @@ record RecordJson(MemberView names, JsonObject json) {
     json.putWeight(weightField, weight);
   }
 
-  void writeLoanTerms(LoanId id, LoanTerms terms, String status) {
-    writeLoanStatus(id, status);
-    writeMoney("principal", terms.principal());
-    Money repayment = terms.computeRepayment();
-    // The terms of version 1 record no repayment.
-    long repaid = status.equals("repaid") ? repayment.minorUnits() : terms.servicing().repaid();
-    int scale = Money.getScale(repayment.currency());
-    json.putNumber("repayment", repayment.minorUnits(), scale);
-    json.putNumber("repaid", repaid, scale);
-    json.putNumber(
-        "outstanding", status.equals("open") ? repayment.minorUnits() - repaid : 0, scale);
-    json.putTime("maturity", terms.maturityMs());
-    json.putText("account", terms.account());
-    writeCollateral(terms.collateral());
-    if (status.equals("open") && !terms.amendment().collateral().isEmpty()) {
-      writeOptional("amendment", terms.amendment(), RecordJson::writeAmendment);
-    }
-  }
-
-  void writeLoanStatus(LoanId id, String status) {
-    writeOrganization("bank", id.bankId());
-    json.putText("loan", id.name());
-    writeOrganization("borrower", id.borrowerId());
-    json.putText("status", status);
-  }
-
   void writeCreditTerms(CreditId id, CreditTerms terms, String status) {
     writeCreditStatus(id, status);
     writeMoney("amount", terms.amount());
@@ -170,7 +142,7 @@ record RecordJson(MemberView names, JsonObject json) {
     json.putText("credit", id.name());
     writeOrganization("applicant", id.applicantId());
     writeOrganization("beneficiary", id.beneficiaryId());
-    json.putText("status", status);
+    json.putNonEmptyText("status", status);
   }
 
   void writePresentation(SignedPresentation signed) {
@@ -229,12 +201,16 @@ record RecordJson(MemberView names, JsonObject json) {
     writeMoney(amountField, money.currency(), names.getSecretReader().findAmount(money.amount()));
   }
 
-  /** Writes null for an amount that the member may not read. */
   private void writeMoney(String amountField, String currency, Optional<BigInteger> minorUnits) {
+    writeAmount(amountField, currency, minorUnits);
+    json.putText("currency", currency);
+  }
+
+  /** Writes null for an amount that the member may not read. */
+  void writeAmount(String amountField, String currency, Optional<BigInteger> minorUnits) {
     minorUnits.ifPresentOrElse(
         units -> json.putText(amountField, Money.formatAmount(currency, units)),
         () -> json.putNull(amountField));
-    json.putText("currency", currency);
   }
 
   private void writeHolding(Holding holding) {
@@ -270,25 +246,5 @@ record RecordJson(MemberView names, JsonObject json) {
     json.putNumber("serial", replacement.serial(), 0);
     writeOrganization("holder", replacement.holderId());
     writeGoods(replacement.goods(), replacement.quantity());
-  }
-
-  private void writeAmendment(LoanTerms.Amendment amendment) {
-    json.putNumber("number", amendment.number(), 0);
-    writeCollateral(amendment.collateral());
-  }
-
-  private void writeCollateral(List<LoanTerms.Collateral> items) {
-    json.putObjects(
-        "receipts",
-        items,
-        (collateral, item) -> {
-          var writer = new RecordJson(names, item);
-          writer.writeTitle(collateral.title());
-          if (collateral.goods() == null) {
-            item.putWeight("quantity", collateral.quantity());
-          } else {
-            writer.writeGoods(collateral.goods(), collateral.quantity());
-          }
-        });
   }
 }

@@ -19,6 +19,16 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
         name, context -> run(operation, context, false), parameterNames);
   }
 
+  /** No version can remove a function, since ledgers store its index. */
+  static ContractFunction defineRetired(String name, String replacement, String... parameterNames) {
+    return ContractFunction.ofTransaction(
+        name,
+        _ -> {
+          throw new ContractRejection(name + " is retired; its replacement is " + replacement);
+        },
+        parameterNames);
+  }
+
   static ContractFunction defineQuery(
       String name, BiConsumer<Request, JsonObject> query, String... parameterNames) {
     Consumer<Request> operation =
@@ -50,22 +60,30 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
     return context.getTimestampMs() >= timeMs;
   }
 
+  /** Like {@link #hasPassed}, but also requires a block time on the same side of {@code timeMs}. */
+  boolean bindToSideOf(long timeMs) {
+    boolean hasPassed = hasPassed(timeMs);
+    context.requireBlockTime(hasPassed ? timeMs : 0, hasPassed ? Long.MAX_VALUE : timeMs - 1);
+    return hasPassed;
+  }
+
   /** Rejects from {@code deadlineMs} on, by the caller's timestamp and again by block time. */
   void requireBefore(long deadlineMs, Supplier<String> messagePrefix) {
-    if (hasPassed(deadlineMs)) {
-      context.requireBlockTime(deadlineMs, Long.MAX_VALUE);
+    if (bindToSideOf(deadlineMs)) {
       throw new ContractRejection(messagePrefix.get() + Instant.ofEpochMilli(deadlineMs));
     }
-    context.requireBlockTime(0, deadlineMs - 1);
   }
 
   /** Rejects before {@code timeMs}, by the caller's timestamp and again by block time. */
   void requirePassed(long timeMs, Supplier<String> messagePrefix) {
-    if (!hasPassed(timeMs)) {
-      context.requireBlockTime(0, timeMs - 1);
+    if (!bindToSideOf(timeMs)) {
       throw new ContractRejection(messagePrefix.get() + Instant.ofEpochMilli(timeMs));
     }
-    context.requireBlockTime(timeMs, Long.MAX_VALUE);
+  }
+
+  /** Returns this request with arguments that can name a former member. */
+  Request withFormerMembers() {
+    return new Request(context, new GrainArguments(context, true), state);
   }
 
   /** Stores a change of a receipt, with the function's memo argument as its note. */

@@ -15,7 +15,6 @@ import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.WeightUnit;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** A receipt's guards rewrite it together, at the cost of a member that is not one of them. */
 class CollusionTest extends GrainTestBase {
@@ -55,7 +54,6 @@ class CollusionTest extends GrainTestBase {
   }
 
   @Test
-  @ExpectedFailure("the issuer, the bank and a third member can take a loan's collateral")
   void collateralStaysWithItsBorrowerUntilTheMaturity() {
     invoke(
         seller,
@@ -210,10 +208,11 @@ class CollusionTest extends GrainTestBase {
                 terms.interest(),
                 terms.maturityMs(),
                 terms.account(),
-                terms.toVersionOne().collateral(),
+                terms.collateral().stream().map(LoanTerms.Collateral::withoutGoods).toList(),
                 terms.servicing(),
                 amendment,
-                0)
+                0,
+                null)
             .encode());
   }
 

@@ -30,6 +30,8 @@ class FinanceOperationsTest extends GrainTestBase {
       "deliver_shipment ticket=P1 serial=7 gross=127000" + SHIPMENT;
   private static final Instant MATURITY = Instant.parse("2030-06-01T00:00:00Z");
 
+  private static final Instant GRACE_END = LoanTestBase.GRACE_END;
+
   @Test
   void deliversAShipmentAtOutturnWeight() {
     invoke(seller, SHIP);
@@ -65,7 +67,10 @@ class FinanceOperationsTest extends GrainTestBase {
   void repaymentFreesTheCollateral() {
     invoke(seller, REQUEST_LOAN);
     assertFields(
-        "get_loan bank=bank loan=L1 borrower=seller", "status=requested", "repayment=15300.00");
+        seller,
+        "get_loan bank=bank loan=L1 borrower=seller",
+        "status=requested",
+        "repayment=15300.00");
     invoke(bank, OPEN_LOAN);
     assertCash("seller", "15000.00");
     assertRejected(bank, OPEN_LOAN, "already exists");
@@ -82,46 +87,20 @@ class FinanceOperationsTest extends GrainTestBase {
   }
 
   @Test
-  void enforcesWithoutTheBorrowerButNotBeforeMaturity() {
+  void enforcesWithoutTheBorrowerButNotInTheGracePeriod() {
     invoke(seller, "pledge_receipt bank=bank" + RECEIPT);
     invoke(seller, REQUEST_LOAN);
     invoke(bank, OPEN_LOAN);
     assertThat(harness.getGuards("loan-terms/4/2/L1")).containsExactly("bank", "seller");
-    harness.setTime(MATURITY.minusMillis(1));
-    assertRejected(bank, "enforce_loan loan=L1", "before its maturity");
-    harness.setTime(MATURITY);
+    harness.setTime(GRACE_END.minusMillis(1));
+    assertRejected(bank, "enforce_loan loan=L1", "before the end of its grace period");
+    harness.setTime(GRACE_END);
     assertRejected(otherBank, "enforce_loan loan=L1", "has not been opened");
-    assertThat(invoke(bank, "enforce_loan loan=L1")).containsExactly("bank", "elevator");
+    var outcome = commit(bank, "enforce_loan loan=L1");
+    assertThat(outcome.requiredEndorsers()).containsExactly("bank");
+    assertThat(outcome.overridableEndorsers()).containsExactly("elevator", "seller");
     assertFields("get_loan bank=bank loan=L1", "status=enforced");
     invoke(bank, "transfer_receipt to=buyer" + RECEIPT);
-  }
-
-  @Test
-  void fundedTenderOfVersionTwoPostponesEnforcementByFourteenDays() {
-    tenderFundedRepayment();
-    harness.deleteEntry("tender-queue/2/4/USD/reserve");
-    harness.setTime(MATURITY.plus(Duration.ofDays(14)).minusMillis(1));
-    assertRejected(bank, "enforce_loan loan=L1", "is tendered");
-    assertRejected(bank, "collect_repayment borrower=seller loan=L1", "not tendered in full");
-    harness.setTime(MATURITY.plus(Duration.ofDays(14)));
-    assertThat(invoke(bank, "enforce_loan loan=L1")).containsExactly("bank", "elevator");
-  }
-
-  @Test
-  void unfundedTenderPostponesNothing() {
-    tenderFundedRepayment();
-    invoke(seller, "withdraw_cash bank=bank account=reserve amount=0.01");
-    harness.setTime(MATURITY);
-    assertThat(invoke(bank, "enforce_loan loan=L1")).containsExactly("bank", "elevator");
-  }
-
-  private void tenderFundedRepayment() {
-    invoke(seller, REQUEST_LOAN);
-    invoke(bank, OPEN_LOAN);
-    invoke(bank, "open_account owner=seller account=reserve");
-    invoke(bank, "deposit_cash owner=seller account=reserve amount=15300");
-    assertThat(invoke(seller, "tender_repayment bank=bank loan=L1 account=reserve"))
-        .containsExactly("seller");
   }
 
   @Test
@@ -262,7 +241,11 @@ class FinanceOperationsTest extends GrainTestBase {
     invoke(bank, OPEN_LOAN);
     invoke(seller, REPAY + " amount=5000.25");
     assertFields(
-        "get_loan bank=bank loan=L1", "status=open", "repaid=5000.25", "outstanding=9999.75");
+        seller,
+        "get_loan bank=bank loan=L1",
+        "status=open",
+        "repaid=5000.25",
+        "outstanding=9999.75");
     assertFields("get_receipt" + RECEIPT, "loan=L1");
     assertRejected(seller, REPAY + " amount=9999.76", "exceeds the outstanding 9999.75 USD");
     invoke(seller, REPAY);
@@ -302,9 +285,9 @@ class FinanceOperationsTest extends GrainTestBase {
     assertFields("get_loan bank=bank loan=L1", "number=3");
     invoke(bank, approve + 3);
     assertFields("get_receipt" + RECEIPT, "status=live");
-    harness.setTime(MATURITY);
+    harness.setTime(GRACE_END);
     assertThat(commit(bank, "enforce_loan loan=L1").result().timeBounds().notBeforeMs())
-        .isEqualTo(MATURITY.toEpochMilli());
+        .isEqualTo(GRACE_END.toEpochMilli());
     assertFields("get_receipt warehouse=elevator serial=2", "holder=bank");
     assertRejected(seller, REPAY + " amount=1", "is enforced");
   }

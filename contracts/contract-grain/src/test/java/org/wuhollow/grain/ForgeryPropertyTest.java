@@ -21,12 +21,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
-import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.testing.ContractHarness;
+import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.TitleStatus;
@@ -40,6 +41,8 @@ class ForgeryPropertyTest {
   private static final int RUN_COUNT = 60;
   private static final int STEP_COUNT = 2_000;
   private static final int MAX_SEEN_VALUE_COUNT = 6;
+  private static final Set<String> RETIRED_FUNCTIONS =
+      Set.of("tender_repayment", "collect_repayment");
   private static final String AT = " warehouse=elevator serial=";
   private static final String LOAN =
       "seller request_loan bank=bank principal=1000 account=main maturity=2030-06-01T00:00:00Z";
@@ -71,7 +74,7 @@ class ForgeryPropertyTest {
           "elevator issue_receipt site=ames owner=seller grade=2 ticket=T10 serial=10 commodity=corn gross=5000bu",
           LOAN + " loan=L5 receipts=elevator/10",
           "bank open_loan borrower=seller loan=L5 bank_account=main",
-          "seller tender_repayment bank=bank loan=L5",
+          "seller dispute_loan bank=bank loan=L5",
           SHIP + "B1" + AT + 3,
           SHIP + "B2" + AT + 4,
           "seller cancel_shipment shipper=barge shipment=B2",
@@ -111,9 +114,10 @@ class ForgeryPropertyTest {
                   "port deliver_shipment shipper=barge shipment=B1 ticket=P1 serial=1 gross=5000bu",
                   "bank open_loan borrower=seller loan=L1 bank_account=main",
                   "seller repay_loan bank=bank loan=L3",
-                  "seller tender_repayment bank=bank loan=L3",
+                  "seller dispute_loan bank=bank loan=L3",
                   "bank enforce_loan loan=L3",
-                  "bank collect_repayment borrower=seller loan=L5",
+                  "buyer decide_dispute bank=bank borrower=seller loan=L5 decision=bar",
+                  "seller protect_loan bank=bank borrower=seller loan=L5",
                   "bank approve_collateral_change borrower=seller loan=L3 amendment=1",
                   "bank decide_credit credit=C1 decision=honor presentation=1",
                   "bank decide_credit credit=C3 decision=honor presentation=2",
@@ -142,7 +146,6 @@ class ForgeryPropertyTest {
               Set.of(
                   "settle_trade 10000 [1] []",
                   "open_loan 100000 [2] []",
-                  "collect_repayment -100000 [] [5000.00]",
                   "approve_collateral_change 0 [8] [5000.00]",
                   "accept_shipment 0 [3] [5000.00]",
                   "deliver_shipment 0 [B1] [5000.00]"),
@@ -175,6 +178,7 @@ class ForgeryPropertyTest {
                 .getDescriptor().functions().stream()
                     .filter(function -> !function.isQuery())
                     .map(ContractFunction::name)
+                    .filter(name -> !RETIRED_FUNCTIONS.contains(name))
                     .toList());
   }
 
@@ -204,10 +208,12 @@ class ForgeryPropertyTest {
     }
 
     void runSteps() {
+      harness.setMinimumPeriods(new MinimumPeriods(1, 1));
       createOpeningState();
       IntStream.rangeClosed(2, 8).forEach(serial -> issueReceipt(serial, "corn", "5000bu"));
       OPENING_COMMANDS.forEach(command -> commitWords(command.split(" ", -1)));
       shipToFormerMember();
+      removeProtection("loan-terms/4/2/L5");
       seenEntries.addAll(harness.listEntries());
       position = computePosition();
       int maturityStep = random.nextInt(1 + (STEP_COUNT >> (seed % 8)));
@@ -234,6 +240,24 @@ class ForgeryPropertyTest {
       // Nobody can forge a record that a former member guards.
       harness.deleteEntry("site/" + former.organization().id() + "/gulf");
       harness.removeOrganization(former);
+    }
+
+    private void removeProtection(String key) {
+      LoanTerms terms = LoanTerms.decode(harness.findEntry(key).orElseThrow().value());
+      forgeRecord(
+          key,
+          new LoanTerms(
+                  terms.status(),
+                  terms.principal(),
+                  terms.interest(),
+                  terms.maturityMs(),
+                  terms.account(),
+                  terms.collateral(),
+                  terms.servicing(),
+                  terms.amendment(),
+                  terms.requestTimeMs(),
+                  null)
+              .encode());
     }
 
     private void forgeRandomRecord() {
@@ -286,7 +310,8 @@ class ForgeryPropertyTest {
       ContractHarness.Outcome outcome = harness.invoke(caller, words[1], arguments);
       committedFunctions.add(words[1]);
       for (SimulationResult.KeyAccess access : outcome.result().keys()) {
-        if (access.change() instanceof Change.Write) {
+        if (access.change() instanceof Change.Write
+            && !new String(access.key(), UTF_8).startsWith("account-debit/")) {
           StateEntry entry = harness.findEntry(new String(access.key(), UTF_8)).orElseThrow();
           assertThat(
                   new GrainRecordFormatter()
@@ -343,12 +368,20 @@ class ForgeryPropertyTest {
       for (StateEntry entry : harness.listEntries()) {
         KeySegments key = KeySegments.parse(entry.key());
         if (key.getType().equals("account") && key.getOrganizationId(2) == member.id()) {
-          cash += IntegerValues.decode(entry.value());
+          cash +=
+              harness
+                  .getSecretReader(getCaller(member.name()))
+                  .findBalance(entry.key())
+                  .orElseThrow()
+                  .longValueExact();
         }
         TitleDocument title = decodeTitle(key, entry.value());
         if (title != null && title.holding().status().isInForce()) {
           issuedWeight += key.getOrganizationId(1) == member.id() ? title.quantity() : 0;
+          boolean isLentAgainst =
+              !title.holding().agreement().isEmpty() && title.holding().bankId() != member.id();
           if (entry.guards().contains(member.id())
+              && !isLentAgainst
               && title.holding().status() != TitleStatus.PRESENTED) {
             bushelsByTitle.put(
                 entry.key(),

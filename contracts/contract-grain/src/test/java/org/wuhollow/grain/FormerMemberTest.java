@@ -91,7 +91,7 @@ class FormerMemberTest extends GrainTestBase {
         "request_loan bank=bank loan=L1 receipts=port/1,elevator/1 principal=9 account=main maturity=2030-06-01T00:00:00Z");
     invoke(bank, "open_loan borrower=seller loan=L1 bank_account=main");
     harness.removeOrganization(port);
-    harness.setTime(Instant.parse("2030-06-01T00:00:00Z"));
+    harness.setTime(LoanTestBase.GRACE_END);
 
     invoke(
         isEnforced ? bank : seller,

@@ -26,9 +26,12 @@ class VersionOneRecordsTest extends GrainTestBase {
   private static final String CREDIT_OPENING =
       "open_credit applicant=buyer beneficiary=seller credit=";
 
+  /** Its payments would stay in the balances. */
+  @Override
+  void createOpeningState() {}
+
   @BeforeEach
-  void replaceState() throws IOException {
-    harness.listEntries().forEach(entry -> harness.deleteEntry(entry.key()));
+  void loadState() throws IOException {
     for (String line : Files.readAllLines(Path.of("src/test/resources/version-1-state.txt"))) {
       if (!line.startsWith("#")) {
         String[] fields = line.split(" ", -1);

@@ -15,11 +15,19 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.SecretEvaluator.Payment;
+import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Ruling;
 
 /** The current contract. A test has no key unless it stores one. */
 class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
+  private static final String DISPUTE = "dispute_loan bank=bank loan=L2";
+  private static final String DECIDE = "decide_dispute bank=bank borrower=seller loan=L2 decision=";
   private static final String BUYER_ACCOUNT = "account/4/3/USD/main";
   private static final String SELLER_ACCOUNT = "account/4/2/USD/main";
   private static final List<Integer> PARTY_IDS = List.of(SELLER, BUYER, BANK);
@@ -184,5 +192,87 @@ class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
   private static void setPrice(TestNetwork.Draft draft, TestSecrets.Sealed price) {
     draft.secretArguments.set(0, price);
     draft.payments.set(0, new Payment(price, 0, BUYER_ACCOUNT, SELLER_ACCOUNT));
+  }
+
+  @Override
+  List<Integer> listCollateralGuards() {
+    return List.of(ELEVATOR, SELLER, BANK);
+  }
+
+  @Test
+  void passesSharesAndADisputeUntilTheReleaseOfTheCollateral() throws IOException {
+    commitLoanOfTwoShares();
+    network.commit(SELLER, "repay_loan bank=bank loan=L2 amount=0.01");
+    network.commit(SELLER, "repay_loan bank=bank loan=L2 release=1");
+    network.commit(SELLER, DISPUTE);
+    network.commit(BARGE, DECIDE + "bar");
+    List.of(SELLER, BUYER, BARGE).forEach(id -> network.commit(id, DECIDE + "release"));
+    network.commit(BANK, "release_pledge" + RECEIPT);
+    network.commit(BANK, "deposit_cash owner=seller account=main amount=5");
+    network.commit(SELLER, "repay_loan bank=bank loan=L2");
+    storePeer("only");
+
+    assertThat(runAudit().failures()).isEmpty();
+    network.secrets.storePrivateKey(cluster, BANK);
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
+  void findsTheReleaseOfAnUnpaidShareWithAPartysKey() throws IOException {
+    commitLoanOfTwoShares();
+    String key = "loan-terms/4/2/L2";
+    TestNetwork.Draft draft = network.simulate(SELLER, "repay_loan bank=bank loan=L2 amount=52.49");
+    byte[] terms =
+        draft.keys.stream()
+            .filter(access -> key.equals(new String(access.key(), UTF_8)))
+            .map(access -> ((Change.Write) access.change()).value())
+            .findFirst()
+            .orElseThrow();
+    LoanTerms repaid = LoanTerms.decode(terms);
+    draft.writeValue(key, repaid.withRepaid(repaid.servicing().repaid(), 1).encode(), null);
+    network.secrets.storePrivateKey(cluster, BANK);
+
+    assertViolation(draft, "those whose shares are paid");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, in its grace period", "1010, during its dispute", "1011, that is barred"})
+  void findsAnEnforcementThatIgnoresTheBorrowersProtection(long timestampMs, String expectedMessage)
+      throws IOException {
+    commitLoanOfTwoShares();
+    network.timestampMs = 1001;
+    TestNetwork.Draft draft = network.simulate(BANK, "enforce_loan loan=L2");
+    network.commit(SELLER, DISPUTE);
+    network.commit(BARGE, DECIDE + "bar");
+    removeReads(draft);
+    draft.timestampMs = timestampMs;
+
+    assertViolation(draft, expectedMessage);
+  }
+
+  @Test
+  void findsARulingWithoutAMajority() throws IOException {
+    commitLoans();
+    network.commit(SELLER, DISPUTE);
+    TestNetwork.Draft draft = network.simulate(BUYER, DECIDE + "bar");
+    var vote = new Ruling.Vote(BUYER, Ruling.Decision.BAR);
+    draft.writeValue(
+        GrainKeys.buildRulingKey(BANK, SELLER, "L2"),
+        new Ruling(vote.decision(), List.of(vote)).encode(),
+        null);
+
+    assertViolation(draft, "the decision has no majority");
+  }
+
+  /** Each share is 52.50, and the second receipt was pledged before the loan. */
+  private void commitLoanOfTwoShares() {
+    network.commit(
+        ELEVATOR,
+        "issue_receipt site=ames owner=seller commodity=corn grade=2 gross=1000 ticket=T2 serial=2");
+    network.commit(SELLER, "pledge_receipt bank=bank" + RECEIPT);
+    network.commit(
+        SELLER,
+        "request_loan bank=bank loan=L2 receipts=elevator/2,elevator/1 principal=100 interest=5 account=main maturity=1000 arbiter=barge");
+    network.commit(BANK, "open_loan borrower=seller bank_account=main loan=L2");
   }
 }

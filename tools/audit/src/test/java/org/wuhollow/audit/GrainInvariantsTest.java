@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.contract.IntegerValues;
@@ -37,6 +38,8 @@ abstract class GrainInvariantsTest extends AuditTestBase {
   GrainInvariantsTest(TestNetwork network) {
     super(network);
   }
+
+  abstract List<Integer> listCollateralGuards();
 
   private Receipt getReceipt() {
     return Receipt.decode(network.state.get(CONTRACT_ID, RECEIPT_KEY.getBytes(UTF_8)).value());
@@ -86,7 +89,7 @@ abstract class GrainInvariantsTest extends AuditTestBase {
   @Test
   void passesEveryOperationAndReportsAShortfall() throws IOException {
     commitLoans();
-    network.timestampMs = 1000;
+    network.timestampMs = 1001;
     network.commit(BANK, "enforce_loan loan=L2");
     network.commit(BANK, "transfer_receipt to=seller" + RECEIPT);
     network.commit(SELLER, OFFER);
@@ -150,7 +153,7 @@ abstract class GrainInvariantsTest extends AuditTestBase {
     guardsByKey.put("site/1/ames", List.of(ELEVATOR));
     guardsByKey.put("balance/1/ames/corn", List.of(ELEVATOR));
     guardsByKey.put("lot/1/T1", List.of(ELEVATOR));
-    guardsByKey.put(RECEIPT_KEY, List.of(ELEVATOR, BANK));
+    guardsByKey.put(RECEIPT_KEY, listCollateralGuards());
     guardsByKey.put(GrainKeys.buildReceiptKey(ELEVATOR, 2), List.of(ELEVATOR, BUYER));
     guardsByKey.put("account/4/3/USD/main", List.of(BANK, BUYER));
     guardsByKey.put("shipment/5/B1", List.of(BARGE, BUYER));
@@ -186,11 +189,11 @@ abstract class GrainInvariantsTest extends AuditTestBase {
   }
 
   @Test
-  void findsEnforcementBeforeMaturityWhichNeedsNoBorrower() throws IOException {
+  void findsEnforcementBeforeMaturity() throws IOException {
     commitLoans();
-    network.timestampMs = 1000;
+    network.timestampMs = 1001;
     TestNetwork.Draft draft = network.simulate(BANK, "enforce_loan loan=L2");
-    draft.requiredIds = List.of(ELEVATOR, BANK, BARGE);
+    draft.requiredIds = Stream.concat(listCollateralGuards().stream(), Stream.of(BARGE)).toList();
     draft.timestampMs = 999;
     assertViolation(draft, "enforced before its maturity");
   }

@@ -6,6 +6,7 @@ import static org.wuhollow.audit.TestNetwork.SELLER;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,5 +38,10 @@ class PublicGrainInvariantsTest extends GrainInvariantsTest {
     network.commit(BANK, "collect_repayment borrower=seller loan=L2");
     storePeer("only");
     assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Override
+  List<Integer> listCollateralGuards() {
+    return List.of(TestNetwork.ELEVATOR, BANK);
   }
 }

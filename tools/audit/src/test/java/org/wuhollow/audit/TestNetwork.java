@@ -27,9 +27,11 @@ import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.validate.BlockVerdict;
 import org.wuhollow.audit.validate.SequentialValidator;
+import org.wuhollow.audit.validate.StatefulValidator;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.contract.spi.Invocation;
@@ -38,6 +40,7 @@ import org.wuhollow.contract.spi.SecretEvaluator;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.contract.spi.StateReader.Row;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.Configuration;
@@ -160,7 +163,10 @@ final class TestNetwork {
     Draft draft = new Draft();
     draft.creatorId = creatorId;
     draft.clientKeyId = creatorId;
-    draft.requiredIds = memberIds;
+    draft.requiredIds =
+        function.name().equals("decide_dispute")
+            ? Stream.concat(memberIds.stream(), Stream.of(StatefulValidator.MAJORITY_ID)).toList()
+            : memberIds;
     draft.functionId = grain.functions().indexOf(function);
     draft.timestampMs = timestampMs;
     draft.salt = ++draftCount;
@@ -190,7 +196,10 @@ final class TestNetwork {
             timestampMs,
             ByteBuffer.allocate(Digest.BYTES).putLong(1000 * draftCount).array(),
             new OrganizationDirectory(
-                memberIds.stream().map(id -> organizations.get(id - 1)).toList()),
+                memberIds.stream().map(id -> organizations.get(id - 1)).toList(),
+                List.of(),
+                List.of(),
+                new MinimumPeriods(1, 10)),
             0,
             evaluator);
     SimulationResult result =
@@ -318,7 +327,7 @@ final class TestNetwork {
     bundle.writeRaw(signature);
     bundle.writeBytes(result.toByteArray());
     bundle.writeList(
-        draft.requiredIds,
+        draft.requiredIds.stream().filter(ALL_IDS::contains).toList(),
         peerId -> {
           bundle.writeNumbers(peerId, 1, 0, 1);
           bundle.writeRaw(sign(peerId, SignatureVerifier.ENDORSEMENT, root));

@@ -44,7 +44,8 @@ public final class ContractHarness {
   private static final int MAX_RANGE_ROWS = 10_000;
   private static final int TRANSACTION_ID_BYTES = 32;
   private static final long INITIAL_VERSION = 1;
-  private static final Pattern ORGANIZATION_ID = Pattern.compile("[1-9][0-9]{0,8}");
+  private static final Pattern ORGANIZATION_ID =
+      Pattern.compile("[1-9][0-9]{0,8}|" + GuardRule.MAJORITY_ID);
 
   /**
    * A committed transaction.

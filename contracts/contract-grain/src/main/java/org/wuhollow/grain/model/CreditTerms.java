@@ -7,7 +7,7 @@ package org.wuhollow.grain.model;
  */
 public record CreditTerms(
     TermsStatus status,
-    Money amount,
+    SecretMoney amount,
     Commodity commodity,
     WeightUnit unit,
     long quantity,
@@ -37,7 +37,7 @@ public record CreditTerms(
     ValueReader reader = new ValueReader(value);
     return new CreditTerms(
         reader.readEnum(TermsStatus.VALUES),
-        Money.read(reader),
+        SecretMoney.read(reader),
         reader.readEnum(Commodity.VALUES),
         reader.readEnum(WeightUnit.VALUES),
         reader.readNumber(),

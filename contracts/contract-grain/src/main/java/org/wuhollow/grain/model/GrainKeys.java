@@ -1,6 +1,7 @@
 package org.wuhollow.grain.model;
 
 import java.util.Locale;
+import org.wuhollow.contract.GuardRule;
 
 /** Builds the contract's keys. The state key is the contract ID's byte followed by one of these. */
 public final class GrainKeys {
@@ -73,9 +74,18 @@ public final class GrainKeys {
     return "tender/" + borrowerId + "/" + bankId + "/" + loan;
   }
 
-  public static String buildTenderQueueKey(
-      int borrowerId, int bankId, String currency, String account) {
-    return "tender-queue/" + borrowerId + "/" + bankId + "/" + currency + "/" + account;
+  /** The value is the borrower's reason in UTF-8. */
+  public static String buildDisputeKey(int bankId, int borrowerId, String loan) {
+    return "dispute/" + bankId + "/" + borrowerId + "/" + loan;
+  }
+
+  /** The value is empty. */
+  public static String buildArbitrationKey(int bankId, int borrowerId, int arbiterId, String loan) {
+    return "arbitration/" + bankId + "/" + borrowerId + "/" + arbiterId + "/" + loan;
+  }
+
+  public static String buildRulingKey(int bankId, int borrowerId, String loan) {
+    return "ruling/" + bankId + "/" + borrowerId + "/" + GuardRule.MAJORITY_ID + "/" + loan;
   }
 
   public static String buildLoanKey(int bankId, String loan) {

@@ -1,6 +1,7 @@
 package org.wuhollow.grain.model;
 
 import java.util.List;
+import org.wuhollow.contract.GuardRule;
 
 /**
  * Who holds a title and who controls it.
@@ -29,17 +30,20 @@ public record Holding(int holderId, TitleStatus status, int bankId, String agree
   }
 
   /**
-   * Returns the title's stored guards in ascending order. The issuer is a guard through the key. A
-   * borrower does not guard its collateral, or it could block the enforcement.
+   * Returns the title's stored guards in ascending order. The issuer is a guard through the key.
+   * Those of collateral are overridable, or its borrower could block the enforcement.
    */
   public List<Integer> getGuards() {
     if (bankId == 0 || bankId == holderId) {
       return List.of(holderId);
     }
-    boolean securesLoan = status == TitleStatus.PLEDGED && !agreement.isEmpty();
-    return securesLoan
-        ? List.of(bankId)
-        : List.of(Math.min(holderId, bankId), Math.max(holderId, bankId));
+    return listPartyGuards(status == TitleStatus.PLEDGED && !agreement.isEmpty());
+  }
+
+  private List<Integer> listPartyGuards(boolean isOverridable) {
+    int lowId = Math.min(holderId, bankId);
+    int highId = Math.max(holderId, bankId);
+    return isOverridable ? List.of(lowId, highId, GuardRule.MAJORITY_ID) : List.of(lowId, highId);
   }
 
   /**
@@ -50,7 +54,8 @@ public record Holding(int holderId, TitleStatus status, int bankId, String agree
   public boolean isGuardedBy(List<Integer> storedGuards) {
     return storedGuards.size() == 1
         ? storedGuards.getFirst() == (bankId == 0 ? holderId : bankId)
-        : storedGuards.equals(getGuards());
+        : storedGuards.equals(getGuards())
+            || (status == TitleStatus.PLEDGED && storedGuards.equals(listPartyGuards(true)));
   }
 
   void write(ValueWriter writer) {

@@ -1,8 +1,14 @@
 package org.wuhollow.grain.model;
 
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.SecretAmount;
 
 /**
  * A borrower's request for a loan, and the loan's progress. Before the opening only the status can
@@ -10,29 +16,44 @@ import org.jspecify.annotations.Nullable;
  *
  * @param interest minor units that are due with the principal
  * @param account the borrower's account at the bank
+ * @param collateral in the order in which repayments free it
  * @param requestTimeMs 0 before contract version 3
+ * @param protection null before contract version 4
  */
 public record LoanTerms(
     TermsStatus status,
-    Money principal,
-    long interest,
+    SecretMoney principal,
+    SecretAmount interest,
     long maturityMs,
     String account,
     List<Collateral> collateral,
     Servicing servicing,
     Amendment amendment,
-    long requestTimeMs) {
-  private static final long GRACE_PERIOD_MS = Duration.ofDays(14).toMillis();
+    long requestTimeMs,
+    @Nullable LoanProtection protection) {
   private static final long MAX_OPENING_MARGIN_MS = Duration.ofDays(14).toMillis();
+  private static final SecretAmount ZERO = SecretAmount.ofPublic(0);
 
   /**
    * A receipt as it was at the time of the request.
    *
    * @param goods null before contract version 3
+   * @param share its part of the debt, relative to the other receipts' shares. It is 0 before
+   *     contract version 4, so that only the whole debt frees any receipt.
    */
-  public record Collateral(Title.OfReceipt title, long quantity, @Nullable Goods goods) {
+  public record Collateral(
+      Title.OfReceipt title, long quantity, @Nullable Goods goods, long share) {
     public Collateral withoutGoods() {
-      return new Collateral(title, quantity, null);
+      return new Collateral(title, quantity, null, share);
+    }
+
+    public Collateral withShare(long newShare) {
+      return new Collateral(title, quantity, goods, newShare);
+    }
+
+    /** Ignores the shares. */
+    public boolean isAmong(List<Collateral> items) {
+      return items.stream().anyMatch(item -> equals(item.withShare(share)));
     }
 
     private void write(ValueWriter writer) {
@@ -41,7 +62,7 @@ public record LoanTerms(
     }
 
     private static Collateral read(ValueReader reader) {
-      return new Collateral(Title.OfReceipt.read(reader), reader.readNumber(), null);
+      return new Collateral(Title.OfReceipt.read(reader), reader.readNumber(), null, 0);
     }
 
     private void writeGoods(ValueWriter writer) {
@@ -49,18 +70,24 @@ public record LoanTerms(
     }
 
     private Collateral readGoods(ValueReader reader) {
-      return new Collateral(title, quantity, reader.readOptional(() -> Goods.read(reader)));
+      return new Collateral(title, quantity, reader.readOptional(() -> Goods.read(reader)), share);
     }
   }
 
   /**
    * What the opening and the repayments record.
    *
-   * @param repaid minor units
    * @param priorPledges the receipts that stay pledged to the bank when they leave the loan
+   * @param repaidBeforeShares what was repaid at the last amendment; the shares divide the rest
+   * @param freedShare the sum of the shares that repayments have freed since then
    */
-  public record Servicing(String bankAccount, long repaid, List<Title.OfReceipt> priorPledges) {
-    public static final Servicing NONE = new Servicing("", 0, List.of());
+  public record Servicing(
+      String bankAccount,
+      SecretAmount repaid,
+      List<Title.OfReceipt> priorPledges,
+      SecretAmount repaidBeforeShares,
+      long freedShare) {
+    public static final Servicing NONE = new Servicing("", ZERO, List.of(), ZERO, 0);
   }
 
   /** The borrower's latest request for other collateral, which is empty unless it is pending. */
@@ -72,56 +99,105 @@ public record LoanTerms(
     collateral = List.copyOf(collateral);
   }
 
-  public Money computeRepayment() {
-    return new Money(principal.currency(), Math.addExact(principal.minorUnits(), interest));
+  /** Throws {@link ArithmeticException} on overflow. */
+  public static long sumShares(List<Collateral> items) {
+    return items.stream().mapToLong(Collateral::share).reduce(0, Math::addExact);
   }
 
-  public Money computeOutstanding() {
-    return new Money(principal.currency(), computeRepayment().minorUnits() - servicing.repaid());
+  public SecretAmount computeRepayment() {
+    return principal.amount().add(interest);
   }
 
-  /** Leaves the borrower half of the term, or 14 days, to repay or tender before the maturity. */
+  public SecretAmount computeOutstanding() {
+    return computeRepayment().subtract(servicing.repaid());
+  }
+
+  /** Returns what is still to be paid of the shares of the first {@code receiptCount} receipts. */
+  public SecretAmount computeReleaseAmount(int receiptCount) {
+    long remainingShare = sumShares(collateral.subList(receiptCount, collateral.size()));
+    if (remainingShare == 0) {
+      return computeOutstanding();
+    }
+    long totalShare = Math.addExact(servicing.freedShare(), sumShares(collateral));
+    return computeOutstanding()
+        .subtract(
+            computeRepayment()
+                .subtract(servicing.repaidBeforeShares())
+                .multiply(BigDecimal.valueOf(remainingShare), BigDecimal.valueOf(totalShare)));
+  }
+
+  /** Leaves the borrower half of the term, or 14 days, to repay before the maturity. */
   public long computeOpeningDeadlineMs() {
     return maturityMs - Math.clamp((maturityMs - requestTimeMs) / 2, 0, MAX_OPENING_MARGIN_MS);
   }
 
-  public long computeGraceEndMs() {
-    return Math.min(maturityMs, Long.MAX_VALUE - GRACE_PERIOD_MS) + GRACE_PERIOD_MS;
+  public LoanProtection getProtectionInForce() {
+    return Objects.requireNonNullElse(protection, LoanProtection.LEGACY);
   }
 
-  /** Returns the request as contract version 1 stored it. */
-  public LoanTerms toVersionOne() {
-    return new LoanTerms(
-        TermsStatus.UNTRACKED,
-        principal,
-        interest,
-        maturityMs,
-        account,
-        collateral.stream().map(Collateral::withoutGoods).toList(),
-        servicing,
-        amendment,
-        0);
+  public long computeGraceEndMs() {
+    return addSaturated(maturityMs, getProtectionInForce().graceMs());
+  }
+
+  public long computeDisputeEndMs() {
+    return addSaturated(computeGraceEndMs(), getProtectionInForce().disputeMs());
+  }
+
+  /** Returns whether this request repeats one of contract version 1, apart from the amounts. */
+  public boolean isConfirmationOf(LoanTerms stored) {
+    return stored.status == TermsStatus.UNTRACKED
+        && stored.principal.currency().equals(principal.currency())
+        && stored.maturityMs == maturityMs
+        && stored.account.equals(account)
+        && stored.collateral.equals(
+            collateral.stream().map(item -> item.withoutGoods().withShare(0)).toList());
   }
 
   public LoanTerms withStatus(TermsStatus newStatus) {
     return withProgress(newStatus, collateral, servicing, amendment);
   }
 
+  public LoanTerms withProtection(LoanProtection newProtection) {
+    return new LoanTerms(
+        status,
+        principal,
+        interest,
+        maturityMs,
+        account,
+        collateral,
+        servicing,
+        amendment,
+        requestTimeMs,
+        newProtection);
+  }
+
   public LoanTerms toOpen(String bankAccount) {
     return withProgress(
         TermsStatus.OPEN,
         collateral,
-        new Servicing(bankAccount, 0, servicing.priorPledges()),
+        new Servicing(bankAccount, ZERO, servicing.priorPledges(), ZERO, 0),
         amendment);
   }
 
-  public LoanTerms withRepayment(long minorUnits) {
+  /**
+   * Returns the terms after a payment that frees the first {@code releaseCount} receipts. That ends
+   * a pending amendment, which could pledge them again.
+   */
+  public LoanTerms withRepaid(SecretAmount repaid, int releaseCount) {
+    boolean isPaid = releaseCount == collateral.size();
+    List<Collateral> freed = collateral.subList(0, isPaid ? 0 : releaseCount);
+    List<Title.OfReceipt> priorPledges = new ArrayList<>(servicing.priorPledges());
+    freed.forEach(item -> priorPledges.remove(item.title()));
     return withProgress(
-        minorUnits == computeOutstanding().minorUnits() ? TermsStatus.PAID : status,
-        collateral,
+        isPaid ? TermsStatus.PAID : status,
+        collateral.subList(freed.size(), collateral.size()),
         new Servicing(
-            servicing.bankAccount(), servicing.repaid() + minorUnits, servicing.priorPledges()),
-        amendment);
+            servicing.bankAccount(),
+            repaid,
+            priorPledges,
+            servicing.repaidBeforeShares(),
+            servicing.freedShare() + sumShares(freed)),
+        releaseCount == 0 ? amendment : new Amendment(amendment.number(), List.of()));
   }
 
   /** Returns a copy with a new amendment; an empty list withdraws the pending one. */
@@ -133,13 +209,14 @@ public record LoanTerms(
         new Amendment(Math.incrementExact(amendment.number()), proposed));
   }
 
-  /** Returns a copy with no pending amendment. */
+  /** Returns a copy with no pending amendment, whose shares divide what is outstanding. */
   public LoanTerms withCollateral(
       List<Collateral> newCollateral, List<Title.OfReceipt> priorPledges) {
     return withProgress(
         status,
         newCollateral,
-        new Servicing(servicing.bankAccount(), servicing.repaid(), priorPledges),
+        new Servicing(
+            servicing.bankAccount(), servicing.repaid(), priorPledges, servicing.repaid(), 0),
         new Amendment(amendment.number(), List.of()));
   }
 
@@ -157,25 +234,34 @@ public record LoanTerms(
         newCollateral,
         newServicing,
         newAmendment,
-        requestTimeMs);
+        requestTimeMs,
+        protection);
   }
 
+  /** Writes 0 where earlier versions have the interest and the repaid amount. */
   public byte[] encode() {
+    List<Collateral> items =
+        Stream.concat(collateral.stream(), amendment.collateral().stream()).toList();
     ValueWriter writer = new ValueWriter();
     writer.writeEnum(status);
     principal.write(writer);
-    writer.writeNumber(interest);
+    writer.writeNumber(0);
     writer.writeNumber(maturityMs);
     writer.writeText(account);
     writer.writeList(collateral, item -> item.write(writer));
     writer.writeText(servicing.bankAccount());
-    writer.writeNumber(servicing.repaid());
+    writer.writeNumber(0);
     writer.writeList(servicing.priorPledges(), title -> title.write(writer));
     writer.writeNumber(amendment.number());
     writer.writeList(amendment.collateral(), item -> item.write(writer));
     writer.writeNumber(requestTimeMs);
-    collateral.forEach(item -> item.writeGoods(writer));
-    amendment.collateral().forEach(item -> item.writeGoods(writer));
+    items.forEach(item -> item.writeGoods(writer));
+    items.forEach(item -> writer.writeNumber(item.share()));
+    writer.writeAmount(interest);
+    writer.writeAmount(servicing.repaid());
+    writer.writeAmount(servicing.repaidBeforeShares());
+    writer.writeNumber(servicing.freedShare());
+    writer.writeOptional(protection, present -> present.write(writer));
     return writer.toBytes();
   }
 
@@ -184,31 +270,62 @@ public record LoanTerms(
     var terms =
         new LoanTerms(
             reader.readEnum(TermsStatus.VALUES),
-            Money.read(reader),
-            reader.readNumber(),
+            SecretMoney.read(reader),
+            SecretAmount.ofPublic(reader.readNumber()),
             reader.readNumber(),
             reader.readText(),
             reader.readList(() -> Collateral.read(reader)),
             reader.hasMoreFields()
                 ? new Servicing(
                     reader.readText(),
-                    reader.readNumber(),
-                    reader.readList(() -> Title.OfReceipt.read(reader)))
+                    SecretAmount.ofPublic(reader.readNumber()),
+                    reader.readList(() -> Title.OfReceipt.read(reader)),
+                    ZERO,
+                    0)
                 : Servicing.NONE,
             reader.hasMoreFields()
                 ? new Amendment(reader.readInt(), reader.readList(() -> Collateral.read(reader)))
                 : Amendment.NONE,
-            reader.hasMoreFields() ? reader.readNumber() : 0);
-    return reader.hasMoreFields() ? terms.readGoods(reader) : terms;
+            reader.hasMoreFields() ? reader.readNumber() : 0,
+            null);
+    if (reader.hasMoreFields()) {
+      terms = terms.mapCollateral(item -> item.readGoods(reader));
+    }
+    return reader.hasMoreFields()
+        ? terms
+            .mapCollateral(item -> item.withShare(reader.readNumber()))
+            .readVersionFourFields(reader)
+        : terms;
   }
 
-  private LoanTerms readGoods(ValueReader reader) {
+  private LoanTerms readVersionFourFields(ValueReader reader) {
+    return new LoanTerms(
+        status,
+        principal,
+        reader.readAmount(),
+        maturityMs,
+        account,
+        collateral,
+        new Servicing(
+            servicing.bankAccount(),
+            reader.readAmount(),
+            servicing.priorPledges(),
+            reader.readAmount(),
+            reader.readNumber()),
+        amendment,
+        requestTimeMs,
+        reader.readOptional(() -> LoanProtection.read(reader)));
+  }
+
+  private LoanTerms mapCollateral(UnaryOperator<Collateral> mapper) {
     return withProgress(
         status,
-        collateral.stream().map(item -> item.readGoods(reader)).toList(),
+        collateral.stream().map(mapper).toList(),
         servicing,
-        new Amendment(
-            amendment.number(),
-            amendment.collateral().stream().map(item -> item.readGoods(reader)).toList()));
+        new Amendment(amendment.number(), amendment.collateral().stream().map(mapper).toList()));
+  }
+
+  private static long addSaturated(long timeMs, long durationMs) {
+    return Math.min(timeMs, Long.MAX_VALUE - durationMs) + durationMs;
   }
 }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.SecretAmount;
 
 /** Decodes what {@link ValueWriter} wrote. Bad bytes cause an {@link IllegalArgumentException}. */
 final class ValueReader {
@@ -68,6 +69,10 @@ final class ValueReader {
     }
     offset += length;
     return length;
+  }
+
+  SecretAmount readAmount() {
+    return SecretAmount.decode(readBytes());
   }
 
   <T> List<T> readList(Supplier<T> itemReader) {

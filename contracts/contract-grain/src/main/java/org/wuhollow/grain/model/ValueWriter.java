@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.SecretAmount;
 
 /** Encodes a value: a format version, then fields without tags. */
 final class ValueWriter {
@@ -49,6 +50,14 @@ final class ValueWriter {
     ensureCapacity(encoded.length);
     System.arraycopy(encoded, 0, buffer, length, encoded.length);
     length += encoded.length;
+  }
+
+  /** Writes a public or an encrypted amount. */
+  void writeAmount(SecretAmount amount) {
+    writeBytes(
+        amount instanceof SecretAmount.Public known
+            ? known.encode()
+            : ((SecretAmount.Stored) amount).encoded());
   }
 
   <T> void writeList(List<T> items, Consumer<T> itemWriter) {

@@ -20,6 +20,7 @@ class RecordFuzzTest {
         Named.of("SignedPresentation", SignedPresentation::decode),
         Named.of("Credit", Credit::decode),
         Named.of("CreditTerms", CreditTerms::decode),
+        Named.of("Ruling", Ruling::decode),
         Named.of("Loan", Loan::decode),
         Named.of("LoanTerms", LoanTerms::decode),
         Named.of("Lot", Lot::decode),

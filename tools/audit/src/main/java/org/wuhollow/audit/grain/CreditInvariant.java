@@ -10,7 +10,6 @@ import org.wuhollow.audit.grain.GrainRecords.CreditStatus;
 import org.wuhollow.audit.grain.GrainRecords.CreditTerms;
 import org.wuhollow.audit.grain.GrainRecords.TermsStatus;
 import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
-import org.wuhollow.audit.state.StateValue;
 
 /** Letters of credit move cash and titles only as their terms say. */
 final class CreditInvariant {
@@ -21,29 +20,74 @@ final class CreditInvariant {
   }
 
   static void check(Effects effects) {
+    boolean recordsReclaim = effects.hasDisputes() && effects.isFunction("reclaim_documents");
     var invariant = new CreditInvariant(effects);
     effects.findChange("credit-terms").ifPresent(invariant::checkTerms);
     Optional<Effects.Change> credit = effects.findChange("credit");
     credit.ifPresent(invariant::checkCredit);
     require(
         credit.isPresent()
-            == effects.isFunction(
-                "open_credit",
-                "present_documents",
-                "decide_credit",
-                "close_credit",
-                "reclaim_documents"),
+            == (!recordsReclaim
+                && effects.isFunction(
+                    "open_credit",
+                    "present_documents",
+                    "decide_credit",
+                    "close_credit",
+                    "reclaim_documents")),
         "it changes the wrong number of credits");
     Optional<Effects.Change> presentation = effects.findChange("presentation");
     require(
         presentation.isPresent()
-            == (effects.isFunction("present_documents") && !effects.isVersionOne()),
+            == (recordsReclaim
+                || (effects.isFunction("present_documents") && !effects.isVersionOne())),
         "exactly present_documents records a presentation");
     presentation.ifPresent(
         change ->
             require(
                 change.getOrganizationId(2) == effects.proposal.organizationId(),
                 "it presents for another beneficiary"));
+    if (recordsReclaim) {
+      invariant.checkReclaim(presentation.orElseThrow());
+    }
+  }
+
+  /** From contract version 4 on, it leaves the bank's record unchanged. */
+  private void checkReclaim(Effects.Change change) {
+    GrainRecords.Presentation signed = GrainRecords.decodePresentation(change.after());
+    int bankId = change.getOrganizationId(1);
+    String name = change.segments().getLast();
+    var credit = new Credit(CreditStatus.OPEN, signed.applicantId(), change.getOrganizationId(2));
+    CreditTerms terms = readTerms(bankId, name, credit);
+    require(
+        signed.isReclaimed() && effects.proposal.timestampMs() >= terms.expiryMs(),
+        "a title is reclaimed before the expiry, or without a record");
+    if (effects.isMember(signed.issuerId()) || !effects.titleChanges.isEmpty()) {
+      checkDecision(bankId, name, credit, terms);
+      require(
+          effects.titleChanges.getFirst().change().key().equals(signed.titleKey()),
+          "it reclaims another title than was presented");
+    }
+  }
+
+  private CreditTerms readTerms(int bankId, String name, Credit credit) {
+    return GrainRecords.decodeCreditTerms(
+        effects.getRecord(
+            "credit-terms/"
+                + bankId
+                + "/"
+                + credit.applicantId()
+                + "/"
+                + credit.beneficiaryId()
+                + "/"
+                + name));
+  }
+
+  private Optional<GrainRecords.Presentation> findPresentation(
+      int bankId, String name, Credit credit) {
+    return Optional.ofNullable(
+            effects.findRecord(
+                "presentation/" + bankId + "/" + credit.beneficiaryId() + "/" + name))
+        .map(GrainRecords::decodePresentation);
   }
 
   private void checkTerms(Effects.Change change) {
@@ -83,17 +127,7 @@ final class CreditInvariant {
     int bankId = Integer.parseInt(change.segments().get(1));
     String name = change.segments().getLast();
     Credit credit = GrainRecords.decodeCredit(change.after());
-    CreditTerms terms =
-        GrainRecords.decodeCreditTerms(
-            effects.getRecord(
-                "credit-terms/"
-                    + bankId
-                    + "/"
-                    + credit.applicantId()
-                    + "/"
-                    + credit.beneficiaryId()
-                    + "/"
-                    + name));
+    CreditTerms terms = readTerms(bankId, name, credit);
     Credit before = change.before() == null ? null : GrainRecords.decodeCredit(change.before());
     require(
         terms.status() != TermsStatus.WITHDRAWN && terms.status() != TermsStatus.REQUESTED,
@@ -110,6 +144,12 @@ final class CreditInvariant {
                 : bankId),
         "the caller is not entitled to change the credit");
     CreditStatus previous = before == null ? null : before.status();
+    if (previous == CreditStatus.PRESENTED
+        && findPresentation(bankId, name, credit)
+            .filter(GrainRecords.Presentation::isReclaimed)
+            .isPresent()) {
+      previous = CreditStatus.OPEN;
+    }
     boolean isExpired = effects.proposal.timestampMs() >= terms.expiryMs();
     boolean isAllowed =
         switch (credit.status()) {
@@ -151,12 +191,11 @@ final class CreditInvariant {
   }
 
   private void checkPresentationNumber(int bankId, String name, Credit credit) {
-    StateValue signed =
-        effects.findRecord("presentation/" + bankId + "/" + credit.beneficiaryId() + "/" + name);
+    GrainRecords.Presentation signed = findPresentation(bankId, name, credit).orElse(null);
     require(
         signed == null
             || !effects.isFunction("decide_credit")
-            || GrainRecords.decodePresentationNumber(signed)
+            || signed.number()
                 == new BigDecimal(effects.findArgument("presentation").orElse("1")).intValueExact(),
         "it decides on another presentation than it names");
   }

@@ -59,6 +59,8 @@ final class Effects {
    */
   record CashPosition(int bankId, int ownerId, String currency, Amount unit) {}
 
+  private static final List<String> AGREEMENT_KEY_PREFIXES =
+      List.of("loan", "credit", "presentation", "dispute", "arbitration", "ruling");
   private static final Amount MINOR_UNIT = new Amount.Public(1);
 
   final Proposal proposal;
@@ -68,6 +70,7 @@ final class Effects {
   private final List<Organization> members;
   private final StateView stateAfter;
   private final boolean isVersionOne;
+  private final boolean hasDisputes;
   final List<TitleChange> titleChanges = new ArrayList<>();
   final List<Change> otherChanges = new ArrayList<>();
 
@@ -82,10 +85,12 @@ final class Effects {
       FunctionDefinition function,
       List<Organization> members,
       boolean isVersionOne,
+      boolean hasDisputes,
       StateView stateAfter,
       SecretOpener opener) {
     this.opener = opener;
     this.isVersionOne = isVersionOne;
+    this.hasDisputes = hasDisputes;
     this.members = members;
     this.stateAfter = stateAfter;
     this.proposal = proposal;
@@ -133,6 +138,11 @@ final class Effects {
     return isVersionOne;
   }
 
+  /** Returns whether version 4 of the contract, or a later one, ran. */
+  boolean hasDisputes() {
+    return hasDisputes;
+  }
+
   /** Returns the change of a key of this type. A transaction changes at most one. */
   Optional<Change> findChange(String keyType) {
     Change found = null;
@@ -155,14 +165,8 @@ final class Effects {
 
   /** Checks that the cash changes are exactly one payment between two owners at a bank. */
   void requirePayment(
-      int bankId, int payerId, int payeeId, GrainRecords.Money amount, String message) {
-    requirePayment(
-        bankId,
-        payerId,
-        bankId,
-        payeeId,
-        new GrainRecords.SecretMoney(amount.currency(), new Amount.Public(amount.minorUnits())),
-        message);
+      int bankId, int payerId, int payeeId, GrainRecords.SecretMoney amount, String message) {
+    requirePayment(bankId, payerId, bankId, payeeId, amount, message);
   }
 
   /** Checks that the cash changes are exactly {@code sign} times {@code amount} for one owner. */
@@ -245,12 +249,18 @@ final class Effects {
     int accountCount = 0;
     for (AppliedChange change : changes) {
       String key = new String(change.key(), UTF_8);
-      if (key.startsWith("loan") || key.startsWith("credit")) {
-        return true;
+      for (String prefix : AGREEMENT_KEY_PREFIXES) {
+        if (key.startsWith(prefix)) {
+          return true;
+        }
       }
       accountCount += key.startsWith("account") ? 1 : 0;
     }
     return accountCount > 2;
+  }
+
+  int getMemberCount() {
+    return members.size();
   }
 
   boolean isMember(int organizationId) {

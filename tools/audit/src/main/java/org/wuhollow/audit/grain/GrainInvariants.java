@@ -57,6 +57,7 @@ final class GrainInvariants implements ContractInvariants {
   private List<Organization> members = List.of();
   private boolean isOpeningChecked;
   private boolean isVersionOne;
+  private boolean hasDisputes;
 
   GrainInvariants(SecretOpener opener) {
     this.opener = opener;
@@ -108,6 +109,7 @@ final class GrainInvariants implements ContractInvariants {
         }
         contract = definition;
         isVersionOne = GrainVersions.isVersionOne(definition);
+        hasDisputes = GrainVersions.hasDisputes(definition);
       }
     }
   }
@@ -134,6 +136,7 @@ final class GrainInvariants implements ContractInvariants {
             contract.getFunctions(functionId),
             members,
             isVersionOne,
+            hasDisputes,
             needsState ? state : NO_STATE,
             opener);
     if (needsState) {

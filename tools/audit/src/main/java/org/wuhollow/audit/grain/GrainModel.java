@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.model.CallModel;
+import org.wuhollow.audit.model.CallModel.Answer;
 import org.wuhollow.audit.model.ContractInvariants;
 import org.wuhollow.audit.model.ContractModel;
 import org.wuhollow.audit.model.IndexModel;

@@ -3,6 +3,8 @@ package org.wuhollow.audit.grain;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +82,6 @@ final class GrainRecords {
     }
   }
 
-  record Money(String currency, long minorUnits) {}
-
   /** Money that version 4 of the contract encrypts. */
   record SecretMoney(String currency, Amount amount) {}
 
@@ -153,19 +153,46 @@ final class GrainRecords {
 
   record LoanTerms(
       TermsStatus status,
-      Money principal,
-      long interest,
+      SecretMoney principal,
+      Amount interest,
       long maturityMs,
       String account,
       List<Collateral> collateral,
-      LoanProgress progress) {}
+      LoanProgress progress,
+      LoanShares shares,
+      LoanProtection protection) {}
+
+  record LoanShares(List<Long> current, long freed, Amount repaidBefore) {}
+
+  /** {@code isImplied} for terms that record none. */
+  record LoanProtection(long graceMs, long disputeMs, int arbiterId, boolean isImplied) {
+    static final LoanProtection IMPLIED =
+        new LoanProtection(0, Duration.ofDays(14).toMillis(), 0, true);
+  }
+
+  enum Decision {
+    BAR,
+    LIFT,
+    RELEASE
+  }
+
+  record Vote(int voterId, Decision decision) {}
+
+  record Ruling(@Nullable Decision decision, List<Vote> votes) {}
 
   record LoanProgress(
-      long repaid, List<Collateral> priorPledges, int amendmentNumber, List<Collateral> proposed) {}
+      Amount repaid,
+      List<Collateral> priorPledges,
+      int amendmentNumber,
+      List<Collateral> proposed,
+      List<Long> proposedShares) {}
+
+  record Presentation(
+      int number, int applicantId, int issuerId, String titleKey, boolean isReclaimed) {}
 
   record Loan(LoanStatus status, int borrowerId) {}
 
-  record CreditTerms(TermsStatus status, Money amount, long expiryMs) {}
+  record CreditTerms(TermsStatus status, SecretMoney amount, long expiryMs) {}
 
   record Credit(CreditStatus status, int applicantId, int beneficiaryId) {}
 
@@ -223,28 +250,71 @@ final class GrainRecords {
     return new Lot(readGoods(decoder), decoder.readUvarint());
   }
 
+  /** Each version of the contract appends fields, and version 4 replaces two amounts. */
   static LoanTerms decodeLoanTerms(StateValue value) {
     Decoder decoder = openValue(value);
+    TermsStatus status = readConstant(decoder, List.of(TermsStatus.values()));
+    SecretMoney principal = readSecretMoney(decoder);
+    Amount interest = new Amount.Public(decoder.readUvarint());
+    long maturityMs = decoder.readUvarint();
+    String account = decoder.readText();
+    List<Collateral> collateral = decoder.readList(GrainRecords::readCollateral);
+    LoanProgress progress = readLoanProgress(decoder);
+    if (decoder.hasRemaining()) {
+      decoder.readUvarint(); // time of the request
+      for (int i = collateral.size() + progress.proposed.size(); i > 0; i--) {
+        if (readAtMost(decoder, 1) == 1) {
+          var _ = readGoods(decoder);
+        }
+      }
+    }
+    var shares =
+        new LoanShares(Collections.nCopies(collateral.size(), 0L), 0, new Amount.Public(0));
+    LoanProtection protection = LoanProtection.IMPLIED;
+    if (decoder.hasRemaining()) {
+      List<Long> currentShares = collateral.stream().map(_ -> decoder.readUvarint()).toList();
+      List<Long> proposedShares =
+          progress.proposed.stream().map(_ -> decoder.readUvarint()).toList();
+      interest = readAmount(decoder);
+      progress =
+          new LoanProgress(
+              readAmount(decoder),
+              progress.priorPledges,
+              progress.amendmentNumber,
+              progress.proposed,
+              proposedShares);
+      Amount repaidBefore = readAmount(decoder);
+      shares = new LoanShares(currentShares, decoder.readUvarint(), repaidBefore);
+      if (readAtMost(decoder, 1) == 1) {
+        protection =
+            new LoanProtection(
+                decoder.readUvarint(), decoder.readUvarint(), decoder.readInt(), false);
+      }
+    }
     return new LoanTerms(
-        readConstant(decoder, List.of(TermsStatus.values())),
-        readMoney(decoder),
-        decoder.readUvarint(),
-        decoder.readUvarint(),
-        decoder.readText(),
-        decoder.readList(GrainRecords::readCollateral),
-        readLoanProgress(decoder));
+        status, principal, interest, maturityMs, account, collateral, progress, shares, protection);
   }
 
   private static LoanProgress readLoanProgress(Decoder decoder) {
     if (!decoder.hasRemaining()) {
-      return new LoanProgress(0, List.of(), 0, List.of());
+      return new LoanProgress(new Amount.Public(0), List.of(), 0, List.of(), List.of());
     }
     decoder.skipBytes(); // bank account
+    var repaid = new Amount.Public(decoder.readUvarint());
+    List<Collateral> priorPledges =
+        decoder.readList(item -> new Collateral(item.readInt(), item.readUvarint()));
+    int amendmentNumber = decoder.readInt();
+    List<Collateral> proposed = decoder.readList(GrainRecords::readCollateral);
     return new LoanProgress(
-        decoder.readUvarint(),
-        decoder.readList(item -> new Collateral(item.readInt(), item.readUvarint())),
-        decoder.readInt(),
-        decoder.readList(GrainRecords::readCollateral));
+        repaid, priorPledges, amendmentNumber, proposed, Collections.nCopies(proposed.size(), 0L));
+  }
+
+  static Ruling decodeRuling(StateValue value) {
+    Decoder decoder = openValue(value);
+    List<Decision> decisions = List.of(Decision.values());
+    return new Ruling(
+        readAtMost(decoder, 1) == 1 ? readConstant(decoder, decisions) : null,
+        decoder.readList(item -> new Vote(item.readInt(), readConstant(item, decisions))));
   }
 
   static Carriage decodeCarriage(StateValue value) {
@@ -312,8 +382,23 @@ final class GrainRecords {
     return new Correspondent(decoder.readUvarint(), decoder.readText(), decoder.readText());
   }
 
-  static int decodePresentationNumber(StateValue value) {
-    return openValue(value).readInt();
+  static Presentation decodePresentation(StateValue value) {
+    Decoder decoder = openValue(value);
+    int number = decoder.readInt();
+    int applicantId = decoder.readInt();
+    boolean isShipment = readAtMost(decoder, 1) == 1;
+    int issuerId = decoder.readInt();
+    String titleKey =
+        isShipment
+            ? "shipment/" + issuerId + "/" + decoder.readText()
+            : new Collateral(issuerId, decoder.readUvarint()).buildKey();
+    decoder.skipBytes(); // account
+    return new Presentation(
+        number,
+        applicantId,
+        issuerId,
+        titleKey,
+        decoder.hasRemaining() && readAtMost(decoder, 1) == 1);
   }
 
   static Loan decodeLoan(StateValue value) {
@@ -324,7 +409,7 @@ final class GrainRecords {
   static CreditTerms decodeCreditTerms(StateValue value) {
     Decoder decoder = openValue(value);
     TermsStatus status = readConstant(decoder, List.of(TermsStatus.values()));
-    Money amount = readMoney(decoder);
+    SecretMoney amount = readSecretMoney(decoder);
     decoder.readInt(); // commodity
     decoder.readInt(); // unit
     decoder.readUvarint(); // quantity
@@ -365,8 +450,12 @@ final class GrainRecords {
         readAtMost(decoder, MAX_UNIT));
   }
 
-  private static Money readMoney(Decoder decoder) {
-    return new Money(decoder.readText(), decoder.readUvarint());
+  private static Amount readAmount(Decoder decoder) {
+    byte[] encoded = decoder.readBytes();
+    Decoder publicDecoder = new Decoder(encoded);
+    return publicDecoder.readByte() == 0
+        ? new Amount.Public(publicDecoder.readUvarint())
+        : SecretValue.decode(encoded);
   }
 
   private static SecretMoney readSecretMoney(Decoder decoder) {

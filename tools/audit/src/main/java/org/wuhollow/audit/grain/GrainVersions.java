@@ -37,6 +37,7 @@ final class GrainVersions {
           "open_loan",
           "pledge_receipt",
           "present_documents",
+          "protect_loan",
           "reclaim_documents",
           "redeem_receipt",
           "register_site",
@@ -69,5 +70,10 @@ final class GrainVersions {
     List<String> keyTypes = grain.getGuardRulesList().stream().map(GuardRule::getKeyType).toList();
     return grain.getVersion() == 1
         || (keyTypes.contains("balance") && !keyTypes.contains("adjustment"));
+  }
+
+  /** Version 4 added that guard rule. */
+  static boolean hasDisputes(ContractDefinition grain) {
+    return grain.getGuardRulesList().stream().anyMatch(rule -> rule.getKeyType().equals("dispute"));
   }
 }

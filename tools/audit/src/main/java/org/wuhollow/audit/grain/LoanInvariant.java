@@ -1,29 +1,26 @@
 package org.wuhollow.audit.grain;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import java.math.BigDecimal;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.wuhollow.audit.format.Amount;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.grain.GrainRecords.Collateral;
 import org.wuhollow.audit.grain.GrainRecords.Loan;
+import org.wuhollow.audit.grain.GrainRecords.LoanShares;
 import org.wuhollow.audit.grain.GrainRecords.LoanStatus;
 import org.wuhollow.audit.grain.GrainRecords.LoanTerms;
-import org.wuhollow.audit.grain.GrainRecords.Money;
 import org.wuhollow.audit.grain.GrainRecords.TermsStatus;
 import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
-import org.wuhollow.audit.state.StateValue;
 
 /** A loan moves cash and receipts only as its terms say, and each of its steps happens once. */
 final class LoanInvariant {
-  private static final long TENDER_PERIOD_MS = Duration.ofDays(14).toMillis();
 
   private final Effects effects;
   private final int bankId;
@@ -31,15 +28,17 @@ final class LoanInvariant {
   private final String name;
   private final LoanTerms before;
   private final LoanTerms after;
+  private final DisputeInvariant dispute;
+  private final TenderInvariant tender;
 
   private LoanInvariant(Effects effects, Effects.Change change) {
     this.effects = effects;
     boolean isTerms = change.getKeyType().equals("loan-terms");
     bankId = change.getOrganizationId(1);
     borrowerId =
-        isTerms
-            ? change.getOrganizationId(2)
-            : GrainRecords.decodeLoan(change.after()).borrowerId();
+        change.getKeyType().equals("loan")
+            ? GrainRecords.decodeLoan(change.after()).borrowerId()
+            : change.getOrganizationId(2);
     name = change.segments().getLast();
     after =
         GrainRecords.decodeLoanTerms(
@@ -48,24 +47,21 @@ final class LoanInvariant {
                 : effects.getRecord("loan-terms/" + bankId + "/" + borrowerId + "/" + name));
     before =
         isTerms && change.before() != null ? GrainRecords.decodeLoanTerms(change.before()) : after;
+    dispute = new DisputeInvariant(effects, bankId, borrowerId, name, after);
+    tender = new TenderInvariant(effects, bankId, borrowerId, name, after);
   }
 
   static void check(Effects effects) {
-    Optional<Effects.Change> tender = effects.findChange("tender");
-    require(
-        tender.isPresent() == effects.isFunction("tender_repayment"),
-        "exactly tender_repayment records a tender");
-    require(
-        tender.isPresent() || effects.findChange("tender-queue").isEmpty(),
-        "it changes a queue of tenders without a tender");
-    require(
-        tender.isEmpty() || tender.get().getOrganizationId(1) == effects.proposal.organizationId(),
-        "the tender is not the caller's");
+    TenderInvariant.check(effects);
+    Optional<Effects.Change> dispute = DisputeInvariant.findChange(effects);
+    dispute.ifPresent(change -> new LoanInvariant(effects, change).checkDispute(change));
     Optional<Effects.Change> terms = effects.findChange("loan-terms");
     Optional<Effects.Change> change = terms.or(() -> effects.findChange("loan"));
     require(
         change.isPresent()
-            == (tender.isEmpty() && effects.function.getParameterNamesList().contains("loan")),
+            == (dispute.isEmpty()
+                && !effects.isFunction("tender_repayment")
+                && effects.function.getParameterNamesList().contains("loan")),
         "it changes the wrong number of loans");
     if (change.isPresent()) {
       require(
@@ -75,33 +71,86 @@ final class LoanInvariant {
     }
   }
 
-  private void checkFunction() {
+  private void checkDispute(Effects.Change change) {
+    dispute.checkChange(change);
+    requireTermsTransition(TermsStatus.OPEN, before.status());
+    checkCollateral(
+        after.collateral(), dispute.isReleased() ? List.of() : after.collateral(), borrowerId);
+  }
+
+  private void checkFixedTerms() {
     require(
-        after.principal().equals(before.principal())
-            && after.interest() == before.interest()
+        after.principal().currency().equals(before.principal().currency())
+            && isUnchanged(before.principal().amount(), after.principal().amount())
+            && isUnchanged(before.interest(), after.interest())
             && after.maturityMs() == before.maturityMs()
             && after.account().equals(before.account()),
         "it changes the loan's amounts, maturity or account");
     require(
-        effects.proposal.organizationId()
-            == (effects.isFunction(
-                    "open_loan", "enforce_loan", "collect_repayment", "approve_collateral_change")
-                ? bankId
-                : borrowerId),
-        "the caller is not entitled to change the loan");
+        after.protection().equals(before.protection())
+            || (before.protection().isImplied()
+                && effects.isFunction("request_loan", "open_loan", "protect_loan")),
+        "it changes the loan's periods or arbiter");
+  }
+
+  /** A confirmation of terms of version 1 encrypts their amounts. */
+  private boolean isUnchanged(Amount oldAmount, Amount newAmount) {
+    return newAmount.equals(oldAmount)
+        || (effects.isFunction("request_loan")
+            && effects
+                .opener
+                .findUnits(newAmount)
+                .map(Amount.Public::new)
+                .map(oldAmount::equals)
+                .orElse(true));
+  }
+
+  private void checkListedCollateral() {
+    List<Collateral> expected = before.collateral();
+    LoanShares expectedShares = before.shares();
+    if (effects.isFunction("approve_collateral_change")) {
+      expected = before.progress().proposed();
+      expectedShares =
+          new LoanShares(before.progress().proposedShares(), 0, before.progress().repaid());
+    } else if (effects.hasDisputes() && effects.isFunction("repay_loan")) {
+      int freedCount = Math.max(0, expected.size() - after.collateral().size());
+      List<Long> shares = expectedShares.current();
+      expected = expected.subList(freedCount, expected.size());
+      expectedShares =
+          new LoanShares(
+              shares.subList(freedCount, shares.size()),
+              shares.stream().limit(freedCount).reduce(expectedShares.freed(), Math::addExact),
+              expectedShares.repaidBefore());
+    }
     require(
-        after
-                .collateral()
-                .equals(
-                    effects.isFunction("approve_collateral_change")
-                        ? before.progress().proposed()
-                        : before.collateral())
-            && !after.collateral().isEmpty(),
+        after.collateral().equals(expected) && !expected.isEmpty(),
         "the collateral is not the one that the borrower requested");
+    require(
+        !effects.hasDisputes()
+            || effects.isFunction("request_loan")
+            || after.shares().equals(expectedShares),
+        "the shares are not those that the borrower requested");
+  }
+
+  private void checkFunction() {
+    checkFixedTerms();
+    int callerId = effects.proposal.organizationId();
+    boolean isForBank =
+        effects.isFunction(
+                "open_loan", "enforce_loan", "collect_repayment", "approve_collateral_change")
+            || (effects.isFunction("protect_loan") && callerId != borrowerId);
+    require(
+        callerId == (isForBank ? bankId : borrowerId),
+        "the caller is not entitled to change the loan");
+    checkListedCollateral();
     switch (effects.function.getName()) {
       case "open_loan" -> checkOpening();
       case "repay_loan" -> checkRepayment();
-      case "collect_repayment" -> checkCollection();
+      case "collect_repayment" -> {
+        tender.checkCollection();
+        checkRepayment();
+      }
+      case "protect_loan" -> checkProtection();
       case "enforce_loan" -> checkEnforcement();
       case "request_collateral_change", "approve_collateral_change" -> checkAmendment();
       default -> checkRequest();
@@ -138,36 +187,30 @@ final class LoanInvariant {
   }
 
   private void checkRepayment() {
-    long total = Math.addExact(after.principal().minorUnits(), after.interest());
-    long repaid = effects.isVersionOne() ? total : after.progress().repaid();
-    long amount = repaid - before.progress().repaid();
-    require(
-        amount > 0 && repaid <= total,
-        "the repaid amount does not rise, or exceeds principal and interest");
-    requireTermsTransition(TermsStatus.OPEN, repaid == total ? TermsStatus.PAID : TermsStatus.OPEN);
-    if (repaid == total) {
+    boolean isPaid = effects.isVersionOne() || after.status() == TermsStatus.PAID;
+    requireTermsTransition(TermsStatus.OPEN, isPaid ? TermsStatus.PAID : TermsStatus.OPEN);
+    if (isPaid) {
       requireStatusTransition(LoanStatus.REPAID);
     } else {
       require(effects.findChange("loan").isEmpty(), "a partial repayment ends the loan");
     }
-    effects.requirePayment(
-        bankId,
-        borrowerId,
-        bankId,
-        new Money(after.principal().currency(), amount),
-        "the borrower does not pay what the loan records as repaid");
-    checkCollateral(
-        after.collateral(), repaid == total ? List.of() : after.collateral(), borrowerId);
+    List<Collateral> remaining = isPaid ? List.of() : after.collateral();
+    new RepaymentInvariant(effects, bankId, borrowerId, before, after)
+        .checkPayment(before.collateral().size() - remaining.size());
+    checkCollateral(dispute.isReleased() ? remaining : before.collateral(), remaining, borrowerId);
   }
 
-  private void checkCollection() {
+  private void checkProtection() {
+    requireTermsTransition(TermsStatus.OPEN, TermsStatus.OPEN);
+    Set<String> keys = buildKeys(after.collateral());
     require(
-        effects.proposal.timestampMs() >= after.maturityMs(),
-        "the loan is collected before its maturity");
-    require(
-        readTenderQueue().contains(name),
-        "the loan is collected although its repayment is not tendered");
-    checkRepayment();
+        effects.findChange("loan").isEmpty()
+            && effects.titleChanges.stream()
+                .allMatch(
+                    title ->
+                        keys.contains(title.change().key())
+                            && title.after().equals(title.before())),
+        "it changes more than the guards of the loan's collateral");
   }
 
   private void checkEnforcement() {
@@ -176,56 +219,12 @@ final class LoanInvariant {
     require(
         effects.proposal.timestampMs() >= after.maturityMs(),
         "the loan is enforced before its maturity");
-    boolean isPostponed =
-        effects.proposal.timestampMs() - after.maturityMs() < TENDER_PERIOD_MS
-            && readTenderedBalance() >= computeOutstanding(after);
-    // A former member's cash cannot be collected.
-    require(
-        !effects.isMember(borrowerId) || !(isPostponed || isTenderCovered()),
-        "the loan is enforced although its repayment is tendered");
-    checkCollateral(after.collateral(), List.of(), bankId);
-  }
-
-  /** Counts every earlier loan of the queue as open, so it requires no more than the contract. */
-  private boolean isTenderCovered() {
-    List<String> queue = readTenderQueue();
-    long remaining = readTenderedBalance();
-    for (String earlierName : queue.subList(0, Math.max(0, queue.indexOf(name)))) {
-      StateValue terms =
-          effects.findRecord("loan-terms/" + bankId + "/" + borrowerId + "/" + earlierName);
-      if (terms != null) {
-        remaining =
-            Math.max(0, remaining - computeOutstanding(GrainRecords.decodeLoanTerms(terms)));
-      }
+    if (effects.hasDisputes()) {
+      dispute.checkEnforcement();
+    } else {
+      tender.checkEnforcement();
     }
-    return queue.contains(name) && remaining >= computeOutstanding(after);
-  }
-
-  private List<String> readTenderQueue() {
-    return findTenderedRecord("tender-queue/" + borrowerId + "/" + bankId)
-        .map(queue -> List.of(new String(queue.value(), UTF_8).split(",", -1)))
-        .orElse(List.of());
-  }
-
-  private long readTenderedBalance() {
-    return findTenderedRecord("account/" + bankId + "/" + borrowerId)
-        .map(GrainRecords::decodeInteger)
-        .orElse(0L);
-  }
-
-  /** Returns the record whose key is {@code keyPrefix}, the currency and the tendered account. */
-  private Optional<StateValue> findTenderedRecord(String keyPrefix) {
-    return Optional.ofNullable(
-            effects.findRecord("tender/" + borrowerId + "/" + bankId + "/" + name))
-        .map(tender -> new String(tender.value(), UTF_8))
-        .map(
-            account ->
-                effects.findRecord(keyPrefix + "/" + after.principal().currency() + "/" + account));
-  }
-
-  private static long computeOutstanding(LoanTerms terms) {
-    return Math.addExact(terms.principal().minorUnits(), terms.interest())
-        - terms.progress().repaid();
+    checkCollateral(after.collateral(), List.of(), bankId);
   }
 
   private void checkAmendment() {
@@ -248,7 +247,7 @@ final class LoanInvariant {
                 || (effects.isVersionOne() && after.status() == TermsStatus.UNTRACKED)),
         "the loan's terms must not go from " + before.status() + " to " + after.status());
     require(
-        after.progress().repaid() == before.progress().repaid()
+        after.progress().repaid().equals(before.progress().repaid())
             || effects.isFunction("repay_loan", "collect_repayment"),
         "the repaid amount changes");
   }

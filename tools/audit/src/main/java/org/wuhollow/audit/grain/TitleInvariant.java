@@ -3,10 +3,12 @@ package org.wuhollow.audit.grain;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.grain.GrainRecords.Title;
 import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
 import org.wuhollow.audit.state.StateValue;
+import org.wuhollow.audit.validate.StatefulValidator;
 
 /**
  * A receipt or bill of lading has one holder and at most one pledge, is guarded by whoever controls
@@ -43,6 +45,13 @@ final class TitleInvariant {
   }
 
   static boolean hasExpectedGuards(Title title, List<Integer> guards) {
+    if (guards.contains(StatefulValidator.MAJORITY_ID)) {
+      return title.status() == TitleStatus.PLEDGED
+          && guards.equals(
+              Stream.of(title.holderId(), title.bankId(), StatefulValidator.MAJORITY_ID)
+                  .sorted()
+                  .toList());
+    }
     int controllerId = title.status().isControlledByBank() ? title.bankId() : title.holderId();
     // From contract version 3 on, the holder stays a guard unless the title secures a loan.
     boolean securesLoan = title.status() == TitleStatus.PLEDGED && !title.agreement().isEmpty();
@@ -98,11 +107,17 @@ final class TitleInvariant {
     if (before.status().isControlledByBank()) {
       boolean entersOrLeavesLoan =
           effects.isFunction(
-                  "open_loan", "repay_loan", "collect_repayment", "approve_collateral_change")
+                  "open_loan",
+                  "repay_loan",
+                  "collect_repayment",
+                  "approve_collateral_change",
+                  "decide_dispute")
               && before.agreement().isEmpty() != after.agreement().isEmpty()
               && after.bankId() == before.bankId();
       require(
-          after.status() == TitleStatus.LIVE || entersOrLeavesLoan,
+          after.status() == TitleStatus.LIVE
+              || entersOrLeavesLoan
+              || effects.isFunction("protect_loan"),
           "it is pledged again or ended while a bank controls it");
       require(after.quantity() == before.quantity(), "it is redeemed while a bank controls it");
     }
@@ -120,6 +135,7 @@ final class TitleInvariant {
         switch (effects.function.getName()) {
           case "settle_trade" -> isSettled(effects, before, after);
           // LoanInvariant checks these against the borrower's terms.
+          case "decide_dispute", "protect_loan" -> true;
           case "open_loan" -> callerId == after.bankId();
           case "repay_loan", "reclaim_documents" -> callerId == before.holderId();
           case "approve_collateral_change" ->

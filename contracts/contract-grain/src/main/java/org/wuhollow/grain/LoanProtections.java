@@ -1,0 +1,66 @@
+package org.wuhollow.grain;
+
+import java.time.Duration;
+import java.util.List;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.MinimumPeriods;
+import org.wuhollow.grain.model.LoanProtection;
+import org.wuhollow.grain.model.LoanTerms;
+
+/** Gives loans their periods and their arbiter. */
+final class LoanProtections {
+  private static final long DEFAULT_GRACE_MS = Duration.ofDays(3).toMillis();
+  private static final long DEFAULT_DISPUTE_MS = Duration.ofDays(14).toMillis();
+
+  private LoanProtections() {}
+
+  static LoanProtection getMinimum(Request request) {
+    MinimumPeriods periods = request.context().getMinimumPeriods();
+    return new LoanProtection(
+        periods.graceMs() == 0 ? DEFAULT_GRACE_MS : periods.graceMs(),
+        periods.disputeMs() == 0 ? DEFAULT_DISPUTE_MS : periods.disputeMs(),
+        0);
+  }
+
+  static LoanProtection parseProtection(Request request) {
+    GrainArguments arguments = request.arguments();
+    LoanProtection minimum = getMinimum(request);
+    return new LoanProtection(
+        arguments.getDurationMs("grace_period", minimum.graceMs()),
+        arguments.getDurationMs("dispute_period", minimum.disputeMs()),
+        arguments.isPresent("arbiter") ? arguments.getOrganizationId("arbiter") : 0);
+  }
+
+  static void requireNeutralArbiter(
+      GrainState state, LoanId id, LoanTerms terms, List<LoanTerms.Collateral> items) {
+    int arbiterId = terms.getProtectionInForce().arbiterId();
+    if (arbiterId == id.bankId()
+        || arbiterId == id.borrowerId()
+        || items.stream().anyMatch(item -> item.title().warehouseId() == arbiterId)) {
+      throw new ContractRejection(
+          "the arbiter, "
+              + state.getName(arbiterId)
+              + ", must be neither a party to the loan nor an issuer of its receipts");
+    }
+  }
+
+  /** Gives the collateral of a loan from before contract version 4 its overridable guards. */
+  static void protectLoan(Request request) {
+    GrainState state = request.state();
+    LoanId id = LoanId.parseArguments(request.arguments());
+    Roles.requireIssuerOrOwner(
+        request.context().getCaller(), id.bankId(), Roles.BANK, id.borrowerId());
+    LoanTerms terms = id.getOpenTerms(state);
+    if (terms.protection() != null) {
+      throw new ContractRejection(id.describeLoan(state) + " is already protected");
+    }
+    long disputeMs = LoanProtection.LEGACY.disputeMs();
+    if (new LoanDispute(request, id, terms).isOpenEnded()) {
+      long overdueMs = request.context().getTimestampMs() - terms.maturityMs();
+      disputeMs = Math.max(disputeMs, overdueMs + getMinimum(request).disputeMs());
+    }
+    id.putTerms(request, terms.withProtection(new LoanProtection(0, disputeMs, 0)));
+    var collateral = new LoanCollateral(state, id);
+    terms.collateral().forEach(item -> collateral.moveReceipt(item, id.toPledge()));
+  }
+}

@@ -1,0 +1,115 @@
+package org.wuhollow.grain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** By weight, the three receipts secure 700, 200 and 100. */
+class LoanRepaymentsTest extends LoanTestBase {
+  private static final String CHANGE = "request_collateral_change bank=bank loan=L1 receipts=";
+  private static final String APPROVE =
+      "approve_collateral_change borrower=seller loan=L1 amendment=1";
+
+  @BeforeEach
+  void openLoan() {
+    issueReceipt(2, "corn", "80000");
+    issueReceipt(3, "corn", "40000");
+    invoke(seller, REQUEST + " receipts=elevator/1,elevator/2,elevator/3");
+    invoke(bank, OPEN);
+    invoke(bank, "deposit_cash owner=seller account=main amount=100");
+  }
+
+  @Test
+  void enforcementTakesOnlyTheReceiptsWithUnpaidShares() {
+    invoke(seller, REPAY + " amount=699.99");
+    assertFields("get_receipt" + RECEIPT, "status=pledged");
+    invoke(seller, REPAY + " amount=0.02 release=1");
+    assertFields(seller, GET, "release_amount=199.99", "release_amount=299.99");
+    invoke(seller, REPAY + " release=1");
+    harness.setTime(GRACE_END);
+
+    invoke(bank, ENFORCE);
+
+    assertCash("seller", "100.00");
+    assertFields("get_receipt" + RECEIPT, "holder=seller", "status=live");
+    assertFields("get_receipt warehouse=elevator serial=2", "holder=seller", "status=live");
+    assertFields("get_receipt warehouse=elevator serial=3", "holder=bank");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"699.99, 1, 0", "700, 0, 1", "900, 1, 2", "999.99, 3, 2", "1000, 0, 3", "1000, 2, 3"})
+  void wrongReleaseCountIsRejectedWithTheRightOne(
+      String amount, int statedCount, int expectedCount) {
+    String repayment = REPAY + " amount=" + amount + " release=";
+
+    assertRejected(seller, repayment + statedCount, "release=" + expectedCount);
+
+    invoke(seller, repayment + expectedCount);
+    assertFields(GET, expectedCount == 3 ? "status=repaid" : "status=open");
+  }
+
+  @Test
+  void sharesOfAnAmendmentDivideWhatIsOutstanding() {
+    invoke(seller, REPAY + " amount=600");
+    assertRejected(seller, CHANGE + "elevator/3,elevator/1 shares=1", "shares has 1 items");
+    invoke(seller, CHANGE + "elevator/3,elevator/1 shares=25,75");
+
+    invoke(bank, APPROVE);
+
+    assertFields(bank, GET, "release_amount=100.00", "release_amount=400.00");
+  }
+
+  @Test
+  void pendingAmendmentCannotPledgeAFreedReceiptAgain() {
+    invoke(seller, CHANGE + "elevator/1");
+
+    invoke(seller, REPAY + " release=1");
+
+    assertRejected(bank, APPROVE, "is not pending");
+  }
+
+  @Test
+  void onlyThePartiesReadTheAmounts() {
+    invoke(seller, REPAY + " amount=1");
+
+    assertThat(query(elevator, GET))
+        .contains(
+            "\"principal\":null",
+            "\"repayment\":null",
+            "\"repaid\":null",
+            "\"outstanding\":null",
+            "\"release_amount\":null");
+  }
+
+  /** Each change would make a concurrent enforcement conflict. */
+  @Test
+  void borrowerHasFewChangesAfterTheDisputePeriod() {
+    harness.setTime(DISPUTE_END);
+
+    assertRejected(seller, REPAY + " amount=9.99", "must be at least 10.00 USD");
+    invoke(seller, REPAY + " amount=10");
+    IntStream.range(0, 100).forEach(_ -> invoke(seller, CHANGE + "elevator/1"));
+    assertRejected(seller, CHANGE + "elevator/1", "is limited to 100 amendments");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2030-06-01T00:00:00Z, 2030-05-18T00:00:00Z",
+    "2030-02-03T00:00:00Z, 2030-02-02T00:00:00Z"
+  })
+  void loanCannotBeOpenedTooLateForARepayment(Instant maturity, Instant deadline) {
+    issueReceipt(4, "corn", "5000bu");
+    harness.setTime(Instant.parse("2030-02-01T00:00:00Z"));
+    invoke(seller, REQUEST + " receipts=elevator/4 loan=L3 maturity=" + maturity);
+
+    harness.setTime(deadline);
+    assertRejected(bank, OPEN + " loan=L3", "lapsed at " + deadline);
+    harness.setTime(deadline.minusMillis(1));
+    invoke(bank, OPEN + " loan=L3");
+  }
+}
