@@ -25,6 +25,20 @@ Messages are functions that only the caller's peer runs. Placeholders in a messa
 An installed contract sends its expressions over the pipe, and the peer evaluates them. The child never holds a key, and sees an amount
 only in a query or after a failed step.
 
+## Reservations
+
+The first version had exclusive debits, which read and rewrite the debit key. That needs no validator rule. But the harvest workload draws accounts with a
+Zipf exponent of 0.8, so by calculation its busiest one gets about 100 debits a second at peak, against one per commit latency. Reservations therefore came at once.
+
+| Option | Why not |
+|---|---|
+| The table's ID as read bounds in the result, with no new rule | The result is fixed before the bank's peer is chosen. Each change of peer costs a further execution, and two peers can endorse the same takeover. |
+| The peer's ID as the table's | A restarted peer has forgotten its reservations, and must be able to say so. |
+| Each of n peers may reserve 1/n of the balance | One peer's old reservation commits after the others have drained the account below it. |
+| A table ID for each debit in the endorsement | 8 bytes for each settlement. Built instead: one ID and height for each endorsement, and 3 bytes for a debit whose table was discarded. |
+
+Left open: a bank's first peer takes all its debits, a blocked debit is repeated only after a second, and one member can keep reserving a correspondent account.
+
 ## Wrong guesses
 
 - The first draft used the canonical text as the value of any argument. That would have turned the secret text "007" into "7". Now only the commitment is canonical.

@@ -3,6 +3,7 @@ package org.wuhollow.core.codec;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -51,6 +52,15 @@ public final class ByteReader {
   /** Consumes {@code length} bytes, and returns their offset in {@link #getArray}. */
   public int skipRaw(int length) {
     return advance(length);
+  }
+
+  /** Consumes {@code prefix} if the remaining bytes start with it. */
+  public boolean skipPrefix(byte[] prefix) {
+    boolean isPresent =
+        prefix.length <= getRemaining()
+            && Arrays.equals(input, position, position + prefix.length, prefix, 0, prefix.length);
+    position += isPresent ? prefix.length : 0;
+    return isPresent;
   }
 
   public int getPosition() {

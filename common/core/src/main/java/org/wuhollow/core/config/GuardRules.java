@@ -81,10 +81,15 @@ public final class GuardRules {
    */
   public int findArbiter(ByteString stateKey) {
     byte[] key = ArrayView.of(stateKey).toExactArray();
-    int[] segments = findSegments(key, 1, key.length);
+    return findArbiter(key, 1, key.length);
+  }
+
+  /** Does the same for a key without its contract ID, from {@code start} up to {@code end}. */
+  public int findArbiter(byte[] bytes, int start, int end) {
+    int[] segments = findSegments(bytes, start, end);
     return segments == null || segments.length == 0
         ? 0
-        : parseOrganizationId(key, 1, key.length, segments[0]);
+        : parseOrganizationId(bytes, start, end, segments[0]);
   }
 
   private int @Nullable [] findSegments(byte[] bytes, int start, int end) {

@@ -25,6 +25,7 @@ public enum HashDomain {
   REFERENCE(0x16),
   COMMITMENT(0x22),
   SECRET_BODY(0x23),
+  RESERVED_SUBSET(0x25),
   ACCOUNT(0x2f);
 
   final byte code;

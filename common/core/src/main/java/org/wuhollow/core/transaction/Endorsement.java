@@ -20,8 +20,22 @@ import org.wuhollow.protocol.RootSignature;
  * One peer's signature over a subset of a bundle's entries.
  *
  * @param subset indexes of the covered entries; never modified
+ * @param reservation null unless the peer has reserved debits of the subset
  */
-public record Endorsement(int peerId, BitSet subset, MerkleProof proof, ByteString signature) {
+public record Endorsement(
+    int peerId,
+    BitSet subset,
+    MerkleProof proof,
+    ByteString signature,
+    @Nullable Reservation reservation) {
+  /** Precedes a reservation. No proof starts so, because its leaf count would be 0. */
+  private static final byte[] RESERVATION_MARKER = {0, 0};
+
+  /** Creates an endorsement without a reservation. */
+  public Endorsement(int peerId, BitSet subset, MerkleProof proof, ByteString signature) {
+    this(peerId, subset, proof, signature, null);
+  }
+
   /** Throws {@link MalformedDataException} if {@code signed} has an impossible shape. */
   public static Endorsement fromRootSignature(RootSignature signed, BitSet subset) {
     if (signed.getSignature().size() != VerifyingKey.SIGNATURE_BYTES) {
@@ -32,7 +46,10 @@ public record Endorsement(int peerId, BitSet subset, MerkleProof proof, ByteStri
         signed.getPeerId(),
         subset,
         new MerkleProof(signed.getLeafIndex(), signed.getLeafCount(), signed.getPath()),
-        signed.getSignature());
+        signed.getSignature(),
+        signed.getReservation().isEmpty()
+            ? null
+            : Reservation.decode(new ByteReader(signed.getReservation())));
   }
 
   /** Returns the digest for a request without a session. */
@@ -53,7 +70,7 @@ public record Endorsement(int peerId, BitSet subset, MerkleProof proof, ByteStri
     for (int i = subset.nextSetBit(0); i >= 0; i = subset.nextSetBit(i + 1)) {
       covered.add(leafHashes.get(i));
     }
-    return proof.computeRoot(computeSubsetDigest(sessionDigest, covered));
+    return computeRootOfDigest(computeSubsetDigest(sessionDigest, covered));
   }
 
   /** Does the same for concatenated leaf hashes. */
@@ -62,7 +79,12 @@ public record Endorsement(int peerId, BitSet subset, MerkleProof proof, ByteStri
     for (int i = subset.nextSetBit(0); i >= 0; i = subset.nextSetBit(i + 1)) {
       hasher.update(leafHashes, Hash.BYTES * i, Hash.BYTES);
     }
-    return proof.computeRoot(hasher.finish());
+    return computeRootOfDigest(hasher.finish());
+  }
+
+  private Hash computeRootOfDigest(Hash subsetDigest) {
+    return proof.computeRoot(
+        reservation == null ? subsetDigest : reservation.computeDigest(subsetDigest));
   }
 
   private static Hasher startSubsetDigest(@Nullable Hash sessionDigest) {
@@ -78,14 +100,23 @@ public record Endorsement(int peerId, BitSet subset, MerkleProof proof, ByteStri
       throw new MalformedDataException(
           "the subset of peer " + peerId + " is empty or exceeds " + entryCount + " entries");
     }
+    Reservation reservation =
+        reader.skipPrefix(RESERVATION_MARKER) ? Reservation.decode(reader) : null;
     return new Endorsement(
-        peerId, subset, MerkleProof.decode(reader), reader.readRaw(VerifyingKey.SIGNATURE_BYTES));
+        peerId,
+        subset,
+        MerkleProof.decode(reader),
+        reader.readRaw(VerifyingKey.SIGNATURE_BYTES),
+        reservation);
   }
 
   void encode(int entryCount, ByteWriter writer) {
     writer
         .writeUvarint(peerId)
         .writeRaw(Arrays.copyOf(subset.toByteArray(), Math.ceilDiv(entryCount, 8)));
+    if (reservation != null) {
+      writer.writeRaw(RESERVATION_MARKER).writeRaw(reservation.encode());
+    }
     proof.encode(writer);
     writer.writeRaw(signature);
   }

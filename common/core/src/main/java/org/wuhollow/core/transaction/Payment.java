@@ -46,11 +46,23 @@ public record Payment(int valueIndex, long publicUnits, List<Leg> legs) {
     KeyView key = result.getKey(leg.keyIndex());
     boolean isDebitKey =
         AccountKeys.isDebitKey(result.bytes(), key.getKeyOffset(), key.getKeyLength());
-    if (isDebitKey != leg.isDebit() || !key.isChanged() || key.isDeleted()) {
+    if (isDebitKey != leg.isDebit()
+        || !key.isChanged()
+        || key.isDeleted()
+        || (isDebitKey && !isBlindEmptyWrite(key))) {
       throw new MalformedDataException(
           "key " + leg.keyIndex() + " does not fit its leg of a payment");
     }
     return leg;
+  }
+
+  /** Validators supply a debit key's condition and value from its {@link Reservation}. */
+  private static boolean isBlindEmptyWrite(KeyView key) {
+    return !key.hasDeltas()
+        && key.getValueLength() == 0
+        && key.getNewGuards() == null
+        && key.getReadVersion() == KeyEntry.NOT_READ
+        && key.getReadBounds() == null;
   }
 
   void encode(ByteWriter writer) {

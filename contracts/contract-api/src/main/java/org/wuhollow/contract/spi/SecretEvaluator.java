@@ -30,6 +30,14 @@ public final class SecretEvaluator implements SecretVault {
       @Nullable String debitedKey,
       @Nullable String creditedKey) {}
 
+  /**
+   * What the transaction needs of an account that the endorser guards.
+   *
+   * @param balance the account's balance before the transaction
+   * @param units the largest net outflow after any step
+   */
+  public record Outflow(BigInteger balance, BigInteger units) {}
+
   /** What a function gets instead of an encryption that failed. It never reaches a result. */
   private static final SecretAmount.Public PLACEHOLDER = new SecretAmount.Public(0);
 
@@ -41,6 +49,7 @@ public final class SecretEvaluator implements SecretVault {
   /** What the transfers so far add to the accounts whose amounts the endorser can read. */
   private final Map<String, BigInteger> changesByAccountKey = new HashMap<>();
 
+  private final Map<String, Outflow> outflowsByAccountKey = new HashMap<>();
   private @Nullable RuntimeException failure;
   private boolean hasEncodedOutOfRange;
   private boolean hasFailedStep;
@@ -78,6 +87,10 @@ public final class SecretEvaluator implements SecretVault {
 
   public List<Payment> listPayments() {
     return payments;
+  }
+
+  public Map<String, Outflow> getOutflowsByAccountKey() {
+    return outflowsByAccountKey;
   }
 
   /** Returns whether the transaction pays, or needs the endorsement of a secret's reader. */
@@ -175,7 +188,10 @@ public final class SecretEvaluator implements SecretVault {
           }
           return false;
         }
-        changesByAccountKey.merge(debitedKey, units.negate(), BigInteger::add);
+        BigInteger change = changesByAccountKey.merge(debitedKey, units.negate(), BigInteger::add);
+        Outflow outflow = loadOutflow(debitedKey);
+        outflowsByAccountKey.put(
+            debitedKey, new Outflow(outflow.balance(), outflow.units().max(change.negate())));
       }
     }
     if (transfer.creditedKey() != null) {
@@ -205,9 +221,14 @@ public final class SecretEvaluator implements SecretVault {
   }
 
   private BigInteger computeBalance(String accountKey) {
-    return cipher
-        .getBalance(accountKey)
+    return loadOutflow(accountKey)
+        .balance()
         .add(changesByAccountKey.getOrDefault(accountKey, BigInteger.ZERO));
+  }
+
+  private Outflow loadOutflow(String accountKey) {
+    return outflowsByAccountKey.computeIfAbsent(
+        accountKey, key -> new Outflow(cipher.getBalance(key), BigInteger.ZERO));
   }
 
   private static boolean isOutOfRange(@Nullable BigInteger units) {

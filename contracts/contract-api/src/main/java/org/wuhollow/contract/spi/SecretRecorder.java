@@ -155,10 +155,8 @@ final class SecretRecorder implements Secrets {
 
   private void changeKeys(SecretStep.Transfer transfer) {
     if (transfer.debitedKey() != null) {
-      // Validators cannot see a balance. The read invalidates a debit that another has overtaken.
-      KeyState debits = keyLoader.apply(GuardRule.toDebitKey(transfer.debitedKey()));
-      var unused = debits.readEntry();
-      debits.write(new byte[0], null);
+      // Validators replace the value, and check the bank's reservation instead of a read.
+      keyLoader.apply(GuardRule.toDebitKey(transfer.debitedKey())).write(new byte[0], null);
     }
     if (transfer.creditedKey() != null) {
       KeyState account = keyLoader.apply(transfer.creditedKey());

@@ -9,7 +9,10 @@ import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.KeyView;
 import org.wuhollow.core.transaction.ReadBounds;
+import org.wuhollow.core.transaction.Reservation;
+import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.state.ByteArrays;
+import org.wuhollow.peer.state.ProbeBatch;
 
 /**
  * The reads and changes of a {@link Slice}, at the indexes of their keys. They are copies, so that
@@ -21,13 +24,17 @@ final class KeyOperations {
   private static final int HAS_DELTAS = 4;
   private static final int HAS_NEW_GUARDS = 8;
   private static final int HAS_READ_BOUNDS = 16;
+  private static final int IS_DEBIT = 32;
   private static final int DELTA_BYTES = 3 * Long.BYTES;
 
   /** The written values and the deltas. A key's read bounds directly precede its offset. */
   private final ByteWriter payloads = new ByteWriter();
 
   private byte[] flags = new byte[0];
+
+  /** For a debit, the height of its reservation. */
   private long[] readVersions = new long[0];
+
   private int[] payloadOffsets = new int[0];
   private int[] payloadLengths = new int[0];
   private OrganizationSetArray newGuards = new OrganizationSetArray(0);
@@ -63,7 +70,31 @@ final class KeyOperations {
     payloadLengths[index] = payloads.size() - payloadOffsets[index];
   }
 
-  boolean conflictsWith(int index, long currentVersion) {
+  /** Turns the write of a debit key into that of {@code tableId}. */
+  void setDebit(int index, long tableId, long balanceHeight) {
+    flags[index] |= IS_DEBIT;
+    readVersions[index] = balanceHeight;
+    payloadOffsets[index] = payloads.size();
+    payloadLengths[index] = Long.BYTES;
+    payloads.writeLong(tableId);
+  }
+
+  boolean isDebit(int index) {
+    return (flags[index] & IS_DEBIT) != 0;
+  }
+
+  boolean conflictsWith(int index, ProbeBatch keys) {
+    long currentVersion = keys.getVersion(index);
+    if (isDebit(index)) {
+      long tableId = ByteArrays.readLong(payloads.getArray(), payloadOffsets[index]);
+      boolean followsOwnTable =
+          tableId != Reservation.NO_TABLE
+              && keys.isInteger(index)
+              && keys.getInteger(index) == tableId;
+      return !followsOwnTable
+          && currentVersion != Versions.ABSENT
+          && Versions.getHeight(currentVersion) > readVersions[index];
+    }
     return readVersions[index] != KeyEntry.NOT_READ && readVersions[index] != currentVersion;
   }
 

@@ -174,8 +174,7 @@ final class StatefulValidator {
       boolean isWithinBounds =
           bounds == null
               || (keys.isInteger(keyIndex) && bounds.contains(keys.getInteger(keyIndex)));
-      if (!isWithinBounds
-          || slice.getOperations().conflictsWith(keyIndex, keys.getVersion(keyIndex))) {
+      if (!isWithinBounds || slice.getOperations().conflictsWith(keyIndex, keys)) {
         return new Verdict(ValidityFlag.READ_CONFLICT, i);
       }
     }

@@ -12,6 +12,7 @@ import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.OrganizationSetArray;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleView;
@@ -98,7 +99,10 @@ final class StatelessValidator {
     }
     return bundle.getEntryCount() <= limits.getMaxBundleTransactions()
         && (bytes.size() <= limits.getMaxBundleBytes() || isSingleCancellation(bundle))
-        && (!bundle.hasSession() || configuration.getRulesVersion() > 1);
+        && (!bundle.hasSession() || configuration.getRulesVersion() > 1)
+        && (configuration.hasFeature(RulesFeature.SECRETS)
+            || bundle.getEndorsements().stream()
+                .allMatch(endorsement -> endorsement.reservation() == null));
   }
 
   private static boolean isSingleCancellation(BundleView bundle) {
@@ -175,6 +179,10 @@ final class StatelessValidator {
     }
     Candidate candidate = slice.addCandidate(id, proposal);
     slice.setResult(candidate, result, resultOffset, resultLength);
+    if (!result.secrets().payments().isEmpty()) {
+      new BundleReservations(configuration, bundle.getEndorsements())
+          .markDebits(entryIndex, result, candidate, slice);
+    }
     // These two need no state, but rank among the checks of stage 2.
     candidate.missingGuardIndex = failure == null ? Candidate.NO_MISSING_GUARD : failure.subject();
     candidate.resultFlagNumber = selectResultFlag(result).getNumber();

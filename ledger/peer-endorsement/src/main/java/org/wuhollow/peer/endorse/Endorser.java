@@ -18,6 +18,7 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.Reservation;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
@@ -36,8 +37,10 @@ public final class Endorser {
    * The decisions on one request.
    *
    * @param subsetDigest what to sign, or null if no proposal is endorsed
+   * @param reservation the encoded reservation that the digest covers, or empty
    */
-  public record Decisions(List<ProposalOutcome> outcomes, @Nullable Hash subsetDigest) {}
+  public record Decisions(
+      List<ProposalOutcome> outcomes, @Nullable Hash subsetDigest, ByteString reservation) {}
 
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
@@ -46,18 +49,21 @@ public final class Endorser {
   private final FunctionRunner runner;
   private final ReferenceChecker references;
   private final KeyClaims claims;
+  private final Reservations reservations;
 
   public Endorser(
       int organizationId,
       Authenticator authenticator,
       FunctionRunner runner,
       ReferenceChecker references,
-      KeyClaims claims) {
+      KeyClaims claims,
+      Reservations reservations) {
     this.organizationId = organizationId;
     this.authenticator = authenticator;
     this.runner = runner;
     this.references = references;
     this.claims = claims;
+    this.reservations = reservations;
   }
 
   public boolean hasExactReaders() {
@@ -89,6 +95,7 @@ public final class Endorser {
     private final CallBatch calls;
     private final List<Hash> ids;
     private final List<Hash> leafHashes;
+    private final Reservations.Batch debits;
     private final Authenticator.@Nullable VerifiedSession session;
 
     Execution(LedgerSnapshot snapshot, Requester requester, EndorseRequest request) {
@@ -99,6 +106,7 @@ public final class Endorser {
       calls = new CallBatch(runner, snapshot, proposals);
       ids = new ArrayList<>(proposals.size());
       leafHashes = new ArrayList<>(proposals.size());
+      debits = reservations.startBatch(snapshot.getHeight());
       List<Hash> delegatedIds = new ArrayList<>(proposals.size());
       for (SignedProposal signed : proposals) {
         ids.add(computeId(configuration.getNetworkId(), signed));
@@ -131,10 +139,15 @@ public final class Endorser {
         }
         responseBytes += outcomes.getLast().getSerializedSize();
       }
-      Hash sessionDigest = session == null ? null : session.digest();
-      return new Decisions(
-          outcomes,
-          leafHashes.isEmpty() ? null : Endorsement.computeSubsetDigest(sessionDigest, leafHashes));
+      if (leafHashes.isEmpty()) {
+        return new Decisions(outcomes, null, ByteString.EMPTY);
+      }
+      Hash digest =
+          Endorsement.computeSubsetDigest(session == null ? null : session.digest(), leafHashes);
+      Reservation reservation = debits.buildReservation();
+      return reservation == null
+          ? new Decisions(outcomes, digest, ByteString.EMPTY)
+          : new Decisions(outcomes, reservation.computeDigest(digest), reservation.encode());
     }
 
     private ProposalOutcome decideProposal(SignedProposal signed, CallBatch.Call call, Hash id) {
@@ -181,6 +194,15 @@ public final class Endorser {
             new KeyClaims.Attempt(
                 id, proposal, signed.getOperationNumber(), requester, snapshot.getHeight()),
             encoded.result());
+        List<Reservations.Outflow> outflows = run.listOutflows(encoded.result());
+        if (!outflows.isEmpty()) {
+          debits.reserveOutflows(
+              id,
+              leafHashes.size(),
+              proposal.expiryHeight(),
+              KeyClaims.identifyOperation(proposal, signed.getOperationNumber()),
+              outflows);
+        }
         leafHashes.add(leafHash);
       }
       return signed.getExpectedLeafHash().isEmpty()

@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
@@ -179,12 +180,18 @@ public final class KeyClaims {
     return keys.size();
   }
 
-  private static OperationId identifyOperation(Proposal proposal, int operationNumber) {
+  static OperationId identifyOperation(Proposal proposal, int operationNumber) {
     return new OperationId(
         proposal.organizationId(),
         proposal.reference().isEmpty()
             ? Objects.hash(
-                proposal.identity(), proposal.functionId(), proposal.arguments(), operationNumber)
+                proposal.identity(),
+                proposal.functionId(),
+                // Each attempt has other commitments.
+                proposal.arguments().stream()
+                    .map(argument -> argument.filter(bytes -> !SecretValue.isSecretArgument(bytes)))
+                    .toList(),
+                operationNumber)
             : proposal.reference().hashCode());
   }
 

@@ -72,6 +72,7 @@ final class ProposalRun {
   private final Hash id;
   private final Credential creator;
   private final EncryptionSource values;
+  private List<Reservations.Outflow> outflows = List.of();
 
   /** {@code isOwn} says that this peer belongs to the creator's organization. */
   ProposalRun(
@@ -107,6 +108,11 @@ final class ProposalRun {
     } catch (MissingKeyException e) {
       throw new RequestFailure(Failure.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Returns what an endorsement of {@code result}, the computed one, must reserve at this peer. */
+  List<Reservations.Outflow> listOutflows(TransactionResult result) {
+    return result.kind() == ResultKind.EXECUTION ? outflows : List.of();
   }
 
   private EncodedResult cancelReference() {
@@ -174,6 +180,9 @@ final class ProposalRun {
               TransactionResult result =
                   ResultConverter.convertResult(
                       simulation, contract, creator.identityVersion(), configuration);
+              outflows =
+                  cipher.selectArbitratedOutflows(
+                      evaluator.getOutflowsByAccountKey(), result.keys());
               return result.withSecrets(
                   cipher.buildSecrets(evaluator.listPayments(), result.keys()));
             }));

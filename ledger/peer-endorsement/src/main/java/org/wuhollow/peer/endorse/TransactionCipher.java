@@ -8,7 +8,9 @@ import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.spi.SecretCipher;
 import org.wuhollow.contract.spi.SecretEvaluator;
+import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.secret.ReaderKey;
@@ -152,6 +155,27 @@ final class TransactionCipher implements SecretCipher {
         values, converted, needsTag ? source.getRequestTag() : ByteString.EMPTY);
   }
 
+  /** Returns the outflows that this endorser must reserve, in key order. */
+  List<Reservations.Outflow> selectArbitratedOutflows(
+      Map<String, SecretEvaluator.Outflow> outflowsByAccountKey, List<KeyEntry> keys) {
+    if (outflowsByAccountKey.isEmpty()) {
+      return List.of();
+    }
+    GuardRules rules = snapshot.getConfiguration().getGuardRules(proposal.contractId());
+    List<Reservations.Outflow> selected = new ArrayList<>(1);
+    outflowsByAccountKey.forEach(
+        (accountKey, outflow) -> {
+          int keyIndex = findChangedKey(keys, GuardRule.toDebitKey(accountKey));
+          ByteString debitKey = keys.get(keyIndex).stateKey();
+          if (hasKeysOf(rules.findArbiter(debitKey))) {
+            selected.add(
+                new Reservations.Outflow(debitKey, keyIndex, outflow.balance(), outflow.units()));
+          }
+        });
+    selected.sort(Comparator.comparingInt(Reservations.Outflow::keyIndex));
+    return selected;
+  }
+
   /** Returns what the other endorsers of {@code result} need. */
   ByteString encodeForwardedValues(TransactionResult result) {
     return ForwardedValues.encode(
@@ -187,10 +211,7 @@ final class TransactionCipher implements SecretCipher {
     if (payment.creditedKey() != null) {
       legs.add(new Payment.Leg(findChangedKey(keys, payment.creditedKey()), false));
     }
-    if (legs.stream().anyMatch(leg -> leg.isDebit() && !keys.get(leg.keyIndex()).isRead())) {
-      throw new IllegalArgumentException(
-          "the debit of " + payment.debitedKey() + " does not read its debit key");
-    }
+
     return legs;
   }
 

@@ -224,7 +224,9 @@ final class RequestHandler {
           signature ->
               sendResponse(
                   request,
-                  response.setEndorse(endorsement.setRootSignature(signature)),
+                  response.setEndorse(
+                      endorsement.setRootSignature(
+                          signature.toBuilder().setReservation(decisions.reservation()))),
                   configuration));
     }
   }

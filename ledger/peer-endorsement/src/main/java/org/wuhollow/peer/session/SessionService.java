@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.wuhollow.peer.endorse.FunctionRunner;
 import org.wuhollow.peer.endorse.KeyClaims;
 import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.endorse.QueryEvaluator;
+import org.wuhollow.peer.endorse.Reservations;
 import org.wuhollow.peer.endorse.RootSigner;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.ledger.CommittedBlock;
@@ -80,6 +82,8 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private final ConflictSketch conflicts = new ConflictSketch(System::nanoTime);
   private final Authenticator authenticator;
   private final KeyClaims claims;
+  private final Reservations reservations =
+      new Reservations(new SecureRandom()::nextLong, System::nanoTime);
   private final LoadMeter loadMeter;
   private final RootSigner signer;
   private final StatusWatcher watcher;
@@ -120,7 +124,13 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
           FunctionRunner runner = new FunctionRunner(contracts, sources.secrets());
           return new RequestHandler(
               ledger,
-              new Endorser(organizationId, authenticator, runner, sources.references(), claims),
+              new Endorser(
+                  organizationId,
+                  authenticator,
+                  runner,
+                  sources.references(),
+                  claims,
+                  reservations),
               signer,
               new QueryEvaluator(authenticator, runner, sources.references()),
               watcher,
@@ -328,6 +338,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private void handleCommit(CommittedBlock block) {
     // Claims go first: a request that waits for this height must not meet them.
     claims.releaseClaims(block);
+    reservations.recordBlock(block.height(), block.transactions());
     conflicts.recordBlock(block);
     authenticator.recordBlock(block);
     signer.recordBlock(block, organizationId);

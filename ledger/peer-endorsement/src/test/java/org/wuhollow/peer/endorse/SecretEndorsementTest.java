@@ -106,8 +106,7 @@ class SecretEndorsementTest {
     assertAllMembersAgree(request, own);
     TransactionResult result = TransactionResult.decode(request.proposal(), own.bytes());
     assertThat(result.requiredOrganizations().toList()).containsExactly(1, 2, 3);
-    assertThat(describeKeys(result))
-        .containsExactly("cash-debit/3/1 read changed", "cash/3/2 changed");
+    assertThat(describeKeys(result)).containsExactly("cash-debit/3/1 changed", "cash/3/2 changed");
     assertThat(result.secrets().payments())
         .containsExactly(
             new Payment(0, 0, List.of(new Payment.Leg(0, true), new Payment.Leg(1, false))));

@@ -43,7 +43,8 @@ record TestEndorser(int organizationId, TestLedger ledger, KeyClaims claims) {
                 new Budget(1 << 20)),
             new FunctionRunner(runtime, MemberSecrets.createEmpty(organizationId)),
             (_, _) -> null,
-            claims);
+            claims,
+            new Reservations(() -> 1, () -> 0));
     try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
       return endorser
           .executeProposals(

@@ -15,7 +15,9 @@ import org.wuhollow.core.secret.Opening;
 import org.wuhollow.core.secret.ReaderKey;
 import org.wuhollow.core.secret.SecretHeader;
 import org.wuhollow.core.secret.SecretValue;
+import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Payment;
+import org.wuhollow.core.transaction.Reservation;
 import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestTransaction;
@@ -140,10 +142,12 @@ public final class PaymentChain {
         secret == null
             ? List.of()
             : List.of(new ResultSecrets.Value(ResultSecrets.Value.NO_ARGUMENT, secret));
+    IntStream.rangeClosed(1, TestChain.ORGANIZATION_COUNT)
+        .forEach(peerId -> chain.setReservation(peerId, new Reservation(peerId, 0, List.of())));
     pendingTransactions.add(
         new TestTransaction(++saltNumber, chain.getHeight() + 2)
             .setMembersVersion(chain.getConfiguration().getMembersVersion())
-            .addWrite("owned-debit/" + payer, 0)
+            .addChange("owned-debit/" + payer, new Change.Write(ByteString.EMPTY, null))
             .addWrite("owned/" + payee, 0)
             .setSecrets(new ResultSecrets(values, List.of(payment), ByteString.EMPTY)));
     return pendingTransactions.getLast();

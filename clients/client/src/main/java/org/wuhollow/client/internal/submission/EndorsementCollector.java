@@ -17,6 +17,7 @@ import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.EndorseResponse;
@@ -204,6 +205,11 @@ final class EndorsementCollector {
             Math.max(
                 minHeight,
                 hasConflicted ? executionHeight : attempt.getReadHeight(executionHeight));
+        // Concurrent debits of one account conflict unless the same peer reserves them.
+        if (attempt.hasArbitratedKey(
+            configuration, organizationId, entry -> AccountKeys.isDebitKey(entry.stateKey()))) {
+          group.preferFirstPeer();
+        }
         needsClaims =
             needsClaims
                 || attempt.hasArbitratedKey(

@@ -1,0 +1,203 @@
+package org.wuhollow.peer.endorse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Reservation;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.ledger.CommittedTransaction;
+import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.ValidityFlag;
+
+class ReservationsTest {
+  private static final ByteString DEBIT_KEY = StateKeys.create(1, "cash-debit/1");
+  private static final int RUN_COUNT = 400;
+
+  private long nowNanos;
+  private final Reservations reservations = new Reservations(() -> 100, () -> nowNanos);
+
+  @Test
+  void reservedFundsAreBusyUntilTheirDebitFails() {
+    reserve(reservations, 1, 5, 100, 60);
+    reserve(reservations, 2, 5, 100, 40);
+    reserve(reservations, 2, 5, 100, 40);
+
+    assertThatThrownBy(() -> reserve(reservations, 3, 5, 100, 1))
+        .isInstanceOfSatisfying(
+            RequestFailure.class,
+            e -> assertThat(e.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY))
+        .hasMessage("other transactions have reserved the funds of cash/1");
+    reservations.recordBlock(
+        6,
+        List.of(
+            createVerdict(1, ValidityFlag.VALID), createVerdict(2, ValidityFlag.READ_CONFLICT)));
+    assertThatThrownBy(() -> reserve(reservations, 3, 5, 100, 41))
+        .isInstanceOf(RequestFailure.class);
+    assertThat(reserve(reservations, 3, 6, 40, 40).getTableId(0, 0)).isEqualTo(100);
+  }
+
+  @Test
+  void abandonedDebitIsDiscardedTogetherWithItsTableId() {
+    reserve(reservations, 1, 5, 100, 100);
+    nowNanos += TimeUnit.SECONDS.toNanos(1);
+
+    assertThat(reserve(reservations, 2, 5, 100, 100).getTableId(0, 0)).isEqualTo(101);
+  }
+
+  @Test
+  void noScheduleOverdrawsTheAccount() {
+    long validCount = 0;
+    for (int seed = 0; seed < RUN_COUNT; seed++) {
+      var run = new Run(seed, Rule.EXACT);
+      assertThat(run.findsOverdraft()).as("seed %d", seed).isFalse();
+      validCount += run.validCount;
+    }
+    assertThat(validCount).isGreaterThan(100L * RUN_COUNT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "EXACT", mode = EnumSource.Mode.EXCLUDE)
+  void weakenedValidatorOverdrawsTheAccount(Rule rule) {
+    assertThat(IntStream.range(0, RUN_COUNT).anyMatch(seed -> new Run(seed, rule).findsOverdraft()))
+        .isTrue();
+  }
+
+  private static Reservation reserve(
+      Reservations peer, int number, long height, long balance, long units) {
+    Reservations.Batch batch = peer.startBatch(height);
+    var outflow =
+        new Reservations.Outflow(
+            DEBIT_KEY, 0, BigInteger.valueOf(balance), BigInteger.valueOf(units));
+    batch.reserveOutflows(
+        new Hash(number, 0, 0, 0), 0, getExpiryHeight(number), number, List.of(outflow));
+    return batch.buildReservation();
+  }
+
+  /** A run has about one block for four numbers. */
+  private static long getExpiryHeight(int number) {
+    return number / 4 + 60L;
+  }
+
+  private static CommittedTransaction createVerdict(int number, ValidityFlag flag) {
+    return new CommittedTransaction(new Hash(number, 0, 0, 0), 0, flag, 0, null, null);
+  }
+
+  enum Rule {
+    EXACT,
+    IGNORES_TABLE,
+    IGNORES_GENERATION,
+    ACCEPTS_ONE_BLOCK_MORE
+  }
+
+  /** Two peers of a bank lag and restart, and clients repeat, delay and abandon their debits. */
+  private static final class Run {
+    private record Debit(int number, long units, Reservation reservation) {}
+
+    private final Random random;
+    private final Rule rule;
+    private final Reservations[] peers = new Reservations[2];
+    private final int[] recordedHeights = new int[2];
+    private final List<Long> balancesByHeight = new ArrayList<>(List.of(100L));
+    private final List<List<CommittedTransaction>> blocks = new ArrayList<>(List.of(List.of()));
+    private final List<Debit> endorsed = new ArrayList<>();
+    private final Set<Integer> decidedNumbers = new HashSet<>();
+    private long nowNanos;
+    private long lastTableId;
+    private long lastDebitHeight;
+    private int validCount;
+
+    Run(int seed, Rule rule) {
+      random = new Random(seed);
+      this.rule = rule;
+      Arrays.setAll(peers, _ -> new Reservations(random::nextLong, () -> nowNanos));
+    }
+
+    boolean findsOverdraft() {
+      for (int step = 0; step < 3_000 && balancesByHeight.getLast() >= 0; step++) {
+        nowNanos += random.nextLong(TimeUnit.MILLISECONDS.toNanos(100));
+        int peerIndex = random.nextInt(5) / 4;
+        switch (random.nextInt(4)) {
+          case 0 -> commitBlock();
+          case 1 -> advancePeer(peerIndex);
+          default -> endorseDebit(peerIndex, step);
+        }
+      }
+      return balancesByHeight.getLast() < 0;
+    }
+
+    private void endorseDebit(int peerIndex, int step) {
+      int number = random.nextInt(8) == 0 ? random.nextInt(Math.max(0, step - 8), step + 1) : step;
+      int lag = random.nextInt(random.nextInt(20) == 0 ? 300 : 3);
+      // A snapshot can be one block ahead of the peer's commit listeners.
+      int height = Math.clamp(recordedHeights[peerIndex] + 1L - lag, 0, blocks.size() - 1);
+      long units = random.nextInt(40);
+      try {
+        endorsed.add(
+            new Debit(
+                number,
+                units,
+                reserve(peers[peerIndex], number, height, balancesByHeight.get(height), units)));
+      } catch (RequestFailure e) {
+        assertThat(e.getFailure().getCode()).isIn(Failure.Code.KEY_BUSY, Failure.Code.BEHIND);
+      }
+    }
+
+    private void advancePeer(int index) {
+      if (random.nextInt(400) == 0) {
+        peers[index] = new Reservations(random::nextLong, () -> nowNanos);
+      }
+      while (recordedHeights[index] < blocks.size() - 1 && random.nextInt(10) > 0) {
+        recordedHeights[index]++;
+        peers[index].recordBlock(recordedHeights[index], blocks.get(recordedHeights[index]));
+      }
+    }
+
+    private void commitBlock() {
+      int height = blocks.size();
+      long balance = balancesByHeight.getLast() + (random.nextInt(6) == 0 ? 50 : 0);
+      List<CommittedTransaction> verdicts = new ArrayList<>();
+      for (int count = random.nextInt(4); count > 0 && !endorsed.isEmpty(); count--) {
+        Debit debit = endorsed.remove(random.nextInt(endorsed.size()));
+        if (height > getExpiryHeight(debit.number()) || random.nextInt(10) == 0) {
+          continue;
+        }
+        ValidityFlag flag = validateDebit(debit, height);
+        balance -= flag == ValidityFlag.VALID ? debit.units() : 0;
+        verdicts.add(createVerdict(debit.number(), flag));
+      }
+      balancesByHeight.add(balance);
+      blocks.add(verdicts);
+    }
+
+    private ValidityFlag validateDebit(Debit debit, int height) {
+      if (!decidedNumbers.add(debit.number())) {
+        return ValidityFlag.DUPLICATE;
+      }
+      Reservation reservation = debit.reservation();
+      long tableId =
+          rule == Rule.IGNORES_GENERATION ? reservation.tableId() : reservation.getTableId(0, 0);
+      long seenHeight = reservation.balanceHeight() + (rule == Rule.ACCEPTS_ONE_BLOCK_MORE ? 1 : 0);
+      if (tableId != lastTableId && seenHeight < lastDebitHeight && rule != Rule.IGNORES_TABLE) {
+        return ValidityFlag.READ_CONFLICT;
+      }
+      lastTableId = tableId;
+      lastDebitHeight = height;
+      validCount++;
+      return ValidityFlag.VALID;
+    }
+  }
+}
