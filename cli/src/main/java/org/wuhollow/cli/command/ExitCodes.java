@@ -1,5 +1,8 @@
 package org.wuhollow.cli.command;
 
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.ErrorCode;
+import com.google.common.base.Throwables;
 /** Exit codes of the commands. */
 public final class ExitCodes {
   public static final int SUCCESS = 0;
@@ -14,4 +17,17 @@ public final class ExitCodes {
   static final int UNSETTLED = 3;
 
   private ExitCodes() {}
+
+  /** Returns whether a cause of {@code failure} is a call that got no answer from the ledger. */
+  static boolean isTransient(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(cause -> cause instanceof LedgerException e && isTransient(e.getCode()));
+  }
+
+  private static boolean isTransient(ErrorCode code) {
+    return switch (code) {
+      case REJECTED, INVALID_REQUEST, UNAUTHORIZED, REFERENCE_REUSED -> false;
+      default -> true;
+    };
+  }
 }

@@ -65,6 +65,8 @@ final class ExportCommand implements Callable<Integer> {
       throw new UsageException("the directory of --output " + file + " does not exist");
     }
     Path temporaryFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+    // A signal ends the JVM without running the finally block.
+    temporaryFile.toFile().deleteOnExit();
     Summary summary;
     try {
       try (Writer writer = Files.newBufferedWriter(temporaryFile)) {

@@ -29,14 +29,15 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = "Issues receipts from a CSV file of scale tickets or opening receipts.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
-final class ImportCommand implements Callable<Integer> {
-  /** {@code remainingCount} rows are not known to be on the ledger. */
+final class ImportCommand implements Callable<Integer>, OutcomeCommand {
+  /** {@code remainingCount} rows are absent or in error; {@code unknownCount} rows may be on the ledger. */
   private record Summary(
       boolean dryRun,
       long rowCount,
       long importedCount,
       long presentCount,
       long remainingCount,
+      long unknownCount,
       long height,
       List<ControlTotal> totals,
       List<RowError> errors) {}
@@ -65,7 +66,9 @@ final class ImportCommand implements Callable<Integer> {
   private final List<RowError> errors = new ArrayList<>();
   private long importedCount;
   private long presentCount;
+  private long unknownCount;
   private boolean isUnresolved;
+  private boolean hasStartedRows;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -89,9 +92,12 @@ final class ImportCommand implements Callable<Integer> {
         totals = ControlTotal.computeTotals(plan.receipts());
         totalOptions.checkTotals(rowCount, totals);
       }
-      List<PlannedReceipt> absentRows = runPhase("Checked", plan.receipts(), ledger::compareRow);
+      hasStartedRows = true;
+      List<RowResult> comparisons = runPhase("Checked", plan.receipts(), ledger::compareRow);
+      unknownCount = (long) plan.receipts().size() - comparisons.size();
+      List<PlannedReceipt> absentRows = countResults(comparisons);
       if (errors.isEmpty() && !isDryRun) {
-        runPhase("Imported", absentRows, ledger::importRow);
+        countResults(runPhase("Imported", absentRows, ledger::importRow));
       }
       printSummary(rowCount, client.getHeight(), totals);
     }
@@ -101,18 +107,26 @@ final class ImportCommand implements Callable<Integer> {
     return errors.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }
 
-  /** Counts the results, and returns the rows that are absent from the ledger. */
-  private List<PlannedReceipt> runPhase(
+  /** Only an error in the request or the file is final. */
+  @Override
+  public int getErrorExitCode(Throwable failure, int defaultExitCode) {
+    return hasStartedRows || ExitCodes.isTransient(failure) ? ExitCodes.UNSETTLED : defaultExitCode;
+  }
+
+  private List<RowResult> runPhase(
       String verb, List<PlannedReceipt> rows, Function<PlannedReceipt, RowResult> step)
       throws InterruptedException {
-    List<PlannedReceipt> absentRows = new ArrayList<>();
-    List<RowResult> results =
-        RowRunner.runRows(
+    return         RowRunner.runRows(
             rows,
             step,
             count ->
                 output.printProgress(
                     String.format(Locale.ROOT, "%s %d of %d rows", verb, count, rows.size())));
+  }
+
+  /** Returns the rows that are absent from the ledger. */
+  private List<PlannedReceipt> countResults(List<RowResult> results) {
+    List<PlannedReceipt> absentRows = new ArrayList<>();
     for (RowResult result : results) {
       switch (result) {
         case RowResult.Absent absent -> absentRows.add(absent.receipt());
@@ -121,6 +135,7 @@ final class ImportCommand implements Callable<Integer> {
         case RowResult.Failed failed -> errors.add(failed.error());
         case RowResult.Unresolved unresolved -> {
           errors.add(unresolved.error());
+          unknownCount++;
           isUnresolved = true;
         }
       }
@@ -141,16 +156,17 @@ final class ImportCommand implements Callable<Integer> {
           (errors.size() > firstErrors.size() ? "Further errors are not shown. " : "")
               + "Correct the cause and run the command again; it omits the rows already imported.");
     }
-    long remainingCount = rowCount - importedCount - presentCount;
+    long remainingCount = rowCount - importedCount - presentCount - unknownCount;
     String text =
         String.format(
             Locale.ROOT,
-            "%s%d rows: %d imported, %d already on the ledger, %d remaining",
+            "%s%d rows: %d imported, %d already on the ledger, %d remaining%s",
             isDryRun ? "Dry run of " : "",
             rowCount,
             importedCount,
             presentCount,
-            remainingCount);
+            remainingCount,
+            unknownCount == 0 ? "" : ", " + unknownCount + " unknown");
     output.printResult(
         new Summary(
             isDryRun,
@@ -158,6 +174,7 @@ final class ImportCommand implements Callable<Integer> {
             importedCount,
             presentCount,
             remainingCount,
+            unknownCount,
             height,
             totals,
             firstErrors),

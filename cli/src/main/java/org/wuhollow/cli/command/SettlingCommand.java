@@ -9,15 +9,15 @@ import org.wuhollow.client.Outcome;
 import picocli.CommandLine.Mixin;
 
 /** A command whose exit codes 0 and 1 state the final outcome of a reference. */
-abstract class SettlingCommand implements Callable<Integer> {
+abstract class SettlingCommand implements Callable<Integer>, OutcomeCommand {
   @Mixin ClientOptions clientOptions = new ClientOptions();
   @Mixin SignerOptions signer = new SignerOptions();
   @Mixin Output output = new Output();
 
   private int errorExitCode = ExitCodes.INVALID_REQUEST;
 
-  /** Returns the exit code for an exception, which never states an outcome. */
-  final int getErrorExitCode() {
+  @Override
+  public final int getErrorExitCode(Throwable failure, int defaultExitCode) {
     return errorExitCode;
   }
 

@@ -88,8 +88,8 @@ public final class WuhollowCommand {
         .setExecutionExceptionHandler(
             (exception, command, _) -> {
               int exitCode = reportFailure(exception, error);
-              return command.getCommand() instanceof SettlingCommand settling
-                  ? settling.getErrorExitCode()
+              return command.getCommand() instanceof OutcomeCommand outcomeCommand
+                  ? outcomeCommand.getErrorExitCode(exception, exitCode)
                   : exitCode;
             })
         .execute(arguments);

@@ -13,6 +13,6 @@ public sealed interface RowResult {
   /** It contradicts the ledger, or was not applied. */
   record Failed(RowError error) implements RowResult {}
 
-  /** Its transaction can still commit. */
+  /** Its look-up got no answer, or its transaction can still commit. */
   record Unresolved(RowError error) implements RowResult {}
 }

@@ -69,8 +69,9 @@ public final class RowRunner {
     try {
       return step.apply(row);
     } catch (LedgerException e) {
-      return new RowResult.Failed(
-          new RowError(row.rowNumber(), "", String.valueOf(e.getMessage())));
+      // No failure of a look-up shows whether the row is on the ledger.
+      return new RowResult.Unresolved(
+          new RowError(row.rowNumber(), "", "the look-up failed: " + e.getMessage()));
     }
   }
 

@@ -59,7 +59,7 @@ class CommandOutcomeTest {
   void exitsWithOneForARejectionButNotForAFailedJvm() throws Exception {
     String deposit = "invoke deposit_cash owner=trader1 account=absent amount=1";
     runShell(deposit).assertFailure("rejected");
-    for (String command : List.of(deposit, "wuhollow cancel --reference unused")) {
+    for (String command : List.of(deposit, "wuhollow cancel --reference unused", "wuhollow import")) {
       runShell("WUHOLLOW_JAVA_OPTIONS=-XX:+NoSuchOption " + command)
           .assertUnsettled("NoSuchOption");
     }
@@ -94,6 +94,16 @@ class CommandOutcomeTest {
     invokeGrain(deposit, "early").assertFailure("rejected");
     assertThat(cluster.runCommand("status --as bank1 --reference early").assertSuccess().output())
         .startsWith("REJECTED");
+  }
+
+  /** The JVM prints its flags, and exits before the command starts. */
+  @Test
+  void onlyShortCommandsRunWithoutTheOptimizingCompiler() throws IOException, InterruptedException {
+    String prefix = "WUHOLLOW_JAVA_OPTIONS='-XX:+PrintCommandLineFlags -version' wuhollow ";
+    assertThat(runShell(prefix + "status >&2").error()).contains("TieredStopAtLevel=1");
+    for (String command : List.of("events", "export", "import", "backup", "restore")) {
+      assertThat(runShell(prefix + command + " >&2").error()).contains("UseSerialGC").doesNotContain("TieredStopAtLevel");
+    }
   }
 
   private CommandResult invokeGrain(String call, String reference) {

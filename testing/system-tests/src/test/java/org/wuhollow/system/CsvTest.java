@@ -29,7 +29,7 @@ final class CsvTest {
   static void startCluster() {
     cluster = new TestCluster(directory.resolve("cluster"));
     cluster.startCluster("--orgs", "3", "--ordering", "raft").assertSuccess();
-    for (String site : List.of("ames", "boone", "colo")) {
+    for (String site : List.of("ames", "boone", "colo", "dows")) {
       cluster
           .invokeGrain("warehouse1", "register_site location=IA license=1", "site=" + site)
           .assertSuccess();
@@ -131,22 +131,50 @@ final class CsvTest {
         .endsWith(",1200.500,0.000,1200.500,0.000");
   }
 
+  @Test
+  void repeatedImportWithoutAPeerIsNotSettled() throws Exception {
+    Path file = writeTickets("P1,40001,dows,trader1,corn,2,80000,26480,18.5,");
+    runImport("tickets", file).assertSuccess();
+    cluster.signalNode("warehouse1-peer1", "STOP");
+    try {
+      CommandResult result = cluster.runCommand("import --as warehouse1 --timeout-s 1 tickets", file.toString());
+      assertThat(result.exitCode()).as("%s", result).isEqualTo(3);
+    } finally {
+      cluster.signalNode("warehouse1-peer1", "CONT");
+    }
+    waitUntilCaughtUp();
+  }
+
+  @Test
+  void terminatedExportLeavesNoFile(@TempDir Path outputDirectory) throws Exception {
+    Path log = directory.resolve("export.log");
+    cluster.signalNode("warehouse1-peer1", "STOP");
+    Process process = startCommand(log, "export", "holdings", "--output=" + outputDirectory.resolve("holdings.csv"));
+    try {
+      Path partialFile = outputDirectory.resolve("holdings.csv." + process.pid() + ".partial");
+      while (Files.notExists(partialFile)) {
+        assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
+        Thread.sleep(20);
+      }
+    } finally {
+      process.destroy();
+      process.waitFor();
+      cluster.signalNode("warehouse1-peer1", "CONT");
+    }
+    assertThat(outputDirectory).isEmptyDirectory();
+    waitUntilCaughtUp();
+  }
+
+  private static Process startCommand(Path log, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(JavaProcesses.createCommand("-Xmx512m", "org.wuhollow.cli.Main"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--as=warehouse1", "--dir=" + cluster.getDirectory().path()));
+    return new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+  }
+
   private static void killImportAfterFirstCommit(Path file) throws Exception {
     Path log = directory.resolve("import.log");
-    Process process =
-        new ProcessBuilder(
-                JavaProcesses.createCommand(
-                    "-Xmx512m",
-                    "org.wuhollow.cli.Main",
-                    "import",
-                    "tickets",
-                    file.toString(),
-                    "--as=warehouse1",
-                    "--timeout-s=120",
-                    "--dir=" + cluster.getDirectory().path()))
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
+    Process process = startCommand(log, "import", "tickets", file.toString(), "--timeout-s=120");
     try {
       long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
       while (queryStock("ames").signum() == 0) {
