@@ -74,11 +74,25 @@ export async function reviewForm(page: Page, values: Record<string, string> = {}
   return page.locator("dialog .messages").innerText();
 }
 
+export function findSubmissions(page: Page) {
+  return page.getByRole("region", { name: "Earlier submissions" });
+}
+
+/** Waits for a confirmation, and dismisses its submission if that was late enough to stay listed. */
+export async function dismissConfirmedSubmission(page: Page) {
+  const hasText = (await page.locator(".confirmation a").textContent()) ?? "";
+  const button = findSubmissions(page).getByRole("row").filter({ hasText }).getByRole("button");
+  if (await button.isVisible()) {
+    await button.click();
+  }
+}
+
 export async function confirmForm(page: Page) {
   assert.deepEqual(await page.locator("dialog .alert").allTextContents(), []);
   await clickButton(page, "Submit");
   await page.locator("body:not(:has(dialog)) .confirmation, dialog .alert").waitFor();
   assert.deepEqual(await page.locator("dialog .alert").allTextContents(), []);
+  await dismissConfirmedSubmission(page);
   await page.locator("h1").waitFor();
 }
 

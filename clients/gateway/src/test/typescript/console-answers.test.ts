@@ -7,10 +7,12 @@ import {
   clickButton,
   closeAllPages,
   confirmForm,
+  dismissConfirmedSubmission,
   downloadFile,
   fillFields,
   findMemberRow,
   findRow,
+  findSubmissions,
   openPage,
   reviewForm,
   saveScreenshot,
@@ -84,10 +86,6 @@ async function fetchBalance(account: string) {
   const params = { query: { bank: "bank1", owner: "trader1", account } };
   const path = "/v1/contracts/grain/queries/get_account";
   return (await expectSuccess(createGatewayClient("bank1").GET(path, { params }))).result.balance;
-}
-
-function findSubmissions(page: Page) {
-  return page.getByRole("region", { name: "Earlier submissions" });
 }
 
 async function runWhilePaused<Result>(namePattern: RegExp, action: () => Promise<Result>) {
@@ -164,7 +162,7 @@ test("a tab that listed an unsettled deposit shows its outcome, and does not app
     await sleep(2_100);
     return tab;
   });
-  await first.locator(".confirmation").waitFor();
+  await dismissConfirmedSubmission(first);
   await second.reload();
   await openPage(second, "Operations");
   assert.equal(await findSubmissions(second).getByText("Committed in block").count(), 1);
@@ -176,6 +174,28 @@ test("a tab that listed an unsettled deposit shows its outcome, and does not app
   assert.doesNotMatch(await reviewDeposit(first, "tabs", "5000"), /submitted this before/);
   await confirmForm(first);
   assert.equal(await fetchBalance("tabs"), "10000.00");
+});
+
+test("a late confirmation protects every later tab until its outcome is dismissed", async () => {
+  const first = await openTellerConsole("late");
+  await reviewDeposit(first, "late", "60");
+  await first.route(
+    DEPOSIT_URL,
+    async (route) => {
+      await route.fetch();
+      await route.abort();
+    },
+    { times: 1 },
+  );
+  await clickButton(first, "Submit");
+  await first.locator(".confirmation").waitFor();
+  const second = await openConsole("bank1", "Operations", first);
+  assert.match(await reviewDeposit(second, "late", "60"), /submitted this before.*Committed/s);
+  await saveScreenshot(first, "late-confirmation");
+  await clickButton(first, "Dismiss");
+  assert.doesNotMatch(await reviewDeposit(first, "late", "60"), /submitted this before/);
+  await confirmForm(second);
+  assert.equal(await fetchBalance("late"), "60.00");
 });
 
 test("a tab that reviewed a deposit before another committed it is told the outcome", async () => {
@@ -251,6 +271,64 @@ test("the review and the transaction of an outturn show its weight, unit, grade 
   await page.locator(".confirmation a").click();
   await waitForText(page, "Arguments");
   assert.match(await page.getByRole("main").innerText(), expected);
+});
+
+test("the row and the refusal of a delivery name the accepted grade", async () => {
+  await requestShipment(9020);
+  const shipment = "B9020";
+  await commitCalls("shipper1", "accept_shipment", { shipment });
+  const outturn = { shipper: "shipper1", shipment, quantity: "20000", grade: "4" };
+  await commitCalls("trader1", "accept_outturn", outturn);
+  const page = await openConsole("warehouse1", "Shipments");
+  assert.match(await findRow(page, shipment).innerText(), /Grade 2.*20,000 kg, grade 4/s);
+  await saveScreenshot(page, "accepted-grade");
+  await clickButton(page, "Deliver", shipment);
+  assert.match(
+    await reviewForm(page, { ticket: "T9021", serial: "9021", gross: "20,000" }),
+    /has accepted 20000\.000 kg of grade 4/,
+  );
+  await submitForm(page, { grade: "4" });
+});
+
+test("the review and the row of a presentation show its discrepancies", async () => {
+  await issueReceipts([9022], { commodity: "wheat" });
+  await commitCalls("bank1", "open_account", { owner: "shipper1", account: "main" });
+  const credit = { credit: "C9022", beneficiary: "trader1" };
+  await commitCalls("shipper1", "request_credit", {
+    ...credit,
+    bank: "bank1",
+    amount: "1",
+    commodity: "corn",
+    quantity: "56000",
+    account: "main",
+    expires: "2099-01-01T00:00:00Z",
+  });
+  await commitCalls("bank1", "open_credit", { ...credit, applicant: "shipper1" });
+  const page = await openConsole("trader1", "Letters of credit");
+  await clickButton(page, "Present", "C9022");
+  assert.match(
+    await reviewForm(page, { account: "main", warehouse: "warehouse1", serial: "9022" }),
+    /The bank cannot honor this presentation: commodity is wheat, not corn/,
+  );
+  await saveScreenshot(page, "discrepancy");
+  await confirmForm(page);
+  await waitForText(page, "commodity is wheat, not corn", "C9022");
+});
+
+test("a seller sees its open offers, and their buyers", async () => {
+  await issueReceipts([9023, 9024]);
+  const offer = { warehouse: "warehouse1", bank: "bank1", account: "main", price: "100" };
+  await commitCalls(
+    "trader1",
+    "offer_trade",
+    { ...offer, serial: "9023", buyer: "shipper1" },
+    { ...offer, serial: "9024", buyer: "warehouse1" },
+  );
+  const page = await openConsole("trader1", "Offers");
+  const text = await page.getByRole("main").innerText();
+  assert.match(text, /warehouse1\/9023.*trader1\s+shipper1/s);
+  assert.match(text, /warehouse1\/9024.*trader1\s+warehouse1/s);
+  await saveScreenshot(page, "own-offers");
 });
 
 test("a shipper reviews the tolerance", async () => {
@@ -782,7 +860,6 @@ test("nodes that are warming up are neither ready nor halted", async () => {
 
 for (const [label, name] of [
   ["Collateral", "bank"],
-  ["Offers", "buyer"],
   ["Stock", "warehouse"],
 ] as const) {
   test(`the cleared filter ${name} shows the member that the report applies`, async () => {
@@ -828,9 +905,34 @@ test("a form keeps and offers a member that has lost its role", async () => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("a draft states no status, and keeps its approval across other files and a reload", async () => {
+  const page = await signIn("trader1", gateways.trader1.governanceToken);
+  await openPage(page, "Governance");
+  const { proposal, approvals } = await approveChange("suspend");
+  await openProposal(page, { proposal, approvals: [] });
+  assert.match(await page.getByText("counts in no policy").innerText(), /would suspend shipper1/);
+  await clickButton(page, "Approve as trader1");
+  const approvers = page.locator("dt:text-is('Approved by') + dd");
+  await approvers.getByText("trader1").waitFor();
+  await openProposal(page, { proposal, approvals: approvals.slice(0, 1) });
+  assert.match(await approvers.filter({ hasText: "bank1" }).innerText(), /trader1/);
+  await findMemberRow(page, "bank1").getByRole("button", { name: "Suspend" }).click();
+  await waitForText(page, "would suspend bank1");
+  await page.reload();
+  await clickButton(page, "Open", "change.proposal");
+  assert.deepEqual((await approvers.innerText()).split(", ").sort(), ["bank1", "trader1"]);
+  await saveScreenshot(page, "saved-proposals");
+  await clickButton(page, "Discard", "suspend-bank1.proposal");
+  await findRow(page, "suspend-bank1.proposal").waitFor({ state: "detached" });
+});
+
+/** The suspension that the next test applies, and the one after it undoes. */
+let suspension: Required<Schemas["ProposalFiles"]>;
+
 test("governance follows a suspension that another member submits", async () => {
   const page = await openConsole("trader1", "Governance");
   const body = await approveChange("suspend");
+  suspension = body;
   await openProposal(page, body);
   await page.locator(".badge", { hasText: "approved" }).waitFor();
   await expectSuccess(createGatewayClient("bank1").POST("/v1/governance/submit", { body }));
@@ -848,9 +950,14 @@ test("the reinstatement after that is explained, and its unanswered submission i
   const text = await page.getByRole("main").innerText();
   await saveScreenshot(page, "proposal-unsettled");
   await expectSuccess(createGatewayClient("bank1").POST("/v1/governance/submit", { body }));
-  assert.match(text, /shipper1 is reinstated.*not known yet/s);
+  assert.match(text, /would reinstate shipper1.*not known yet/s);
   await page.locator(".badge", { hasText: "applied" }).waitFor();
   assert.equal(await page.getByText("not known yet").count(), 0);
+  await openProposal(page, suspension);
+  assert.match(
+    await page.getByText("counts in no policy").innerText(),
+    /^Configuration 1 applied this proposal, to suspend shipper1.*later updates/,
+  );
 });
 
 test("the network is halted once too few members can endorse", async () => {

@@ -5,9 +5,11 @@ import {
   applyFilters,
   clickButton,
   confirmForm,
+  dismissConfirmedSubmission,
   downloadFile,
   findMemberRow,
   findRow,
+  findSubmissions,
   openPage,
   reviewForm,
   runAction,
@@ -122,13 +124,13 @@ test("a sale settles across banks after a lack of funds, and leaves the seller's
   assert.match(await reviewForm(buyer), /trader2 pays 4,064\.98 USD from account main at bank1/);
   await saveScreenshot(buyer, "purchase");
   await confirmForm(buyer);
-  await waitForText(buyer, "There are no open offers.");
+  await waitForText(buyer, "No open offers match.");
   await findRow(trader, "warehouse1/1").waitFor({ state: "detached" });
   await openPage(trader, "Accounts");
   await waitForText(trader, "4,064.98 USD", "bank2");
 });
 
-const submissions = banker.getByRole("region", { name: "Earlier submissions" });
+const submissions = findSubmissions(banker);
 
 async function reviewDeposit(amount: string) {
   await clickButton(banker, "Deposit cash");
@@ -180,7 +182,7 @@ test("a lost answer is settled under the same key, and a lost request can be can
   await clickButton(banker, "Submit");
   await banker.getByRole("dialog").getByText("not known yet").waitFor();
   await banker.unrouteAll({ behavior: "wait" });
-  await banker.locator(".confirmation").waitFor();
+  await dismissConfirmedSubmission(banker);
 
   await reviewDeposit("7");
   await banker.route("**/transactions/deposit_cash", (route) => route.abort());
@@ -562,7 +564,7 @@ test("a member names its successor, and the others suspend, reinstate and expel 
   const failedClerk = await signIn("shipper2");
   assert.match(
     await applyChange(failedClerk, "Name as successor", "bank2", [...others, successor, failed]),
-    /Once shipper2 is suspended, bank2 and a majority can replace its keys/,
+    /would let bank2 and a majority replace the keys of shipper2/,
   );
   await Promise.all([failed.close(), failedClerk.close()]);
   signalNodes(/^shipper2-peer/, "SIGKILL");

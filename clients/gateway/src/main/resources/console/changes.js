@@ -10,7 +10,7 @@ import {
 } from "./format.js";
 import { isInForce } from "./titles.js";
 import { subtractWeights } from "./weights.js";
-import { createTable } from "./widgets.js";
+import { createNotice, createTable } from "./widgets.js";
 
 const SITE_UNIT = "in the site's unit";
 
@@ -35,6 +35,18 @@ export function describeChanges({ changes, result }, isPreview) {
       ...describeAcceptedOutturn(change),
     ]),
   );
+}
+
+/** @param {Schemas["Change"][]} changes */
+export function listDiscrepancyNotices(changes) {
+  return changes.flatMap(({ value }) => {
+    const discrepancies = /** @type {string[]} */ (value?.discrepancies ?? []);
+    return value?.kind === "credit" && value.status === "presented" && discrepancies.length > 0
+      ? createNotice(
+          `The bank cannot honor this presentation: ${discrepancies.join("; ")}. The title stays locked until the bank refuses it or the credit expires.`,
+        )
+      : [];
+  });
 }
 
 /**
@@ -173,8 +185,9 @@ function describeFields(value, fieldName = "") {
     return value.map((item) => `(${describeFields(item)})`).join(", ") || "none";
   }
   if (typeof value === "object" && value !== null) {
+    // An empty list of discrepancies does not mean that the bank will find none.
     return Object.entries(value)
-      .filter(([name]) => name !== "kind")
+      .filter(([name, field]) => name !== "kind" && (name !== "discrepancies" || field.length > 0))
       .map(([name, field]) => `${formatLabel(name)}: ${describeFields(field, name)}`)
       .join(" · ");
   }

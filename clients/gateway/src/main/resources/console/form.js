@@ -1,5 +1,5 @@
 import { ApiError, postJson } from "./api.js";
-import { describeChanges } from "./changes.js";
+import { describeChanges, listDiscrepancyNotices } from "./changes.js";
 import { createConfirmationButton } from "./confirmation.js";
 import { createButton, createElement, joinText } from "./dom.js";
 import { createField, readFields } from "./fields.js";
@@ -7,6 +7,7 @@ import { adaptGrainForm } from "./grain-forms.js";
 import { isGrainPath, normalizeGrainValues } from "./grain-values.js";
 import { listShortfallNotices } from "./shortfalls.js";
 import { describeOutcome, describeRequest } from "./submission-list.js";
+import { MAX_PROMPT_ACKNOWLEDGEMENT_MS } from "./submissions.js";
 import { createActions, createAlert, createNotice } from "./widgets.js";
 
 /** @typedef {import("./submissions.js").Submission} Submission */
@@ -224,6 +225,7 @@ export class TransactionForm {
         createElement("h3", {}, "If you submit this now"),
         describeChanges(preview, true),
       ),
+      ...listDiscrepancyNotices(preview.changes),
       ...(ACQUISITION_PATH.test(this.#path) ? await listShortfallNotices(receipts) : []),
     ];
     const deltas = preview.changes.flatMap(({ key, amount }) => (amount ? [key, amount] : []));
@@ -259,6 +261,7 @@ export class TransactionForm {
   #followSubmission(key, isRepeat) {
     const { submissions } = this.#operations;
     const signal = this.#showState([], [], true);
+    const startMs = Date.now();
     const showProgress = () => {
       const submission = submissions.findByKey(key);
       if (!submission) {
@@ -275,8 +278,12 @@ export class TransactionForm {
             : createElement("p", { class: "empty" }, "Waiting for the commit…"),
         );
       } else if (this.#dialog.open && !document.hidden) {
-        // This acknowledges the outcome, so the user must be able to see it.
         this.#showOutcome(submission, isRepeat);
+        // After a wait or a failed attempt, the user may be in another window, and may enter it again.
+        const isPrompt = Date.now() - startMs <= MAX_PROMPT_ACKNOWLEDGEMENT_MS;
+        if (isPrompt && (isRepeat || !submission.cause)) {
+          submissions.acknowledgeOutcome(key);
+        }
       }
     };
     submissions.addEventListener("change", showProgress, { signal });
@@ -298,6 +305,5 @@ export class TransactionForm {
     } else {
       this.#showEditing(createAlert(description.join("")));
     }
-    this.#operations.submissions.acknowledgeOutcome(submission.key);
   }
 }

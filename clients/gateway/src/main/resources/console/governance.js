@@ -1,7 +1,10 @@
 import { ApiError, fetchJson, postJson } from "./api.js";
 import { createConfirmationButton } from "./confirmation.js";
+import { describeConsequences } from "./consequences.js";
 import { createButton, createElement, downloadFile } from "./dom.js";
+import { truncateText } from "./format.js";
 import { startPolling } from "./polling.js";
+import { SavedProposals } from "./saved-proposals.js";
 import {
   createActions,
   createAlert,
@@ -19,19 +22,7 @@ const APPROVAL_SUFFIX = ".approval";
 const MEMBERS_INTERVAL_MS = 3_000;
 /** After any other failure, a submitted proposal can still take effect. */
 const REFUSAL_CODES = ["invalid_request", "too_large"];
-
-/** What a line of the difference means. @type {[RegExp, string][]} */
-const CONSEQUENCES = [
-  [/^\+ suspended (\S+): (.*)/, "$1 is suspended: it counts in no policy, and $2."],
-  [
-    /^\+ organization (\S+) successor: (.*)/,
-    "Once $1 is suspended, $2 and a majority can replace its keys and control all its assets.",
-  ],
-  [
-    /^\+ organization (\S+) (admin_keys|recovery_key): .*/,
-    "Whoever holds the new keys of $1 controls its assets.",
-  ],
-];
+const OPEN_STATES = ["pending", "approved"];
 
 /** @param {PageContext} context */
 export async function renderGovernance({ session, signal }) {
@@ -63,6 +54,7 @@ export async function renderGovernance({ session, signal }) {
     await showMembers();
     await view.refreshState(shownNumber);
   });
+  await view.showSavedProposals();
   const input = createElement("input", { type: "file", multiple: true });
   input.addEventListener("change", () => {
     view.openFiles([...(input.files ?? [])]);
@@ -79,6 +71,7 @@ export async function renderGovernance({ session, signal }) {
       view.status,
       createElement("label", {}, createElement("span", {}, "Open a proposal or approvals"), input),
     ),
+    view.savedList,
     members,
   ];
 }
@@ -121,10 +114,12 @@ function createMemberTable(members, session, view) {
   );
 }
 
-/** Shows one proposal, which only this page holds. */
+/** Shows one proposal, and the list of the saved ones. */
 class ProposalView {
   content = createElement("div", { class: "messages" });
   status = createElement("div");
+  savedList = createCard("");
+  #savedProposals;
   #session;
   #handleSubmission;
   #fileName = "";
@@ -137,6 +132,7 @@ class ProposalView {
   /** @param {Schemas["Session"]} session @param {() => Promise<void>} handleSubmission */
   constructor(session, handleSubmission) {
     this.#session = session;
+    this.#savedProposals = new SavedProposals(session);
     this.#handleSubmission = handleSubmission;
   }
 
@@ -166,14 +162,76 @@ class ProposalView {
     this.status.replaceChildren(createElement("p", { class: "empty" }, "Waiting for the network…"));
     this.content.inert = true;
     try {
-      const proposal = await step();
+      const proposal = await this.#addSavedApprovals(await step());
+      const warnings = await this.#saveProposal(fileName, proposal);
       this.#fileName = fileName;
       this.#showProposal(proposal);
+      this.status.append(...warnings);
     } catch (error) {
       this.status.replaceChildren(createAlert(error));
     }
     this.content.inert = false;
     scrollTo(0, 0);
+  }
+
+  /** @param {Schemas["Proposal"]} proposal */
+  async #addSavedApprovals(proposal) {
+    // `showSavedProposals` reports a failure of the storage.
+    const missing = await this.#savedProposals.listMissingApprovals(proposal).catch(() => []);
+    const approvals = [...missing, ...proposal.approvals];
+    return missing.length === 0
+      ? proposal
+      : postStep("review", { proposal: proposal.proposal, approvals });
+  }
+
+  /**
+   * Keeps a proposal for as long as it can be applied. Returns a warning if that failed.
+   * @param {string} fileName @param {Schemas["Proposal"]} proposal
+   */
+  async #saveProposal(fileName, proposal) {
+    try {
+      await (OPEN_STATES.includes(proposal.state)
+        ? this.#savedProposals.saveProposal({ fileName, proposal })
+        : this.#savedProposals.deleteProposal(proposal));
+      await this.showSavedProposals();
+      return [];
+    } catch (error) {
+      return [
+        createNotice(
+          `The browser did not save this proposal. Download it and your approval before you leave it. (${error})`,
+        ),
+      ];
+    }
+  }
+
+  async showSavedProposals() {
+    /** @type {import("./widgets.js").Column<import("./saved-proposals.js").SavedProposal>[]} */
+    const columns = [
+      ["File", ({ fileName }) => fileName, "wrap"],
+      ["Hash", ({ proposal }) => createCode(truncateText(proposal.proposal_hash))],
+      ["For configuration", ({ proposal }) => proposal.configuration_number],
+      ["Saved approvals", ({ proposal }) => proposal.signed.join(", ") || "none", "wrap"],
+      [
+        "",
+        ({ fileName, proposal }) =>
+          createActions(
+            createButton("Open", () =>
+              this.#runStep(fileName, () =>
+                postStep("review", { proposal: proposal.proposal, approvals: proposal.approvals }),
+              ),
+            ),
+            createButton("Discard", () =>
+              this.#savedProposals.deleteProposal(proposal).then(() => this.showSavedProposals()),
+            ),
+          ),
+      ],
+    ];
+    const content = await this.#savedProposals
+      .listAll()
+      .then((rows) => rows.length > 0 && createTable(columns, rows))
+      .catch((error) => createNotice(`The browser's storage is unavailable. (${error})`));
+    this.savedList.hidden = !content;
+    this.savedList.replaceChildren(createElement("h2", {}, "Saved proposals"), content || "");
   }
 
   /** A new configuration applies the proposal, or makes it stale. @param {number} configurationNumber */
@@ -186,6 +244,7 @@ class ProposalView {
     if (files === this.#files && !this.content.inert) {
       if (proposal.state !== this.#state) {
         this.#showProposal(proposal);
+        this.#saveProposal(this.#fileName, proposal);
       }
       this.#checkedNumber = configurationNumber;
     }
@@ -225,7 +284,7 @@ class ProposalView {
     const { organization, may_approve, read_only } = this.#session;
     const name = this.#fileName;
     const ownApproval = approvals[signed.indexOf(organization)];
-    const needsOwnApproval = !ownApproval && ["pending", "approved"].includes(state);
+    const needsOwnApproval = !ownApproval && OPEN_STATES.includes(state);
     return createActions(
       needsOwnApproval &&
         !may_approve &&
@@ -258,7 +317,7 @@ class ProposalView {
 /** @param {Schemas["Proposal"]} proposal */
 function describeProposal(proposal) {
   return [
-    ...listConsequences(proposal.difference).map((text) => createNotice(text)),
+    ...describeConsequences(proposal).map((text) => createNotice(text)),
     createDetails([
       [
         "State",
@@ -275,37 +334,6 @@ function describeProposal(proposal) {
       ["Hash", createCode(proposal.proposal_hash)],
     ]),
   ];
-}
-
-/**
- * Returns the member's name in each entry that `lines` remove without giving it a new value.
- * @param {string[]} lines @param {RegExp} pattern matches a removed line up to its colon
- */
-function listRemovedNames(lines, pattern) {
-  return lines.flatMap((line) => {
-    const [entry = "", name] = pattern.exec(line) ?? [];
-    return name && !lines.some((other) => other.startsWith(`+${entry.slice(1)}`)) ? [name] : [];
-  });
-}
-
-/** @param {string[]} lines */
-function listConsequences(lines) {
-  const removedNames = listRemovedNames(lines, /^- organization (\S+):/);
-  const removals = removedNames.map(
-    (name) => `${name} is removed. The records that it guards can never change again.`,
-  );
-  const reinstatements = listRemovedNames(lines, /^- suspended (\S+):/)
-    .filter((name) => !removedNames.includes(name))
-    .map((name) => `${name} is reinstated: it may transact, and counts in policies again.`);
-  const revocations = listRemovedNames(lines, /^- organization (\S+) successor:/)
-    .filter((name) => !removedNames.includes(name))
-    .map((name) => `${name} no longer has a successor.`);
-  const others = lines.flatMap((line) =>
-    CONSEQUENCES.flatMap(([pattern, text]) =>
-      pattern.test(line) ? line.replace(pattern, text) : [],
-    ),
-  );
-  return [...new Set([...removals, ...reinstatements, ...revocations, ...others])];
 }
 
 /** @param {string} step @param {object} body @returns {Promise<Schemas["Proposal"]>} */

@@ -65,13 +65,17 @@ export async function createFilteredList(
   return createCard("", form, table);
 }
 
+/** @param {PageContext} context @param {string} path of a report or a query */
+export function listParameters({ operations }, path) {
+  return operations.openApi.paths[`${GRAIN_PATH}/${path}`]?.get?.parameters ?? [];
+}
+
 /** @param {PageContext} context @param {Source} source */
 export function createFilterForm(context, source) {
   const filters = getFilters(context, source.filters);
-  const parameters =
-    context.operations.openApi.paths[`${GRAIN_PATH}/${source.path}`]?.get?.parameters;
+  const parameters = listParameters(context, source.path);
   const fields = Object.keys(filters).map((name) => {
-    const parameter = parameters?.find((candidate) => candidate.name === name);
+    const parameter = parameters.find((candidate) => candidate.name === name);
     const field = {
       name,
       schema: parameter?.schema ?? {},

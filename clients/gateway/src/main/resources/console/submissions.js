@@ -7,7 +7,7 @@ const ATTEMPT_HEADERS = { "Timeout-Seconds": "10" };
 /** An older submission is only looked up, since the user may have done its work in another way. */
 const MAX_REPEAT_AGE_MS = 10 * 60_000;
 /** A submission that is acknowledged later than this is delayed: other tabs keep listing it. */
-const MAX_PROMPT_ACKNOWLEDGEMENT_MS = 2_000;
+export const MAX_PROMPT_ACKNOWLEDGEMENT_MS = 2_000;
 /** Applies to the delayed submissions and to the others separately. */
 const MAX_ACKNOWLEDGED_COUNT = 50;
 const TAB_START_KEY = "wuhollow-tab-start-ms";

@@ -1,6 +1,6 @@
 import { createElement } from "./dom.js";
 import { formatMoney, formatNumber, formatTime, formatWeight, hasPassed } from "./format.js";
-import { createFilteredList, selectMember } from "./lists.js";
+import { createFilteredList, listParameters, selectMember } from "./lists.js";
 import {
   createActions,
   createBadge,
@@ -24,6 +24,12 @@ export const GOODS_COLUMNS = [
   ["Quantity", (title) => formatWeight(title.quantity, title.unit), "number"],
   ["Bushels", (title) => formatNumber(title.bushels), "number"],
   ["Holder", (title) => title.holder],
+];
+
+/** @type {TitleColumn} */
+const COMMODITY_COLUMN = [
+  "Commodity",
+  ({ commodity, grade }) => createStack(commodity, grade && `Grade ${grade}`),
 ];
 
 /** @param {{status?: string}} title */
@@ -167,9 +173,18 @@ export function createActionColumn(context) {
 export async function renderOffers(context) {
   /** @type {import("./widgets.js").Column<Schemas["Receipt"]>[]} */
   const columns = [
-    ...GOODS_COLUMNS.filter(([label]) => label !== "Quantity"),
-    ["Price", ({ offer }) => offer && formatMoney(offer.price, offer.currency), "number"],
-    ["Bank", ({ offer }) => offer?.bank],
+    ["Receipt", createReceiptLink],
+    ["Site", (receipt) => createStack(receipt.site, describeShortfall(receipt)), "wrap"],
+    COMMODITY_COLUMN,
+    ["Bushels", ({ bushels }) => formatNumber(bushels), "number"],
+    ["Seller", ({ holder }) => holder],
+    ["Buyer", ({ offer }) => offer?.buyer],
+    [
+      "Price",
+      ({ offer }) =>
+        offer && createStack(formatMoney(offer.price, offer.currency), `at ${offer.bank}`),
+      "number",
+    ],
     [
       "Expires",
       ({ offer }) =>
@@ -177,21 +192,25 @@ export async function renderOffers(context) {
         (hasPassed(offer.expires, context.timeMs)
           ? createBadge("expired")
           : formatTime(offer.expires)),
+      "wrap",
     ],
-    ["Shortfall", describeShortfall],
     createActionColumn(context),
   ];
+  const { organization } = context.session;
+  const path = "reports/offers";
+  // Version 3 of grain, which runs until an upgrade is activated, selects offers only by buyer.
+  const hasPartyFilter = listParameters(context, path).some(({ name }) => name === "party");
   return [
     createHeader("Offers", "When you buy, the receipt and the cash move together."),
     await createFilteredList(
       context,
-      {
-        path: "reports/offers",
-        filters: { buyer: context.session.organization },
-        serverDefaults: { buyer: context.session.organization },
-      },
+      hasPartyFilter
+        ? { path, filters: { party: organization, seller: undefined, buyer: undefined } }
+        : { path, filters: { buyer: organization }, serverDefaults: { buyer: organization } },
       columns,
-      "There are no open offers.",
+      hasPartyFilter
+        ? "No open offers match."
+        : "There are no open offers to this buyer. Holdings shows a seller's offers.",
     ),
   ];
 }
@@ -235,13 +254,14 @@ export async function renderShipments(context) {
       "wrap",
     ],
     ["Destination", (bill) => `${bill.destination}, ${bill.destination_site}`, "wrap"],
-    ["Commodity", (bill) => bill.commodity],
+    COMMODITY_COLUMN,
     [
       "Quantity",
       ({ quantity, unit, loss, tolerance, accepted_outturn: accepted }) =>
         createStack(
           formatWeight(quantity, unit),
-          accepted && `Accepted outturn ${formatWeight(accepted.quantity, accepted.unit)}`,
+          accepted &&
+            `Accepted ${formatWeight(accepted.quantity, accepted.unit)}, grade ${accepted.grade}`,
           tolerance && `Tolerance ${tolerance}%`,
           loss && `Loss ${formatWeight(loss, unit)}`,
         ),

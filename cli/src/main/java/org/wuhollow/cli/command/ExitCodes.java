@@ -1,8 +1,9 @@
 package org.wuhollow.cli.command;
 
-import org.wuhollow.client.LedgerException;
-import org.wuhollow.client.ErrorCode;
 import com.google.common.base.Throwables;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
+
 /** Exit codes of the commands. */
 public final class ExitCodes {
   public static final int SUCCESS = 0;

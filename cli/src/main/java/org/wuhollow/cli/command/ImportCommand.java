@@ -30,7 +30,10 @@ import picocli.CommandLine.Parameters;
     description = "Issues receipts from a CSV file of scale tickets or opening receipts.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ImportCommand implements Callable<Integer>, OutcomeCommand {
-  /** {@code remainingCount} rows are absent or in error; {@code unknownCount} rows may be on the ledger. */
+  /**
+   * {@code remainingCount} rows are absent or in error; {@code unknownCount} rows may be on the
+   * ledger.
+   */
   private record Summary(
       boolean dryRun,
       long rowCount,
@@ -116,12 +119,12 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
   private List<RowResult> runPhase(
       String verb, List<PlannedReceipt> rows, Function<PlannedReceipt, RowResult> step)
       throws InterruptedException {
-    return         RowRunner.runRows(
-            rows,
-            step,
-            count ->
-                output.printProgress(
-                    String.format(Locale.ROOT, "%s %d of %d rows", verb, count, rows.size())));
+    return RowRunner.runRows(
+        rows,
+        step,
+        count ->
+            output.printProgress(
+                String.format(Locale.ROOT, "%s %d of %d rows", verb, count, rows.size())));
   }
 
   /** Returns the rows that are absent from the ledger. */

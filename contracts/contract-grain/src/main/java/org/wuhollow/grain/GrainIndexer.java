@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
@@ -20,6 +21,7 @@ import org.wuhollow.grain.model.Shipment;
  * holding/WAREHOUSE/SITE/COMMODITY/HOLDER/BANK   a receipt; BANK is 0 unless one controls it
  * holding/~WAREHOUSE/SITE/COMMODITY/HOLDER/BANK   a bill of lading, by its origin
  * offer/BUYER/                                   a receipt with an offer
+ * offer-party/MEMBER/                            the same, under its buyer and under its seller
  * collateral/BANK/HOLDER/                        a receipt or bill of lading that a bank controls
  * balance/WAREHOUSE/SITE/COMMODITY/MOVEMENT      a total
  * balance/WAREHOUSE/SITE/COMMODITY/UNKNOWN       the number of changes by an unknown amount
@@ -63,7 +65,7 @@ final class GrainIndexer implements Indexer {
 
   @Override
   public int getVersion() {
-    return 4;
+    return 5;
   }
 
   @Override
@@ -82,6 +84,10 @@ final class GrainIndexer implements Indexer {
           HOLDING_PREFIX + parseIssuerId(key), receipt.goods(), receipt.holding(), terms);
       if (receipt.offer() != null && receipt.holding().status().isInForce()) {
         terms.accept(buildOfferTerm(receipt.offer().buyerId()));
+        IntStream.of(receipt.offer().buyerId(), receipt.holding().holderId())
+            .distinct()
+            .mapToObj(GrainIndexer::buildOfferPartyTerm)
+            .forEach(terms);
       }
     } else {
       Shipment shipment = Shipment.decode(value);
@@ -165,6 +171,10 @@ final class GrainIndexer implements Indexer {
 
   static String buildOfferTerm(int buyerId) {
     return "offer/" + buyerId + "/";
+  }
+
+  static String buildOfferPartyTerm(int partyId) {
+    return "offer-party/" + partyId + "/";
   }
 
   static String buildCollateralPrefix(int bankId) {

@@ -34,7 +34,7 @@ final class GrainReports {
       List.of(
           defineReport("holdings", HoldingReports::listHoldings, HOLDING_PARAMETERS),
           defineReport("holding_totals", HoldingReports::listTotals, HOLDING_PARAMETERS),
-          defineReport("offers", HoldingReports::listOffers, "buyer"),
+          defineReport("offers", HoldingReports::listOffers, "buyer", "seller", "party"),
           defineReport("collateral", HoldingReports::listCollateral, "bank", "holder"),
           defineReport("receipt", GrainReports::getReceipt, "warehouse", "serial"),
           defineReport("receipt_history", GrainReports::listHistory, "warehouse", "serial"),

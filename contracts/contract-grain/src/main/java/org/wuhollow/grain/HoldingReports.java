@@ -5,11 +5,13 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
+import org.wuhollow.grain.model.Offer;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.WeightUnit;
@@ -91,16 +93,32 @@ final class HoldingReports {
   }
 
   static void listOffers(Request request, ReportSource source, JsonObject json) {
+    Optional<Integer> buyerId = findOrganizationId(request.arguments(), "buyer");
+    Optional<Integer> sellerId = findOrganizationId(request.arguments(), "seller");
+    Optional<Integer> partyId = findOrganizationId(request.arguments(), "party");
     String term =
-        GrainIndexer.buildOfferTerm(GrainReports.getOrganizationIdOrCaller(request, "buyer"));
-    writeTitles(
-        request,
-        source,
-        new TermQuery(term, _ -> true),
-        entry ->
-            !request.hasPassed(
-                Objects.requireNonNull(Receipt.decode(entry.value()).offer()).expiryMs()),
-        json);
+        sellerId
+            .or(() -> partyId)
+            .map(GrainIndexer::buildOfferPartyTerm)
+            .orElseGet(
+                () ->
+                    GrainIndexer.buildOfferTerm(
+                        GrainReports.getOrganizationIdOrCaller(request, "buyer")));
+    Predicate<StateEntry> filter =
+        entry -> {
+          Receipt receipt = Receipt.decode(entry.value());
+          Offer offer = Objects.requireNonNull(receipt.offer());
+          int holderId = receipt.holding().holderId();
+          return !request.hasPassed(offer.expiryMs())
+              && buyerId.map(id -> id == offer.buyerId()).orElse(true)
+              && sellerId.map(id -> id == holderId).orElse(true)
+              && partyId.map(id -> id == offer.buyerId() || id == holderId).orElse(true);
+        };
+    writeTitles(request, source, new TermQuery(term, _ -> true), filter, json);
+  }
+
+  private static Optional<Integer> findOrganizationId(GrainArguments arguments, String name) {
+    return Optional.of(name).filter(arguments::isPresent).map(arguments::getOrganizationId);
   }
 
   static void listCollateral(Request request, ReportSource source, JsonObject json) {

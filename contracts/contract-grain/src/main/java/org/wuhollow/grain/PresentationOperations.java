@@ -70,7 +70,9 @@ final class PresentationOperations {
             new SignedPresentation(
                     Math.incrementExact(previousNumber), id.applicantId(), presentation)
                 .encode());
-    opened.putCredit(request, opened.credit().withPresentation(presentation));
+    opened.putCredit(
+        request,
+        opened.credit().withPresentation(presentation, document.findDiscrepancies(opened.terms())));
   }
 
   static void decideCredit(Request request) {

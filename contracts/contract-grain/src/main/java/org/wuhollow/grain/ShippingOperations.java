@@ -155,14 +155,15 @@ final class ShippingOperations {
       throw new ContractRejection(
           state.describeTitle(title)
               + " is for "
-              + describeLoad(shipment.quantity(), shipment.goods())
+              + describeLoad(shipment.quantity(), unit, shipment.goods().grade())
               + " with a tolerance of "
               + Weights.formatPercentage(shipment.toleranceBasisPoints())
               + "%, so "
               + state.getName(shipment.holding().holderId())
               + " must first accept "
-              + describeLoad(lot.net(), delivered)
-              + " with accept_outturn");
+              + describeLoad(lot.net(), delivered.unit(), delivered.grade())
+              + " with accept_outturn"
+              + describeAcceptedOutturn(shipment));
     }
     WarehouseOperations.receiveLot(request, warehouseId, lot);
     state.putShipment(
@@ -179,11 +180,20 @@ final class ShippingOperations {
         request.state().getSite(shipment.destinationId(), shipment.destinationSite()).unit());
   }
 
-  private static String describeLoad(long weight, Goods goods) {
+  private static String describeAcceptedOutturn(Shipment shipment) {
+    Shipment.AcceptedOutturn accepted = shipment.acceptedOutturn();
+    return accepted == null
+        ? ""
+        : "; it has accepted "
+            + describeLoad(accepted.net(), accepted.unit(), accepted.grade())
+            + ", which needs exactly that net weight and that argument grade";
+  }
+
+  private static String describeLoad(long weight, WeightUnit unit, String grade) {
     return Weights.formatWeight(weight)
         + " "
-        + GrainState.formatConstant(goods.unit())
+        + GrainState.formatConstant(unit)
         + " of grade "
-        + goods.grade();
+        + grade;
   }
 }

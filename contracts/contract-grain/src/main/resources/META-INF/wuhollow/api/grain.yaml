@@ -318,8 +318,10 @@ reports:
     optional: [holder, warehouse, site, commodity, pledged, bank, kind]
     row: {$ref: "#/components/schemas/Title"}
   offers:
-    summary: Open offers to a buyer
-    optional: [buyer]
+    summary: Open offers, by default those to the caller
+    optional: [buyer, seller, party]
+    parameters:
+      seller: {x-member: any}
     row: {$ref: "#/components/schemas/Receipt"}
   collateral:
     summary: Titles that a bank controls

@@ -41,6 +41,20 @@ class ReportsTest extends GrainTestBase {
   }
 
   @Test
+  void offersAreSelectedByBuyerSellerOrParty() {
+    invoke(seller, "offer_trade buyer=buyer bank=bank account=main price=1" + RECEIPT);
+    for (String filter :
+        List.of("party=seller", "party=buyer", "seller=seller", "buyer=buyer seller=seller")) {
+      assertThat(runReport(bank, "offers " + filter)).contains(formatFields("serial=1"));
+    }
+    for (String filter :
+        List.of("party=bank", "seller=buyer", "buyer=seller", "party=buyer seller=port")) {
+      assertThat(runReport(buyer, "offers " + filter)).isEqualTo(NO_ROWS);
+    }
+    assertThat(runReport(seller, "offers")).isEqualTo(NO_ROWS);
+  }
+
+  @Test
   void holdingsAndTotalsIncludeBillsOfLadingAndAllUnits() {
     invoke(
         port,

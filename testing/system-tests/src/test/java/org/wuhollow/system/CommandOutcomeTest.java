@@ -59,7 +59,8 @@ class CommandOutcomeTest {
   void exitsWithOneForARejectionButNotForAFailedJvm() throws Exception {
     String deposit = "invoke deposit_cash owner=trader1 account=absent amount=1";
     runShell(deposit).assertFailure("rejected");
-    for (String command : List.of(deposit, "wuhollow cancel --reference unused", "wuhollow import")) {
+    for (String command :
+        List.of(deposit, "wuhollow cancel --reference unused", "wuhollow import")) {
       runShell("WUHOLLOW_JAVA_OPTIONS=-XX:+NoSuchOption " + command)
           .assertUnsettled("NoSuchOption");
     }
@@ -102,7 +103,9 @@ class CommandOutcomeTest {
     String prefix = "WUHOLLOW_JAVA_OPTIONS='-XX:+PrintCommandLineFlags -version' wuhollow ";
     assertThat(runShell(prefix + "status >&2").error()).contains("TieredStopAtLevel=1");
     for (String command : List.of("events", "export", "import", "backup", "restore")) {
-      assertThat(runShell(prefix + command + " >&2").error()).contains("UseSerialGC").doesNotContain("TieredStopAtLevel");
+      assertThat(runShell(prefix + command + " >&2").error())
+          .contains("UseSerialGC")
+          .doesNotContain("TieredStopAtLevel");
     }
   }
 

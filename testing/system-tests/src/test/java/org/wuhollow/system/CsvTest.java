@@ -137,7 +137,8 @@ final class CsvTest {
     runImport("tickets", file).assertSuccess();
     cluster.signalNode("warehouse1-peer1", "STOP");
     try {
-      CommandResult result = cluster.runCommand("import --as warehouse1 --timeout-s 1 tickets", file.toString());
+      CommandResult result =
+          cluster.runCommand("import --as warehouse1 --timeout-s 1 tickets", file.toString());
       assertThat(result.exitCode()).as("%s", result).isEqualTo(3);
     } finally {
       cluster.signalNode("warehouse1-peer1", "CONT");
@@ -149,7 +150,9 @@ final class CsvTest {
   void terminatedExportLeavesNoFile(@TempDir Path outputDirectory) throws Exception {
     Path log = directory.resolve("export.log");
     cluster.signalNode("warehouse1-peer1", "STOP");
-    Process process = startCommand(log, "export", "holdings", "--output=" + outputDirectory.resolve("holdings.csv"));
+    Process process =
+        startCommand(
+            log, "export", "holdings", "--output=" + outputDirectory.resolve("holdings.csv"));
     try {
       Path partialFile = outputDirectory.resolve("holdings.csv." + process.pid() + ".partial");
       while (Files.notExists(partialFile)) {
@@ -166,10 +169,14 @@ final class CsvTest {
   }
 
   private static Process startCommand(Path log, String... arguments) throws IOException {
-    List<String> command = new ArrayList<>(JavaProcesses.createCommand("-Xmx512m", "org.wuhollow.cli.Main"));
+    List<String> command =
+        new ArrayList<>(JavaProcesses.createCommand("-Xmx512m", "org.wuhollow.cli.Main"));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--as=warehouse1", "--dir=" + cluster.getDirectory().path()));
-    return new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(log.toFile())
+        .start();
   }
 
   private static void killImportAfterFirstCommit(Path file) throws Exception {

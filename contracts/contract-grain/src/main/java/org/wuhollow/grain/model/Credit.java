@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The status of an opened letter of credit, which the bank alone guards.
  *
  * @param presentation the presentation that is pending or was honored
- * @param discrepancies the reasons for the refusal of the last presentation
+ * @param discrepancies those that the contract found in the pending presentation, or else the
+ *     reasons for the refusal of the last one
  */
 public record Credit(
     Status status,
@@ -50,8 +51,9 @@ public record Credit(
     return new Credit(newStatus, applicantId, beneficiaryId, presentation, discrepancies);
   }
 
-  public Credit withPresentation(Presentation newPresentation) {
-    return new Credit(Status.PRESENTED, applicantId, beneficiaryId, newPresentation, List.of());
+  public Credit withPresentation(Presentation newPresentation, List<String> newDiscrepancies) {
+    return new Credit(
+        Status.PRESENTED, applicantId, beneficiaryId, newPresentation, newDiscrepancies);
   }
 
   public Credit withRefusal(List<String> newDiscrepancies) {
