@@ -164,13 +164,13 @@ public final class Auditor {
       throws IOException {
     List<LedgerSummary.Peer> remotePeers = new ArrayList<>();
     List<OrdererChain> allOrderers = new ArrayList<>(orderers);
-    List<LedgerSummary.State> remoteStates = new ArrayList<>();
+    List<LedgerSummary> summaries = new ArrayList<>();
     List<ReferenceSpan> remoteSpans = new ArrayList<>();
     for (Path file : options.summaryFiles()) {
       LedgerSummary summary = LedgerSummary.read(file, networkId);
       remotePeers.addAll(summary.peers());
       remoteSpans.addAll(summary.references());
-      remoteStates.addAll(summary.states());
+      summaries.add(summary);
       allOrderers.addAll(summary.orderers());
     }
     Genesis genesis = parseGenesis();
@@ -187,8 +187,10 @@ public final class Auditor {
                 checkpointDirectory, networkId, store, delegationStore, invariants, secrets);
     var references = new ReferenceComparison(findings);
     var indexes = new IndexComparison(findings);
+    var remoteStates = new SummaryStateComparison(summaries, findings);
     List<AuditObserver> observers =
-        new ArrayList<>(List.of(secrets, invariants, references, indexes, reportIndexes));
+        new ArrayList<>(
+            List.of(secrets, invariants, references, indexes, reportIndexes, remoteStates));
     Map<PeerLedger, BlockSummaryCheck> blockSummaries = new LinkedHashMap<>();
     peers.forEach(peer -> blockSummaries.put(peer, new BlockSummaryCheck(peer, findings)));
     observers.addAll(blockSummaries.values());

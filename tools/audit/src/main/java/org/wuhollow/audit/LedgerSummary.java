@@ -40,7 +40,7 @@ record LedgerSummary(
     List<OrdererChain> orderers,
     List<State> states,
     List<ReferenceSpan> references) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   static final int DIGEST_BYTES = 16;
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
@@ -121,11 +121,12 @@ record LedgerSummary(
       throw new IOException(file + " is not an audit summary: " + e.getOriginalMessage(), e);
     }
     if (summary == null
-        || summary.formatVersion != FORMAT_VERSION
+        || summary.formatVersion < 1
+        || summary.formatVersion > FORMAT_VERSION
         || !summary.networkId.equals(formatHash(expectedNetworkId))) {
       throw new IOException(
           file
-              + " is not a summary of format version 1 for network "
+              + " is not a summary of format version 1 or 2 for network "
               + formatHash(expectedNetworkId));
     }
     return summary;
@@ -145,6 +146,11 @@ record LedgerSummary(
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
+  }
+
+  /** Releases up to 0.3.0 hashed a state in key order, instead of summing its rows. */
+  boolean hasSequentialDigests() {
+    return formatVersion == 1;
   }
 
   static String formatHash(ByteString hash) {

@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -103,6 +104,31 @@ class StateStoreAuditTest {
 
     Files.delete(file);
     assertEveryAuditFails(suffix + " is missing");
+  }
+
+  @Test
+  void comparesTheSummaryOfAStateAtEveryHeight(@TempDir Path host) throws Exception {
+    Files.copy(peer.resolve("genesis.bin"), host.resolve("genesis.bin"));
+    List<Path> summaries = new ArrayList<>();
+    for (int height = 1; height <= chain.getHeight(); height++) {
+      Files.writeString(host.resolve("node.yaml"), "role: peer\nname: peer" + height);
+      try (TestLedger ledger = TestLedger.openOnDisk(chain, host.resolve("data"))) {
+        ledger.catchUpTo(height);
+      }
+      summaries.add(host.resolve(height + ".json"));
+      Auditor.writeSummary(host, summaries.getLast());
+      assertThat(summaries.getLast()).content().contains("\"height\":" + height + ",\"digest\"");
+    }
+    Path wrongSummary = summaries.get(9);
+    Files.writeString(
+        wrongSummary, Files.readString(wrongSummary).replace("\"digest\":\"", "\"digest\":\"0"));
+
+    assertThat(
+            Auditor.audit(
+                    AuditOptions.of(otherHost).withSummaryFiles(summaries).withMaxPassHeapBytes(1))
+                .failures())
+        .singleElement()
+        .hasToString("peer peer10: block 10: its state differs from the re-validated one");
   }
 
   @Test

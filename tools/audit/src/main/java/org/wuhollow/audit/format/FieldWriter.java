@@ -37,6 +37,10 @@ public final class FieldWriter {
     return writeBytes(bytes.toByteArray());
   }
 
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
   public ByteString toByteString() {
     return ByteString.copyFrom(buffer, 0, size);
   }

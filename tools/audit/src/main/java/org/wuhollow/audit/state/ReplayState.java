@@ -168,6 +168,27 @@ public final class ReplayState implements StateView {
                     visitor));
   }
 
+  /** Hashes the rows of all contracts, on several threads. */
+  public RowSum sumRows() {
+    var sum = new RowSum();
+    IntStream.range(0, firstKeys.length).parallel().forEach(index -> addShardRows(index, sum));
+    return sum;
+  }
+
+  private void addShardRows(int shardIndex, RowSum sum) {
+    byte[] start = firstKeys[shardIndex];
+    byte[] end = shardIndex + 1 < firstKeys.length ? firstKeys[shardIndex + 1] : null;
+    RowCursor rows =
+        RowCursor.merge(new ChangeCursor(start, shardIndex), store.createCursor(start));
+    for (StateRow row = rows.readRow();
+        row != null && (end == null || Arrays.compareUnsigned(row.key(), end) < 0);
+        row = rows.readRow()) {
+      if (!row.isDeletion()) {
+        sum.addRow(row);
+      }
+    }
+  }
+
   /** Returns the rows of all contracts, and deletions. */
   RowCursor createCursor() {
     return RowCursor.merge(

@@ -1,5 +1,7 @@
 package org.wuhollow.audit.state;
 
+import static org.wuhollow.audit.format.BadDataException.require;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import java.io.IOException;
@@ -46,11 +48,17 @@ public abstract sealed class StoredState implements AutoCloseable
 
   /** Covers the commit hash and all rows. */
   public ByteString computeDigest() {
-    return digestRows(commitHash, createCursor());
-  }
-
-  public static ByteString computeDigest(ByteString commitHash, ReplayState state) {
-    return digestRows(commitHash, state.createCursor());
+    var sum = new RowSum();
+    RowCursor rows = createCursor();
+    byte[] previousKey = new byte[0];
+    for (StateRow row = readLiveRow(rows); row != null; row = readLiveRow(rows)) {
+      // The sum does not cover the order, on which the peer's look-ups depend.
+      require(
+          Arrays.compareUnsigned(previousKey, row.key()) < 0, "keys are not strictly ascending");
+      previousKey = row.key();
+      sum.addRow(row);
+    }
+    return sum.computeDigest(commitHash);
   }
 
   /**
@@ -105,7 +113,9 @@ public abstract sealed class StoredState implements AutoCloseable
     return row;
   }
 
-  private static ByteString digestRows(ByteString commitHash, RowCursor rows) {
+  /** Returns the digest that a summary of format version 1 holds. It takes a pass on one thread. */
+  public static ByteString computeSequentialDigest(ByteString commitHash, ReplayState state) {
+    RowCursor rows = state.createCursor();
     var digest = new Digest(Digest.AUDIT_SUMMARY);
     digest.addRaw(commitHash);
     for (StateRow row = readLiveRow(rows); row != null; row = readLiveRow(rows)) {
