@@ -318,8 +318,15 @@ final class TestNetwork {
     draft.transactionId = id;
     ByteString signature = sign(draft.clientKeyId, SignatureVerifier.TRANSACTION, id);
     ByteString result = encodeResult(draft);
-    ByteString root =
+    ByteString subsetDigest =
         Digest.compute(Digest.SUBSET, Digest.compute(Digest.LEAF, id, signature, result));
+    var reservation = new Encoder();
+    reservation.writeRaw(ByteString.copyFrom(new byte[Long.BYTES]));
+    reservation.writeNumbers(blocks.size(), 0);
+    ByteString root =
+        draft.payments.isEmpty()
+            ? subsetDigest
+            : Digest.compute(Digest.RESERVED_SUBSET, subsetDigest, reservation.toByteString());
     Encoder bundle = new Encoder();
     bundle.writeNumbers(1, 1, 1);
     bundle.writeRaw(salt);
@@ -329,7 +336,12 @@ final class TestNetwork {
     bundle.writeList(
         draft.requiredIds.stream().filter(ALL_IDS::contains).toList(),
         peerId -> {
-          bundle.writeNumbers(peerId, 1, 0, 1);
+          bundle.writeNumbers(peerId, 1);
+          if (!draft.payments.isEmpty()) {
+            bundle.writeNumbers(0, 0);
+            bundle.writeRaw(reservation.toByteString());
+          }
+          bundle.writeNumbers(0, 1);
           bundle.writeRaw(sign(peerId, SignatureVerifier.ENDORSEMENT, root));
         });
     return bundle.toByteString();

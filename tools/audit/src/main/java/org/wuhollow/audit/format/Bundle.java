@@ -29,11 +29,21 @@ public record Bundle(
   public record Session(ByteString key, ByteString signature, ByteString idsDigest) {}
 
   /** An endorsement, with the Merkle root that its subset and its path lead to. */
-  public record Endorsement(int peerId, BitSet subset, ByteString root, ByteString signature) {}
+  public record Endorsement(
+      int peerId,
+      BitSet subset,
+      @Nullable Reservation reservation,
+      ByteString root,
+      ByteString signature) {}
 
   /** An endorsement before the session that follows it is known. */
   private record SignedSubset(
-      int peerId, BitSet subset, List<Sibling> path, ByteString signature) {}
+      int peerId,
+      BitSet subset,
+      ByteString encodedReservation,
+      @Nullable Reservation reservation,
+      List<Sibling> path,
+      ByteString signature) {}
 
   private record Sibling(ByteString hash, boolean isLeft) {}
 
@@ -60,6 +70,10 @@ public record Bundle(
             ? null
             : readSession(decoder, delegatedIds);
     require(session == null || rulesVersion > 1, "rules version 1 has no sessions");
+    require(
+        rulesVersion >= Secrets.MIN_RULES_VERSION
+            || subsets.stream().allMatch(signed -> signed.reservation == null),
+        "a reservation needs rules version 4");
     decoder.requireEnd();
     return new Bundle(
         entries,
@@ -122,6 +136,15 @@ public record Bundle(
         "a subset is empty or passes the last entry");
     int index = decoder.readInt();
     int width = decoder.readInt();
+    Reservation reservation = null;
+    ByteString encodedReservation = ByteString.EMPTY;
+    if (index == 0 && width == 0) {
+      int offset = decoder.getOffset();
+      reservation = Reservation.decode(decoder);
+      encodedReservation = ByteString.copyFrom(decoder.copyConsumedBytes(offset));
+      index = decoder.readInt();
+      width = decoder.readInt();
+    }
     require(index < width && width <= MAX_LEAF_COUNT, "leaf_index or leaf_count is out of range");
     List<Sibling> path = new ArrayList<>();
     for (; width > 1; width = (width + 1) / 2, index /= 2) {
@@ -129,7 +152,8 @@ public record Bundle(
         path.add(new Sibling(readRaw(decoder, Digest.BYTES), index % 2 == 1));
       }
     }
-    return new SignedSubset(peerId, subset, path, readSignature(decoder));
+    return new SignedSubset(
+        peerId, subset, encodedReservation, reservation, path, readSignature(decoder));
   }
 
   private static Endorsement resolveRoot(
@@ -141,13 +165,17 @@ public record Bundle(
     }
     signed.subset.stream().forEach(index -> subsetDigest.addRaw(entries.get(index).leafHash));
     ByteString node = subsetDigest.finish();
+    if (signed.reservation != null) {
+      node = Digest.compute(Digest.RESERVED_SUBSET, node, signed.encodedReservation);
+    }
     for (Sibling sibling : signed.path) {
       node =
           sibling.isLeft
               ? Digest.compute(Digest.MERKLE_NODE, sibling.hash, node)
               : Digest.compute(Digest.MERKLE_NODE, node, sibling.hash);
     }
-    return new Endorsement(signed.peerId, signed.subset, node, signed.signature);
+    return new Endorsement(
+        signed.peerId, signed.subset, signed.reservation, node, signed.signature);
   }
 
   private static ByteString readSignature(Decoder decoder) {

@@ -28,7 +28,7 @@ public record Secrets(List<Value> values, List<Payment> payments, ByteString req
   public record Payment(Amount amount, List<Leg> legs) {}
 
   /** {@code accountKey} is relative to the contract, and is never the account's debit key. */
-  public record Leg(ByteString accountKey, boolean isDebit) {}
+  public record Leg(int keyIndex, ByteString accountKey, boolean isDebit) {}
 
   public Optional<SecretValue> findArgument(int argumentIndex) {
     for (Value value : values) {
@@ -82,6 +82,14 @@ public record Secrets(List<Value> values, List<Payment> payments, ByteString req
     return new Payment(amount, legs);
   }
 
+  private static boolean isBlindEmptyWrite(Result.KeyEntry entry) {
+    return entry.readVersion() == Result.NOT_READ
+        && entry.readBounds() == null
+        && entry.change() instanceof Result.Write write
+        && write.guards() == null
+        && write.value().length == 0;
+  }
+
   private static Leg decodeLeg(int code, List<Result.KeyEntry> keys) {
     require(code / 2 < keys.size(), "a leg's key_index is out of range");
     Result.KeyEntry entry = keys.get(code / 2);
@@ -96,7 +104,10 @@ public record Secrets(List<Value> values, List<Payment> payments, ByteString req
     int suffixOffset = typeLength - DEBIT_SUFFIX.size();
     boolean isDebit = suffixOffset > 0 && key.substring(suffixOffset).startsWith(DEBIT_SUFFIX);
     require(isDebit == (code % 2 == 1), "a leg's is_debit does not fit its key");
+    require(!isDebit || isBlindEmptyWrite(entry), "a debit key is read, or gets a value or guards");
     return new Leg(
-        isDebit ? key.substring(0, suffixOffset).concat(key.substring(typeLength)) : key, isDebit);
+        code / 2,
+        isDebit ? key.substring(0, suffixOffset).concat(key.substring(typeLength)) : key,
+        isDebit);
   }
 }

@@ -180,10 +180,12 @@ final class Effects {
   /** Checks the name of an account that a payment changes. Earlier versions made no payments. */
   void requireLeg(int bankId, int ownerId, String currency, String account, int sign) {
     String key = "account/" + bankId + "/" + ownerId + "/" + currency + "/" + account;
-    var leg = new Secrets.Leg(ByteString.copyFromUtf8(key), sign < 0);
+    ByteString accountKey = ByteString.copyFromUtf8(key);
     List<Secrets.Payment> payments = result.secrets().payments();
     if (!payments.isEmpty()
-        && payments.stream().noneMatch(payment -> payment.legs().contains(leg))) {
+        && payments.stream()
+            .flatMap(payment -> payment.legs().stream())
+            .noneMatch(leg -> leg.accountKey().equals(accountKey) && leg.isDebit() == (sign < 0))) {
       throw new BadDataException("it does not " + (sign < 0 ? "debit " : "credit ") + key);
     }
   }

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.validate;
 
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.ValidityFlag;
@@ -12,14 +13,16 @@ import org.wuhollow.protocol.ValidityFlag;
  * @param unguardedKeyIndex the first changed key with a derived guard that is not among the
  *     required or overridable organizations, or -1
  * @param overridingKeyIndexes the earlier keys with a derived guard that is only among the latter
+ * @param debits by key index
  */
 public record Candidate(
     Verdict verdict,
     @Nullable Transaction transaction,
     int unguardedKeyIndex,
-    Set<Integer> overridingKeyIndexes) {
+    Set<Integer> overridingKeyIndexes,
+    Map<Integer, Debit> debits) {
   static Candidate reject(ValidityFlag flag, int subject, @Nullable Transaction transaction) {
-    return new Candidate(new Verdict(flag, subject), transaction, -1, Set.of());
+    return new Candidate(new Verdict(flag, subject), transaction, -1, Set.of(), Map.of());
   }
 
   static Candidate reject(ValidityFlag flag, @Nullable Transaction transaction) {

@@ -182,7 +182,12 @@ public final class StatefulValidator {
     }
     List<AppliedChange> changes =
         verdict.isValid()
-            ? applyChanges(block, index, transaction, Objects.requireNonNull(located.locations))
+            ? applyChanges(
+                block,
+                index,
+                transaction,
+                candidate.debits(),
+                Objects.requireNonNull(located.locations))
             : List.of();
     return new ValidatedTransaction(height, index, verdict, transaction, identity, changes);
   }
@@ -215,7 +220,7 @@ public final class StatefulValidator {
         && !checkKeyDeltas(result, values, provisional.subject()).equals(provisional)) {
       return new Verdict(ValidityFlag.READ_CONFLICT, provisional.subject());
     }
-    if (checkVersions(result, values).isValid()) {
+    if (checkVersions(result, located.candidate.debits(), values).isValid()) {
       for (Result.RangeRead range : result.ranges()) {
         int organizationId = proposal.organizationId();
         if (readUnitsByOrganizationId.getOrDefault(organizationId, 0L) > computeBudgetUnits(block)
@@ -226,7 +231,7 @@ public final class StatefulValidator {
         }
       }
     }
-    Verdict reads = checkReads(proposal.contractId(), result, values);
+    Verdict reads = checkReads(proposal.contractId(), result, located.candidate.debits(), values);
     if (!reads.isValid()) {
       return reads;
     }
@@ -284,7 +289,7 @@ public final class StatefulValidator {
     }
     List<@Nullable StateValue> values = new ArrayList<>(locations.keys.size());
     locations.keys.forEach(location -> values.add(location.getValue()));
-    verdict = checkReads(proposal.contractId(), result, values);
+    verdict = checkReads(proposal.contractId(), result, located.candidate.debits(), values);
     if (isRejection && verdict.isValid()) {
       return decideRejection(result, values);
     }
@@ -338,10 +343,13 @@ public final class StatefulValidator {
     return integer >= bounds.minimum() && integer <= bounds.maximum();
   }
 
-  private static Verdict checkVersions(Result result, List<@Nullable StateValue> values) {
+  private static Verdict checkVersions(
+      Result result, Map<Integer, Debit> debits, List<@Nullable StateValue> values) {
     for (int i = 0; i < values.size(); i++) {
+      Debit debit = debits.get(i);
       long readVersion = result.keys().get(i).readVersion();
       if ((readVersion != Result.NOT_READ && readVersion != getVersion(values.get(i)))
+          || (debit != null && !debit.followsLastDebit(values.get(i)))
           || !isWithinBounds(result.keys().get(i).readBounds(), values.get(i))) {
         return new Verdict(ValidityFlag.READ_CONFLICT, i);
       }
@@ -349,8 +357,12 @@ public final class StatefulValidator {
     return Verdict.VALID;
   }
 
-  private Verdict checkReads(int contractId, Result result, List<@Nullable StateValue> values) {
-    Verdict versions = checkVersions(result, values);
+  private Verdict checkReads(
+      int contractId,
+      Result result,
+      Map<Integer, Debit> debits,
+      List<@Nullable StateValue> values) {
+    Verdict versions = checkVersions(result, debits, values);
     if (!versions.isValid()) {
       return versions;
     }
@@ -483,7 +495,11 @@ public final class StatefulValidator {
   }
 
   private List<AppliedChange> applyChanges(
-      BlockContext block, int index, Transaction transaction, Locations locations) {
+      BlockContext block,
+      int index,
+      Transaction transaction,
+      Map<Integer, Debit> debits,
+      Locations locations) {
     long version = block.header().height() * VERSIONS_PER_BLOCK + index + 1;
     Proposal proposal = transaction.proposal();
     Result result = Objects.requireNonNull(transaction.result());
@@ -491,13 +507,15 @@ public final class StatefulValidator {
     for (int i = 0; i < result.keys().size(); i++) {
       Result.KeyEntry entry = result.keys().get(i);
       if (entry.change() != null) {
+        Debit debit = debits.get(i);
         StateValue before = locations.keys.get(i).getValue();
         changes.add(
             new AppliedChange(
                 proposal.contractId(),
                 entry.key(),
                 before,
-                computeValue(entry.change(), before, version)));
+                computeValue(
+                    debit == null ? entry.change() : debit.createWrite(), before, version)));
         locations.keys.get(i).setValue(changes.getLast().after());
       }
     }

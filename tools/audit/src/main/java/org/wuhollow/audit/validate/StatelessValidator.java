@@ -6,8 +6,10 @@ import static org.wuhollow.audit.format.BadDataException.require;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -81,6 +83,11 @@ public final class StatelessValidator {
     }
     List<Set<Integer>> endorserIds =
         Stream.<Set<Integer>>generate(HashSet::new).limit(bundle.entries().size()).toList();
+    // For each entry, the first reservation of each organization.
+    List<Map<Integer, Debit.Source>> reservations =
+        Stream.<Map<Integer, Debit.Source>>generate(HashMap::new)
+            .limit(endorserIds.size())
+            .toList();
     for (Bundle.Endorsement endorsement : bundle.endorsements()) {
       NodeDefinition peer = block.epoch().findPeer(endorsement.peerId());
       if (peer == null
@@ -91,15 +98,24 @@ public final class StatelessValidator {
               endorsement.signature())) {
         return Collections.nCopies(count, Candidate.reject(ValidityFlag.BAD_ENDORSEMENT, null));
       }
-      endorsement.subset().stream()
-          .forEach(index -> endorserIds.get(index).add(peer.getOrganizationId()));
+      int[] indexes = endorsement.subset().stream().toArray();
+      for (int position = 0; position < indexes.length; position++) {
+        endorserIds.get(indexes[position]).add(peer.getOrganizationId());
+        if (endorsement.reservation() != null) {
+          reservations
+              .get(indexes[position])
+              .putIfAbsent(
+                  peer.getOrganizationId(), new Debit.Source(endorsement.reservation(), position));
+        }
+      }
     }
     List<Candidate> candidates = new ArrayList<>(count);
     for (int i = 0; i < bundle.entries().size(); i++) {
       Bundle.Transaction transaction = bundle.entries().get(i).transaction();
       if (transaction != null) {
         candidates.add(
-            validateTransaction(block, transaction, bundle.session(), endorserIds.get(i)));
+            validateTransaction(
+                block, transaction, bundle.session(), endorserIds.get(i), reservations.get(i)));
       }
     }
     return candidates;
@@ -115,7 +131,8 @@ public final class StatelessValidator {
       BlockContext block,
       Bundle.Transaction encoded,
       Bundle.@Nullable Session session,
-      Set<Integer> endorserIds) {
+      Set<Integer> endorserIds,
+      Map<Integer, Debit.Source> reservations) {
     Limits limits = block.getLimits();
     long height = block.header().height();
     Transaction transaction;
@@ -142,10 +159,10 @@ public final class StatelessValidator {
       }
     }
     if (result != null && result.kind() == Result.Kind.EXECUTION) {
-      return validateResult(block, transaction, result, endorserIds);
+      return validateResult(block, transaction, result, endorserIds, reservations);
     }
     return endorserIds.contains(proposal.organizationId())
-        ? new Candidate(Verdict.VALID, transaction, -1, Set.of())
+        ? new Candidate(Verdict.VALID, transaction, -1, Set.of(), Map.of())
         : Candidate.reject(
             ValidityFlag.ENDORSEMENT_MISSING, proposal.organizationId(), transaction);
   }
@@ -174,7 +191,11 @@ public final class StatelessValidator {
   }
 
   private static Candidate validateResult(
-      BlockContext block, Transaction transaction, Result result, Set<Integer> endorserIds) {
+      BlockContext block,
+      Transaction transaction,
+      Result result,
+      Set<Integer> endorserIds,
+      Map<Integer, Debit.Source> reservations) {
     Epoch epoch = block.epoch();
     int creatorId = transaction.proposal().organizationId();
     ContractDefinition contract = epoch.findContract(transaction.proposal().contractId());
@@ -202,11 +223,15 @@ public final class StatelessValidator {
     }
     boolean mayDelete =
         contract.getId() != StatefulValidator.IDENTITY_CONTRACT_ID || block.getRulesVersion() < 3;
-    return validateKeys(contract, transaction, result, mayDelete);
+    return validateKeys(contract, transaction, result, mayDelete, reservations);
   }
 
   private static Candidate validateKeys(
-      ContractDefinition contract, Transaction transaction, Result result, boolean mayDelete) {
+      ContractDefinition contract,
+      Transaction transaction,
+      Result result,
+      boolean mayDelete,
+      Map<Integer, Debit.Source> reservations) {
     int unguardedKeyIndex = -1;
     Set<Integer> overridingKeyIndexes =
         result.overridableOrganizations().isEmpty() ? Set.of() : new HashSet<>();
@@ -225,7 +250,12 @@ public final class StatelessValidator {
         }
       }
     }
-    return new Candidate(Verdict.VALID, transaction, unguardedKeyIndex, overridingKeyIndexes);
+    return new Candidate(
+        Verdict.VALID,
+        transaction,
+        unguardedKeyIndex,
+        overridingKeyIndexes,
+        Debit.resolveDebits(contract, result, reservations));
   }
 
   /** Returns null if {@code key} matches no guard rule. */
