@@ -204,7 +204,7 @@ class ReportIndexAuditTest {
                 TestChain.CONTRACT_ID,
                 INDEXER,
                 _ -> ByteString.EMPTY)) {
-      ByteString offeredReceipt = ByteString.fromHex("0101610000000501000109000101000100000000");
+      ByteString offeredReceipt = ByteString.fromHex("010161000000050100010901550101000100000000");
       ledger.commit(
           createTransaction(random)
               .addChange(
@@ -335,10 +335,7 @@ class ReportIndexAuditTest {
     } else {
       // An optional offer, then the flags and three empty fields.
       writeNumbers(
-          value,
-          random.nextBoolean()
-              ? new int[] {0}
-              : new int[] {1, 1 + random.nextInt(3), 0, 1, 1, 0, 1});
+          value, random.nextBoolean() ? new int[] {0} : createOffer(1 + random.nextInt(3)));
       writeNumbers(value, random.nextInt(17), 0, 0, 0);
     }
     OrganizationSet guards =
@@ -348,6 +345,13 @@ class ReportIndexAuditTest {
           default -> OrganizationSet.of(hasBank ? 3 : holderId);
         };
     return new Change.Write(ByteString.copyFrom(value.toByteArray()), guards);
+  }
+
+  /** The price for buyer 3 has the form of a secret, but is malformed. */
+  private static int[] createOffer(int buyerId) {
+    return buyerId == 3
+        ? new int[] {1, buyerId, 0, 1, 'U', 1, 7, 1, 0, 1}
+        : new int[] {1, buyerId, 1, 'U', 1, 1, 0, 1};
   }
 
   private static void writeNumbers(ByteWriter writer, int... numbers) {

@@ -35,12 +35,16 @@ public record SecretValue(
   }
 
   /** Decodes the form that records store. */
-  public static SecretValue decode(byte[] encoded) {
-    var decoder = new Decoder(encoded);
-    require(decoder.readByte() == MARKER, "a secret does not start with the byte 0xff");
-    SecretValue value = readEnvelope(ByteString.copyFrom(decoder.readRaw(Digest.BYTES)), decoder);
-    decoder.requireEnd();
-    return value;
+  public static Amount decodeStored(byte[] encoded) {
+    try {
+      var decoder = new Decoder(encoded);
+      require(decoder.readByte() == MARKER, "a secret does not start with the byte 0xff");
+      SecretValue value = readEnvelope(ByteString.copyFrom(decoder.readRaw(Digest.BYTES)), decoder);
+      decoder.requireEnd();
+      return value;
+    } catch (BadDataException _) {
+      return new Amount.Malformed(ByteString.copyFrom(encoded));
+    }
   }
 
   /** Reads the envelope of the value with {@code commitment}. */

@@ -287,6 +287,7 @@ final class Effects {
               deltas,
               new CashPosition(bankId, ownerId, money.currency(), MINOR_UNIT),
               sign * units);
+      case Amount.Malformed _ -> throw new BadDataException("a stored secret is malformed");
       case SecretValue secret ->
           addDelta(deltas, new CashPosition(bankId, ownerId, money.currency(), secret), sign);
     }

@@ -455,13 +455,13 @@ final class GrainRecords {
     Decoder publicDecoder = new Decoder(encoded);
     return publicDecoder.readByte() == 0
         ? new Amount.Public(publicDecoder.readUvarint())
-        : SecretValue.decode(encoded);
+        : SecretValue.decodeStored(encoded);
   }
 
   private static SecretMoney readSecretMoney(Decoder decoder) {
     String currency = decoder.readText();
     return currency.isEmpty()
-        ? new SecretMoney(decoder.readText(), SecretValue.decode(decoder.readBytes()))
+        ? new SecretMoney(decoder.readText(), SecretValue.decodeStored(decoder.readBytes()))
         : new SecretMoney(currency, new Amount.Public(decoder.readUvarint()));
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.Amount;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.SecretValue;
 import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
@@ -232,7 +233,9 @@ public final class QueryAnswers {
 
   /** Returns null if the caller is no reader. */
   private @Nullable String formatAmount(int callerId, GrainRecords.SecretMoney money) {
-    if (money.amount() instanceof SecretValue value && !value.listReaderIds().contains(callerId)) {
+    if (money.amount() instanceof Amount.Malformed
+        || (money.amount() instanceof SecretValue value
+            && !value.listReaderIds().contains(callerId))) {
       return null;
     }
     return opener

@@ -76,6 +76,7 @@ public final class SecretOpener {
   public Optional<Long> findUnits(Amount amount) {
     return switch (amount) {
       case Amount.Public(long units) -> Optional.of(units);
+      case Amount.Malformed _ -> Optional.empty();
       case SecretValue value ->
           findPlaintext(value)
               .filter(_ -> value.isAmount())
