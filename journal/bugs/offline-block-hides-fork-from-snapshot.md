@@ -15,11 +15,11 @@ third had the block online. It now asks all peers (`SnapshotChainTest.anyPeerOfA
 
 **Cost.** In that case, a survey of up to 4 s, and up to 32 s of calls, with the ledger closed.
 
-**Still open.** The head is dropped if too few members supply its block's hash before the deadline. Members that are on the head's
+**Left open then,** and closed by [keeping all hashes online](../block-hashes.md). The head is dropped if too few members supply its block's hash before the deadline. Members that are on the head's
 chain, and not on the snapshot's, confirm the head, which hides the fork as well. Waiting would let one member stop a peer with an old head.
 Keeping the head until the backfill reaches it was considered, but not built: the peer would be ready before that comparison, and a
 restart forgets the head.
 
 **Tests.** Seen failing: `SnapshotForkTest.headOfABlockThatOnlyOtherMembersHaveOnlineHaltsThePeer` and
 `SnapshotChainTest.twoOtherMembersSupplyTheHashOfAnOfflineBlockDespiteALiar`. Two more cases of the latter guard against one member's lie
-and silence. `SnapshotForkTest.contradictingHeadOfABlockThatIsOfflineEverywhereHaltsThePeer` is expected to fail.
+and silence. `SnapshotForkTest.contradictingHeadOfABlockThatIsOfflineEverywhereHaltsThePeer` was expected to fail.

@@ -1,5 +1,6 @@
 package org.wuhollow.peer;
 
+import org.wuhollow.peer.recovery.BlockHashBackfill;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import java.io.File;
@@ -178,12 +179,14 @@ public final class PeerNode implements AutoCloseable {
             context::setConfiguration,
             context::reportFatalError);
     resources.push(synchronizer);
+var hashBackfill = new BlockHashBackfill(context, ledger);
+resources.push(hashBackfill);
     Optional.ofNullable(lastSynchronizer).ifPresent(synchronizer::copyEvidenceFrom);
     lastSynchronizer = synchronizer;
     knownHeight = () -> synchronizer.getStatus().knownHeight();
     startServerIfMember(synchronizer);
     ledger.addCommitListener(_ -> startServerIfMember(synchronizer));
-    context.setStatusSupplier(() -> createStatus(synchronizer.getStatus()), this::isReady);
+    context.setStatusSupplier(() -> createStatus(synchronizer.getStatus(), hashBackfill.getFirstHeight()), this::isReady);
     synchronizer.start(recovery.createHistorySource());
   }
 
@@ -277,7 +280,7 @@ public final class PeerNode implements AutoCloseable {
         && context.getConfiguration().findPeer(context.getNodeId()) != null;
   }
 
-  private NodeStatus createStatus(Synchronizer.SyncStatus sync) {
+  private NodeStatus createStatus(Synchronizer.SyncStatus sync, long firstHashHeight) {
     ChainHead head = ledger.getHead();
     boolean isMember = isInConfiguration(head.configuration());
     boolean isReady = isReady();
@@ -285,6 +288,7 @@ public final class PeerNode implements AutoCloseable {
     details.put("is_in_configuration", isMember);
     details.put("configuration_number", head.configuration().getNumber());
     details.put("first_height", ledger.getFirstHeight());
+    details.put("first_hash_height", firstHashHeight);
     EncryptionKeyStatus.of(context).addDetails(details);
     details.putAll(OrganizationIndexes.describeIndexes(indexes));
     details.put("received_height", sync.receivedHeight());

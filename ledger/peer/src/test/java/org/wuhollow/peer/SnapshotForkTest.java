@@ -1,5 +1,10 @@
 package org.wuhollow.peer;
 
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.protocol.BlockRange;
+import com.google.protobuf.ByteString;
+import org.wuhollow.storage.LocalFileSystem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
@@ -49,11 +54,121 @@ class SnapshotForkTest extends PeerNetworkTestBase {
   }
 
   @Test
-  @ExpectedFailure("a snapshot is not compared with a head whose block too few members have online")
+  
   void contradictingHeadOfABlockThatIsOfflineEverywhereHaltsThePeer() throws Exception {
     deleteFirstSegment(List.copyOf(runningPeers.keySet()));
 
     assertHeadOfOtherChainHaltsLeaf(1);
+  }
+
+  /** As if release 0.3.0 had committed the block, and it had gone offline before the upgrade. */
+  @Test
+  void snapshotWaitsUntilAPeerHasTheHashOfAShownHead() throws Exception {
+    waitUntilArchived(relay);
+    Path segment = listSegments(getArchiveDirectory(relay)).getFirst();
+    byte[] content = Files.readAllBytes(segment);
+    List<NodeDefinition> peers = List.copyOf(runningPeers.keySet());
+    deleteFirstSegment(peers);
+    restartWithoutHashes(peers);
+    startLeafAndShowHead(createBlockOfOtherChain(1));
+
+    Path stagingDirectory = getDirectory(leaf).getDataDirectory().resolve("snapshot");
+    waitUntil("a snapshot is staged", () -> Files.exists(stagingDirectory));
+    waitUntil("the snapshot is discarded", () -> !Files.exists(stagingDirectory));
+    Files.write(segment, content);
+
+    waitUntil(
+        "the peer halts or installs the snapshot",
+        () -> getDetail(leaf, "halt") != null || getLeafStatus().height() > 0);
+    assertThat(getLeafStatus().height()).isZero();
+  }
+
+  @Test
+  void peerSuppliesTheHashesBelowItsOwnSnapshot() throws Exception {
+    deleteFirstSegment(List.copyOf(runningPeers.keySet()));
+    startPeer(leaf);
+    commitBlocks(0);
+    waitUntilAllHashesAreStored(leaf);
+
+    restartWithoutHashes(runningPeers.keySet().stream().filter(peer -> !peer.equals(leaf)).toList());
+
+    waitUntilAllHashesAreStored(relay);
+    assertThat(getHashFile(relay)).hasSameBinaryContentAs(getHashFile(leaf));
+    for (NodeDefinition peer : chain.getGenesis().getPeers(3)) {
+      assertThat(getDetail(peer, "first_hash_height")).as("on the word of one other member").isNotEqualTo(1L);
+    }
+  }
+
+  @Test
+  void headOfAnOfflineBlockHaltsAPeerAfterItsSnapshot() throws Exception {
+    deleteFirstSegment(List.copyOf(runningPeers.keySet()));
+    startPeer(leaf);
+    commitBlocks(0);
+
+    orderer.headForLeaf = createBlockOfOtherChain(1);
+
+    waitUntil("the peer halts", () -> getDetail(leaf, "halt") != null);
+  }
+
+  @Test
+  void storedBlockOfAnotherChainHaltsThePeerAlthoughItsHeightIsOfflineEverywhere() throws Exception {
+    List<NodeDefinition> peers = List.copyOf(runningPeers.keySet());
+    deleteFirstSegment(peers);
+    peers.forEach(this::stopPeer);
+    TestChain keptChain = chain;
+    chain = new TestChain(keptChain.getGenesisBytes(), keyByNodeId::get);
+    chain.appendEmptyBlocks(1);
+    areOldBlocksWithheld = false;
+    startPeer(leaf);
+    waitUntil("the block is committed", () -> getLeafStatus().height() == 1);
+    stopPeer(leaf);
+    areOldBlocksWithheld = true;
+    isLeafHeadWithheld = true;
+    chain = keptChain;
+    for (NodeDefinition peer : peers) {
+      startPeer(peer);
+    }
+    commitBlocks(0);
+    LocalFileSystem.INSTANCE.deleteRecursively(StateStores.getStateDirectory(getDirectory(leaf)));
+
+    assertThatThrownBy(() -> startPeer(leaf)).isInstanceOf(IOException.class);
+
+    assertThat(getDirectory(leaf).getDataDirectory().resolve("halt")).exists();
+  }
+
+  /** Members on another chain could otherwise halt a peer, or hide a fork from it. */
+  @Test
+  void peerSuppliesHashesOnlyForTheChainOfTheAnchor() {
+    assertThat(requestFirstHash(chain.getBlock(SNAPSHOT_HEIGHT))).containsExactly(computeHash(chain.getBlock(1)));
+    assertThat(requestFirstHash(createBlockOfOtherChain(SNAPSHOT_HEIGHT))).isEmpty();
+  }
+
+  private List<ByteString> requestFirstHash(Block anchor) {
+    NodeContext caller = runningPeers.get(chain.getGenesis().getPeers(3).getFirst()).context();
+    return RecoveryServiceGrpc.newBlockingStub(caller.getTransport().getChannel(relay.getId()))
+        .summarizeBlocks(BlockRange.newBuilder().setFirstHeight(1).setLastHeight(1).setAnchorHeight(SNAPSHOT_HEIGHT).setAnchorHash(computeHash(anchor)).build())
+        .getBlockHashesList();
+  }
+
+  private static ByteString computeHash(Block block) {
+    return BlockHeader.computeHash(block.getSignedHeader().getHeader()).toByteString();
+  }
+
+  private void waitUntilAllHashesAreStored(NodeDefinition peer) throws InterruptedException {
+    waitUntil("the peer has all hashes", () -> getDetail(peer, "first_hash_height").equals(1L));
+  }
+
+  private void restartWithoutHashes(List<NodeDefinition> peers) throws Exception {
+    peers.forEach(this::stopPeer);
+    for (NodeDefinition peer : peers) {
+      Files.delete(getHashFile(peer));
+      startPeer(peer);
+    }
+    commitBlocks(0);
+  }
+
+  private Path getHashFile(NodeDefinition peer) {
+    return getDirectory(peer).getDataDirectory().resolve("block-hashes");
   }
 
   private void assertHeadOfOtherChainHaltsLeaf(int headHeight) throws Exception {

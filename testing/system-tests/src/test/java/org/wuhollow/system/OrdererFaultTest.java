@@ -466,7 +466,7 @@ final class OrdererFaultTest {
     return cluster.getDirectory().getNode(name).getDataDirectory();
   }
 
-  private static void copyTree(Path source, Path target) throws IOException {
+  static void copyTree(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
         Files.copy(path, target.resolve(source.relativize(path)));

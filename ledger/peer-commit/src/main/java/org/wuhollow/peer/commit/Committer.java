@@ -106,7 +106,8 @@ final class Committer {
     blockLog.sync();
     for (ValidatedBlock block : group) {
       VerifiedBlock source = block.source();
-      if (source.isConfigurationBlock()) {
+      storage.blockHashes().writeHash(block.height(), source.blockHash());
+if (source.isConfigurationBlock()) {
         storage
             .configurations()
             .appendUpdate(

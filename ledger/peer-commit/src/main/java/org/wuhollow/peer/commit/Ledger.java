@@ -238,6 +238,15 @@ public final class Ledger implements LedgerView, AutoCloseable {
     return storage.blockLog().readBlock(height);
   }
 
+  public BlockHashFile getBlockHashes() {
+    return storage.blockHashes();
+  }
+
+  /** Reads the block only if {@link #getBlockHashes} lacks its hash. */
+  public Optional<Hash> findBlockHash(long height) {
+    return getBlockHashes().findHash(height).or(() -> findBlock(height).map(BlockLinks::computeHash));
+  }
+
   /** Returns the log, for backfill, repair and archiving. */
   public BlockLog getBlockLog() {
     return storage.blockLog();

@@ -28,8 +28,7 @@ import org.wuhollow.storage.StateFileReader;
  * and the log's later blocks remain to be replayed.
  */
 record LedgerStorage(
-    BlockLog blockLog,
-    StateStore stateStore,
+    BlockLog blockLog, BlockHashFile blockHashes, StateStore stateStore,
     ConfigurationHistory configurations,
     DuplicateIndex duplicateIndex,
     StatusIndex statusIndex,
@@ -44,7 +43,9 @@ record LedgerStorage(
     try {
       BlockLog blockLog = new BlockLog(environment);
       opened.push(blockLog);
-      StateStore store = openStateStore(environment, blockLog, shouldCreateState);
+      var blockHashes = BlockHashFile.open(environment, blockLog);
+opened.push(blockHashes);
+StateStore store = openStateStore(environment, blockLog, shouldCreateState);
       opened.push(store);
       Savepoint savepoint = readSavepoint(store, environment);
       var configurations = ConfigurationHistory.open(environment, savepoint.configurationNumber());
@@ -61,7 +62,7 @@ record LedgerStorage(
               onFatalError);
       opened.push(duplicateIndex);
       var storage =
-          new LedgerStorage(blockLog, store, configurations, duplicateIndex, statusIndex, head);
+          new LedgerStorage(blockLog, blockHashes, store, configurations, duplicateIndex, statusIndex, head);
       storage.loadRecentDecisions(decisions);
       return storage;
     } catch (IOException | RuntimeException e) {
@@ -79,7 +80,7 @@ record LedgerStorage(
 
   /** Leaves the state store open if readers still hold snapshots of it. */
   void close(boolean shouldCloseStateStore) throws IOException {
-    try (blockLog;
+    try (blockLog; blockHashes;
         configurations;
         duplicateIndex;
         statusIndex) {

@@ -126,7 +126,9 @@ public final class SnapshotInstaller {
           break;
         }
       }
-      if (log.getLastHeight() + 1 < firstHeight) {
+      // The log is about to skip the heights of any hashes that have outlived their blocks.
+BlockHashFile.open(environment, log).close();
+if (log.getLastHeight() + 1 < firstHeight) {
         log.getSegmentStore().skipTo(firstHeight);
       }
       for (long height = log.getLastHeight() + 1; height <= manifest.getHeight(); height++) {

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.recovery;
 
+import java.util.stream.IntStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,14 +68,11 @@ final class BlockConfirmer {
     return fetchAgreedHashes(
         height,
         survey.describeLedgers(survey.listCandidates(), 0),
-        lastHeight -> createHashesCall(BlockDownload.createRange(height, lastHeight)),
+        lastHeight -> HashAgreement.createCall(BlockDownload.createRange(height, lastHeight)),
         survey.createBlockRule()::confirmsCopy);
   }
 
-  static PeerConnections.Call<List<Hash>> createHashesCall(BlockRange range) {
-    return stub ->
-        stub.summarizeBlocks(range).getBlockHashesList().stream().map(Hash::fromBytes).toList();
-  }
+  
 
   /** Other nodes supply the part of the chain that the orderers have pruned. */
   private List<Hash> fetchHashesOfOrderersChain(long height) throws InterruptedException {
@@ -112,41 +110,36 @@ final class BlockConfirmer {
     return walker.fetchHashes(height, ledgers);
   }
 
-  private static PeerConnections.Call<List<Hash>> createOrdererCall(long height, long lastHeight) {
+  private static PeerConnections.Call<Map<Long, Hash>> createOrdererCall(long height, long lastHeight) {
     long endHeight = height + Math.min(lastHeight - height, HeaderReader.MAX_RANGE_BLOCKS - 1);
-    return stub ->
-        HeaderReader.listBlockHashes(
-            HeaderReader.createRangeCall(height, endHeight).callPeer(stub));
+    return stub -> {
+List<HeaderReader.Link> links = HeaderReader.createRangeCall(height, endHeight).callPeer(stub);
+return IntStream.range(0, links.size()).boxed().collect(Collectors.toMap(index -> height + index, index -> links.get(index).blockHash()));
+};
   }
 
   /** {@code calls} takes the height of the called node. */
   private List<Hash> fetchAgreedHashes(
       long height,
       Map<NodeDefinition, LedgerDescription> ledgers,
-      LongFunction<PeerConnections.Call<List<Hash>>> calls,
+      LongFunction<PeerConnections.Call<Map<Long, Hash>>> calls,
       Predicate<List<NodeDefinition>> includesCorrectNode)
       throws InterruptedException {
     List<NodeDefinition> holders = SnapshotHeights.listHolders(ledgers, height);
     if (!includesCorrectNode.test(holders)) {
       return List.of();
     }
-    Map<NodeDefinition, List<Hash>> hashesByNode =
+    Map<NodeDefinition, Map<Long, Hash>> hashesByNode =
         connections.callEach(
             holders,
             TIMEOUT,
             node -> calls.apply(Objects.requireNonNull(ledgers.get(node)).getHeight()),
             answers ->
-                findAgreedValue(answers, includesCorrectNode)
-                    .filter(hashes -> !hashes.isEmpty())
+                HashAgreement.findAgreedHash(height, answers, includesCorrectNode)
                     .isPresent());
     List<Hash> agreedHashes = new ArrayList<>();
     while (true) {
-      int index = agreedHashes.size();
-      Map<NodeDefinition, Hash> hashByNode =
-          hashesByNode.entrySet().stream()
-              .filter(entry -> index < entry.getValue().size())
-              .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().get(index)));
-      Optional<Hash> hash = findAgreedValue(hashByNode, includesCorrectNode);
+      Optional<Hash> hash = HashAgreement.findAgreedHash(height + agreedHashes.size(), hashesByNode, includesCorrectNode);
       if (hash.isEmpty()) {
         return agreedHashes;
       }
@@ -154,15 +147,5 @@ final class BlockConfirmer {
     }
   }
 
-  static <T> Optional<T> findAgreedValue(
-      Map<NodeDefinition, T> answers, Predicate<List<NodeDefinition>> includesCorrectNode) {
-    return answers.values().stream()
-        .filter(
-            value ->
-                includesCorrectNode.test(
-                    answers.keySet().stream()
-                        .filter(node -> value.equals(answers.get(node)))
-                        .toList()))
-        .findFirst();
-  }
+  
 }

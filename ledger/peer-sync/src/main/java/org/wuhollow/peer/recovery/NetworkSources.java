@@ -1,5 +1,6 @@
 package org.wuhollow.peer.recovery;
 
+import org.wuhollow.core.crypto.Hash;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -93,7 +94,12 @@ final class NetworkSources implements RecoverySources {
   }
 
   @Override
-  public BlockSupplier createBlockSupplier(@Nullable Ledger ledger) {
+  public Hash fetchChainHash(StagedSnapshot staged, long height) throws IOException, InterruptedException {
+return new SnapshotChain(staged.getManifest().getHeight(), staged::findBlockHash, survey, connections).getHash(height);
+}
+
+@Override
+public BlockSupplier createBlockSupplier(@Nullable Ledger ledger) {
     return (firstHeight, lastHeight, consumer) -> {
       BlockDownload download =
           ledger == null

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.recovery;
 
+import org.wuhollow.core.crypto.Hash;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,10 @@ interface RecoverySources {
 
   Optional<BlockSummary> findConfirmedSummary(long height) throws InterruptedException;
 
-  /** {@code ledger} is null while it is closed. Otherwise its live blocks have priority. */
+  /** As {@link SnapshotChain#getHash}. */
+Hash fetchChainHash(StagedSnapshot staged, long height) throws IOException, InterruptedException;
+
+/** {@code ledger} is null while it is closed. Otherwise its live blocks have priority. */
   BlockSupplier createBlockSupplier(@Nullable Ledger ledger);
 
   /** As {@link SnapshotDownload#stageSnapshot}. */

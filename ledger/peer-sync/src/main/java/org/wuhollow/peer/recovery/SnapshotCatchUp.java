@@ -1,5 +1,8 @@
 package org.wuhollow.peer.recovery;
 
+import org.wuhollow.protocol.BlockSummary;
+import org.wuhollow.peer.commit.BlockLinks;
+import org.wuhollow.peer.commit.BlockHashFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -151,7 +154,7 @@ final class SnapshotCatchUp {
         throw new IOException(stagingDirectory + " belongs to another network; delete it");
       }
       progress.setPhase(RecoveryProgress.Phase.INSTALLING_SNAPSHOT);
-      checkBlocksBelowWindow(manifest);
+      checkBlocksBelowWindow(staged);
       if (Halt.readFile(environment).isPresent() || forkCheck.detectFork(staged)) {
         LOG.warn("Discarding the staged snapshot, since the peer is halted");
       } else {
@@ -224,19 +227,24 @@ final class SnapshotCatchUp {
    * The indexes of the stored blocks stay in use, so the blocks are checked before a gap hides
    * them.
    */
-  private void checkBlocksBelowWindow(SnapshotManifest manifest)
+  private void checkBlocksBelowWindow(StagedSnapshot staged)
       throws IOException, InterruptedException {
-    try (BlockLog log = new BlockLog(environment)) {
+    SnapshotManifest manifest = staged.getManifest();
+    try (BlockLog log = new BlockLog(environment); var hashes = BlockHashFile.open(environment, log)) {
       long height = log.getLastHeight();
-      StoredBlock lastBlock = log.findBlock(height).orElse(null);
-      if (lastBlock != null && height <= manifest.getHeight() - manifest.getWindowBlocksCount()) {
-        sources.learnConfiguration(null);
-        if (sources
-            .findConfirmedSummary(height)
-            .filter(summary -> !summary.equals(BlockSummaries.summarize(lastBlock)))
-            .isPresent()) {
-          throw new ChainMismatchException(height);
-        }
+      Optional<StoredBlock> lastBlock = log.findBlock(height);
+      Optional<Hash> lastHash = lastBlock.map(BlockLinks::computeHash).or(() -> hashes.findHash(height));
+      if (lastHash.isEmpty() || height > manifest.getHeight() - manifest.getWindowBlocksCount()) {
+        return;
+      }
+      sources.learnConfiguration(null);
+      // A summary also covers the flags, but needs the block online.
+      Optional<BlockSummary> summary =
+          lastBlock.isEmpty() ? Optional.empty() : sources.findConfirmedSummary(height);
+      if (summary.isPresent()
+          ? !summary.equals(lastBlock.map(BlockSummaries::summarize))
+          : !sources.fetchChainHash(staged, height).equals(lastHash.get())) {
+        throw new ChainMismatchException(height);
       }
     }
   }

@@ -1,23 +1,19 @@
 package org.wuhollow.peer.recovery;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.sync.ForkDetector;
-import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
- * The block hashes of a staged snapshot's chain. Below its window they come from a ready peer of
- * the own organization, which has signed the snapshot. If none has the block online, they come from
- * so many other members that one is correct, so that no single member can cause a halt.
+ * The block hashes of a staged snapshot's chain. Below its window they come from peers that have its
+ * last block: from a ready one of the own organization, or else from so many other members that one
+ * is correct, so that no single member can cause a halt.
  */
 final class SnapshotChain implements ForkDetector.SnapshotHashes {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -27,11 +23,8 @@ final class SnapshotChain implements ForkDetector.SnapshotHashes {
   private final LongFunction<Optional<Hash>> windowHashes;
   private final PeerSurvey survey;
   private final PeerConnections connections;
-  private final Map<Long, Optional<Hash>> hashByHeight = new HashMap<>();
-  private final Map<NodeDefinition, LedgerDescription> readyLedgers = new HashMap<>();
-  private Set<NodeDefinition> lastSources = Set.of();
-  private @Nullable Map<NodeDefinition, LedgerDescription> foreignLedgers;
-  private long foreignDeadlineNanos;
+  private final Map<Long, Hash> hashByHeight = new HashMap<>();
+  private List<NodeDefinition> lastSources = List.of();
 
   SnapshotChain(
       long snapshotHeight,
@@ -45,84 +38,52 @@ final class SnapshotChain implements ForkDetector.SnapshotHashes {
   }
 
   @Override
-  public Optional<Hash> findHash(long height)
-      throws SourcesUnavailableException, InterruptedException {
-    Optional<Hash> hash = hashByHeight.get(height);
+  public Hash getHash(long height) throws SourcesUnavailableException, InterruptedException {
+    Hash hash = hashByHeight.get(height);
     if (hash == null) {
       Optional<Hash> windowHash = windowHashes.apply(height);
-      hash = windowHash.isPresent() ? windowHash : fetchHash(height);
+      hash = windowHash.isPresent() ? windowHash.get() : fetchHash(height);
       hashByHeight.put(height, hash);
     }
     return hash;
   }
 
-  private Optional<Hash> fetchHash(long height)
-      throws SourcesUnavailableException, InterruptedException {
-    if (readyLedgers.isEmpty()) {
-      readyLedgers.putAll(survey.describeLedgers(survey.listOwnPeers(), 0));
-      readyLedgers
-          .values()
-          .removeIf(ledger -> !ledger.getIsReady() || ledger.getHeight() < snapshotHeight);
-    }
-    List<NodeDefinition> holders = SnapshotHeights.listHolders(readyLedgers, height);
-    if (holders.isEmpty() && !readyLedgers.isEmpty()) {
-      return fetchHashOfOtherMembers(height);
-    }
-    Optional<Hash> hash = fetchAgreedHash(holders, height, TIMEOUT);
-    if (hash.isEmpty()) {
-      throw new SourcesUnavailableException(
-          "no ready peer of this organization supplies the hash of block " + height);
-    }
-    return hash;
-  }
-
-  /**
-   * Returns no hash without agreement, or {@link #TIMEOUT} after the first call. Any member can
-   * show an old head and withhold its block, which must not prevent the installation.
-   */
-  private Optional<Hash> fetchHashOfOtherMembers(long height) throws InterruptedException {
-    List<NodeDefinition> peers = new ArrayList<>(survey.listAllPeers());
-    peers.removeIf(peer -> peer.getOrganizationId() == survey.getOwnOrganizationId());
-    if (foreignLedgers == null) {
-      foreignLedgers = survey.describeLedgers(peers, 0);
-      foreignDeadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    }
-    // A peer that has missed the survey's short timeout may still hold the block.
-    peers.removeAll(
-        SnapshotHeights.listPeers(
-            foreignLedgers,
-            ledger -> height < ledger.getFirstHeight() || height > ledger.getHeight()));
-    Duration timeout = Duration.ofNanos(foreignDeadlineNanos - System.nanoTime());
-    return timeout.isPositive() && survey.createBlockRule().includesTrustedPeer(peers)
-        ? fetchAgreedHash(peers, height, timeout)
-        : Optional.empty();
-  }
-
   /** Asks the sources of the last hash first, so that a paused peer delays only one height. */
-  private Optional<Hash> fetchAgreedHash(
-      List<NodeDefinition> holders, long height, Duration timeout) throws InterruptedException {
-    List<NodeDefinition> preferredHolders = holders.stream().filter(lastSources::contains).toList();
-    Optional<Hash> hash = requestHash(preferredHolders, height, LAST_SOURCES_TIMEOUT);
-    return hash.isPresent() ? hash : requestHash(holders, height, timeout);
+  private Hash fetchHash(long height) throws SourcesUnavailableException, InterruptedException {
+    Optional<Hash> hash = requestHash(lastSources, height, LAST_SOURCES_TIMEOUT);
+    if (hash.isEmpty()) {
+      List<NodeDefinition> readyPeers =
+          SnapshotHeights.listPeers(
+              survey.describeLedgers(survey.listOwnPeers(), 0),
+              ledger -> ledger.getIsReady() && ledger.getHeight() >= snapshotHeight);
+      hash = requestHash(readyPeers, height, TIMEOUT);
+    }
+    if (hash.isEmpty()) {
+      List<NodeDefinition> foreignPeers =
+          survey.listAllPeers().stream()
+              .filter(peer -> peer.getOrganizationId() != survey.getOwnOrganizationId())
+              .toList();
+      hash = requestHash(foreignPeers, height, TIMEOUT);
+    }
+    return hash.orElseThrow(
+        () ->
+            new SourcesUnavailableException(
+                "too few peers supply the hash of block "
+                    + height
+                    + "; start a peer of this organization, or return that block's archived segment to one"));
   }
 
   private Optional<Hash> requestHash(List<NodeDefinition> peers, long height, Duration timeout)
       throws InterruptedException {
     TrustRule rule = survey.createBlockRule();
-    Map<NodeDefinition, List<Hash>> hashesByPeer =
+    Hash anchorHash = hashByHeight.computeIfAbsent(snapshotHeight, _ -> windowHashes.apply(snapshotHeight).orElseThrow());
+    Map<NodeDefinition, Map<Long, Hash>> hashesByPeer =
         connections.callAll(
             peers,
             timeout,
-            BlockConfirmer.createHashesCall(BlockDownload.createRange(height, height)),
-            answers -> findAgreedHash(answers, rule).isPresent());
-    lastSources = Set.copyOf(hashesByPeer.keySet());
-    return findAgreedHash(hashesByPeer, rule);
-  }
-
-  private static Optional<Hash> findAgreedHash(
-      Map<NodeDefinition, List<Hash>> hashesByPeer, TrustRule rule) {
-    Map<NodeDefinition, List<Hash>> answers = new HashMap<>(hashesByPeer);
-    answers.values().removeIf(List::isEmpty);
-    return BlockConfirmer.findAgreedValue(answers, rule::includesTrustedPeer).map(List::getFirst);
+            HashAgreement.createAnchoredCall(height, height, snapshotHeight, anchorHash),
+            answers -> HashAgreement.findAgreedHash(height, answers, rule::includesTrustedPeer).isPresent());
+    lastSources = List.copyOf(hashesByPeer.keySet());
+    return HashAgreement.findAgreedHash(height, hashesByPeer, rule::includesTrustedPeer);
   }
 }

@@ -53,20 +53,30 @@ public final class ForkDetector {
   /** The block hashes of a snapshot's chain. */
   @FunctionalInterface
   public interface SnapshotHashes {
-    /** Returns no hash for a block that is offline at the other peers. */
-    Optional<Hash> findHash(long height) throws IOException, InterruptedException;
+    /** Throws if too few peers supply the hash. */
+    Hash getHash(long height) throws IOException, InterruptedException;
+  }
+
+  /** The hashes of committed blocks. */
+  @FunctionalInterface
+  interface StoredHashes {
+    /** Calls {@code onHash} on any thread, or never if the hash is not available now. */
+    void readHash(long height, Consumer<Hash> onHash);
   }
 
   /** {@code nodeId} has shown the header as its head, unless it is 0. */
   private record Origin(int nodeId, boolean isConfirmed) {}
 
   private final Supplier<NetworkConfiguration> latestConfiguration;
-  private final BlockLookup storedBlocks;
+  private final StoredHashes storedHashes;
   private final Consumer<Halt> onProof;
   private final ConcurrentNavigableMap<Long, Hash> blockHashByHeight =
       new ConcurrentSkipListMap<>();
 
   private final PendingHeads pendingHeads = new PendingHeads();
+
+/** Heads below the recorded blocks, until the hash at their height is available. */
+private final PendingHeads oldHeads = new PendingHeads();
 
   /** The index is the configuration's number. It is extended when a conflict needs it. */
   private final List<NetworkConfiguration> configurations = new ArrayList<>();
@@ -80,11 +90,11 @@ public final class ForkDetector {
   ForkDetector(
       NetworkConfiguration genesis,
       Supplier<NetworkConfiguration> latestConfiguration,
-      BlockLookup storedBlocks,
+      StoredHashes storedHashes,
       Consumer<Halt> onProof) {
     configurations.add(genesis);
     this.latestConfiguration = latestConfiguration;
-    this.storedBlocks = storedBlocks;
+    this.storedHashes = storedHashes;
     this.onProof = onProof;
   }
 
@@ -107,8 +117,12 @@ public final class ForkDetector {
       if (head.height() > snapshotHeight + 1 || isProven) {
         return;
       }
-      boolean isSuccessor = head.height() > snapshotHeight;
-      Hash hash = hashes.findHash(Math.min(head.height(), snapshotHeight)).orElse(null);
+      // Any node can show such a header, which must not make the snapshot depend on an old hash.
+if (findSigningConfiguration(head.signed()) == null) {
+continue;
+}
+boolean isSuccessor = head.height() > snapshotHeight;
+      Hash hash = hashes.getHash(Math.min(head.height(), snapshotHeight));
       compareHashes(
           new Origin(head.nodeId(), false),
           head.signed(),
@@ -130,7 +144,13 @@ public final class ForkDetector {
     previous.pendingHeads.listHeads().stream()
         .filter(head -> head.height() > blockHashByHeight.lastKey())
         .forEach(pendingHeads::addHead);
-  }
+previous.oldHeads.listHeads().forEach(oldHeads::addHead);
+}
+
+/** Compares the heads again for which no hash was available, as right after a snapshot. */
+void retryOldHeads() {
+  oldHeads.listHeads().forEach(head -> checkHead(head.nodeId(), head.signed()));
+}
 
   @Nullable Fork findFork() {
     return fork;
@@ -161,27 +181,22 @@ public final class ForkDetector {
     } catch (MalformedDataException _) {
       return;
     }
+    var head = new PendingHeads.Head(origin.nodeId(), header.height(), header.timeMs(), signed);
     // Before the comparison, so that a block that is recorded meanwhile is not missed.
     if (origin.nodeId() != 0 && blockHashByHeight.ceilingKey(header.height()) == null) {
-      pendingHeads.addHead(
-          new PendingHeads.Head(origin.nodeId(), header.height(), header.timeMs(), signed));
+      pendingHeads.addHead(head);
     }
     Hash previousHash = blockHashByHeight.get(header.height() - 1);
     Hash blockHash = blockHashByHeight.get(header.height());
     if (previousHash != null || blockHash != null) {
       compareHashes(origin, signed, header, previousHash, blockHash);
-    } else if (blockHashByHeight.higherKey(header.height()) != null) {
-      storedBlocks.readBlock(
-          header.height(),
-          stored -> {
-            ByteString local = stored.getBlock().getSignedHeader().getHeader();
-            compareHashes(
-                origin,
-                signed,
-                header,
-                BlockHeader.decode(local).previousHash(),
-                BlockHeader.computeHash(local));
-          });
+    } else if (header.height() > 0 && blockHashByHeight.higherKey(header.height()) != null) {
+oldHeads.addHead(head);
+storedHashes.readHash(header.height() - 1, hash -> compareHashes(origin, signed, header, hash, null));
+storedHashes.readHash(header.height(), hash -> {
+  oldHeads.removeHead(head);
+  compareHashes(origin, signed, header, null, hash);
+});
     }
   }
 
@@ -253,6 +268,16 @@ public final class ForkDetector {
         .map(NodeDefinition::getId)
         .filter(id -> signerIds.contains(id) || hash.equals(headHashByOrdererId.get(id)))
         .count();
+  }
+
+  /** Returns the latest configuration, or else the header's own, if f + 1 of its orderers signed. */
+  private synchronized @Nullable NetworkConfiguration findSigningConfiguration(SignedHeader signed) {
+    NetworkConfiguration latest = latestConfiguration.get();
+    if (HeaderSigners.reachThreshold(latest, signed)) {
+      return latest;
+    }
+    NetworkConfiguration named = getConfiguration(latest, BlockHeader.decode(signed.getHeader()).configurationNumber());
+    return HeaderSigners.reachThreshold(named, signed) ? named : null;
   }
 
   /** Returns {@code latest} for a higher {@code number}. */

@@ -10,7 +10,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.wuhollow.protocol.SignedHeader;
 
-/** The unverified heads that nodes have shown above this peer's last block. Thread-safe. */
+/** The unverified heads that nodes have shown, and that await their comparison. Thread-safe. */
 final class PendingHeads {
   /** Per node, so that no node can evict another's heads. */
   private static final int MAX_BYTES_PER_NODE = 256 << 10;
@@ -55,6 +55,10 @@ final class PendingHeads {
       previous = next;
     }
     return selected;
+  }
+
+  synchronized void removeHead(Head head) {
+    headsByNodeId.computeIfPresent(head.nodeId(), (_, heads) -> heads.remove(head) && heads.isEmpty() ? null : heads);
   }
 
   synchronized List<Head> listHeads() {

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.sync;
 
+import org.wuhollow.peer.commit.BlockLinks;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -43,7 +44,9 @@ public final class Synchronizer implements AutoCloseable {
   /** An outage is logged only at its start. */
   private static final int MAX_LOGGED_CHANGES_PER_HEIGHT = 8;
 
-  private final DeliveryClient client;
+  private static final long OLD_HEAD_RETRY_INTERVAL_MS = 2_000;
+
+private final DeliveryClient client;
   private final MeterRegistry meters;
   private final PeerDeliveryService service;
   private final ForkDetector forkDetector;
@@ -109,7 +112,9 @@ public final class Synchronizer implements AutoCloseable {
                     .ifPresent(ledger::haltPeer));
     forkDetector =
         new ForkDetector(
-            ledger.getGenesisConfiguration(), latestConfiguration, storedBlocks, ledger::haltPeer);
+            ledger.getGenesisConfiguration(), latestConfiguration,
+(height, onHash) -> ledger.getBlockHashes().findHash(height).ifPresentOrElse(onHash, () -> storedBlocks.readBlock(height, block -> onHash.accept(BlockLinks.computeHash(block)))),
+ledger::haltPeer);
     receiver =
         new BlockReceiver(
             ledger,
@@ -159,7 +164,13 @@ public final class Synchronizer implements AutoCloseable {
     receiverThread.start();
     sourceMonitor.start();
     monitor.start();
-  }
+retryOldHeads();
+}
+
+private void retryOldHeads() {
+forkDetector.retryOldHeads();
+scheduler.schedule(OLD_HEAD_RETRY_INTERVAL_MS, this::retryOldHeads);
+}
 
   public SyncStatus getStatus() {
     return new SyncStatus(

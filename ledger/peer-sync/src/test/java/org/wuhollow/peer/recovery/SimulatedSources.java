@@ -1,5 +1,7 @@
 package org.wuhollow.peer.recovery;
 
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.commit.BlockLinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -97,7 +99,12 @@ final class SimulatedSources implements RecoverySources, AutoCloseable {
   }
 
   @Override
-  public BlockSupplier createBlockSupplier(Ledger openLedger) {
+  public Hash fetchChainHash(StagedSnapshot staged, long height) throws IOException {
+return BlockLinks.computeHash(sendBlock(height));
+}
+
+@Override
+public BlockSupplier createBlockSupplier(Ledger openLedger) {
     return (firstHeight, lastHeight, consumer) -> {
       for (long height = firstHeight; height <= lastHeight; height++) {
         consumer.acceptBlock(sendBlock(height));

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.recovery;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
@@ -60,7 +61,7 @@ class SnapshotChainTest {
     var connections = new PeerConnections(context.getTransport());
     resources.push(connections);
     survey = new PeerSurvey(context.getNodeId(), context::getConfiguration, connections);
-    snapshotChain = new SnapshotChain(SNAPSHOT_HEIGHT, _ -> Optional.empty(), survey, connections);
+    snapshotChain = new SnapshotChain(SNAPSHOT_HEIGHT, height -> Optional.of(createHash(height)).filter(_ -> height == SNAPSHOT_HEIGHT), survey, connections);
   }
 
   @AfterEach
@@ -90,7 +91,7 @@ class SnapshotChainTest {
     }
 
     for (long height = 1; height <= 40; height++) {
-      assertThat(snapshotChain.findHash(height)).contains(createHash(height));
+      assertThat(snapshotChain.getHash(height)).isEqualTo(createHash(height));
     }
 
     assertThat(failedCallCount.get()).isBetween(1, 20);
@@ -103,8 +104,8 @@ class SnapshotChainTest {
     startPeer(genesis.getPeers(3).getLast(), 1, SnapshotChainTest::sendHash);
     startPeer(genesis.getPeers(4).getLast(), 1, SnapshotChainTest::sendHash);
 
-    assertThat(snapshotChain.findHash(1)).contains(createHash(1));
-    assertThat(snapshotChain.findHash(2)).contains(createHash(2));
+    assertThat(snapshotChain.getHash(1)).isEqualTo(createHash(1));
+    assertThat(snapshotChain.getHash(2)).isEqualTo(createHash(2));
   }
 
   @ParameterizedTest
@@ -114,7 +115,7 @@ class SnapshotChainTest {
     startPeer(genesis.getPeers(3).get(peerIndex), 1, SnapshotChainTest::sendHash);
     startPeer(genesis.getPeers(4).get(peerIndex), 1, SnapshotChainTest::sendHash);
 
-    assertThat(snapshotChain.findHash(1)).contains(createHash(1));
+    assertThat(snapshotChain.getHash(1)).isEqualTo(createHash(1));
   }
 
   @Test
@@ -122,20 +123,22 @@ class SnapshotChainTest {
     startSiblingWithoutOldBlocks();
     startLyingMember();
 
-    assertThat(snapshotChain.findHash(1)).isEmpty();
+    assertThatThrownBy(() -> snapshotChain.getHash(1)).isInstanceOf(SourcesUnavailableException.class);
   }
 
   @Test
-  void memberThatWithholdsItsHashesCostsOneTimeoutInTotal() throws Exception {
+  void memberThatWithholdsItsHashesDelaysNothing() throws Exception {
     var withheldCallCount = new AtomicInteger();
     startSiblingWithoutOldBlocks();
     startPeer(genesis.getPeers(2).getLast(), 1, (_, _) -> withheldCallCount.incrementAndGet());
     startPeer(genesis.getPeers(3).getLast(), 1, SnapshotChainTest::sendHash);
 
-    for (long height = 1; height <= 10; height++) {
-      assertThat(snapshotChain.findHash(height)).isEmpty();
-      assertThat(withheldCallCount.get()).isLessThanOrEqualTo(3);
-    }
+    startPeer(genesis.getPeers(4).getLast(), 1, SnapshotChainTest::sendHash);
+
+for (long height = 1; height <= 10; height++) {
+assertThat(snapshotChain.getHash(height)).isEqualTo(createHash(height));
+assertThat(withheldCallCount.get()).isLessThanOrEqualTo(3);
+}
   }
 
   private void startSiblingWithoutOldBlocks() throws Exception {
@@ -183,7 +186,11 @@ class SnapshotChainTest {
           @Override
           public void summarizeBlocks(
               BlockRange range, StreamObserver<BlockSummaryList> responses) {
-            responder.answerRequest(range.getFirstHeight(), responses);
+            if (range.getFirstHeight() < firstHeight) {
+responses.onError(Status.OUT_OF_RANGE.asException());
+} else {
+responder.answerRequest(range.getFirstHeight(), responses);
+}
           }
         };
     openContext(peer).startServer(List.of(service));

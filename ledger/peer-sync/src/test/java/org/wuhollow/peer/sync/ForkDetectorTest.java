@@ -1,5 +1,8 @@
 package org.wuhollow.peer.sync;
 
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -74,6 +77,42 @@ class ForkDetectorTest {
     }
 
     assertThat(halts).hasSize(1);
+  }
+
+  @Test
+  void oldHeadIsComparedOnceItsHashIsAvailable() {
+    var chain = new TestChain();
+    chain.appendEmptyBlocks(1);
+    List<Halt> halts = new ArrayList<>();
+    Map<Long, Hash> storedHashes = new HashMap<>();
+    var detector =
+        new ForkDetector(chain.getGenesis(), chain::getConfiguration, (height, onHash) -> Optional.ofNullable(storedHashes.get(height)).ifPresent(onHash), halts::add);
+    detector.recordBlock(100, new Hash(5, 6, 7, 8));
+    detector.checkHead(11, chain.getBlock(1).getSignedHeader());
+    detector.retryOldHeads();
+    assertThat(halts).isEmpty();
+
+    storedHashes.put(1L, new Hash(1, 2, 3, 4));
+    detector.retryOldHeads();
+
+    assertThat(halts).hasSize(1);
+  }
+
+  @Test
+  void snapshotNeedsTheHashesOfSignedHeadsOnly() throws Exception {
+    var chain = new TestChain();
+    chain.appendEmptyBlocks(2);
+    var detector = new ForkDetector(chain.getGenesis(), chain::getConfiguration, (_, _) -> {}, _ -> {});
+    detector.checkHead(11, chain.getBlock(1).getSignedHeader().toBuilder().clearSignatures().build());
+    detector.checkHead(11, chain.getBlock(2).getSignedHeader());
+    List<Long> requestedHeights = new ArrayList<>();
+
+    detector.checkSnapshot(100, height -> {
+      requestedHeights.add(height);
+      return BlockHeader.computeHash(chain.getBlock(height).getSignedHeader().getHeader());
+    });
+
+    assertThat(requestedHeights).containsExactly(2L);
   }
 
   @Test
