@@ -1,5 +1,7 @@
 package org.wuhollow.peer.recovery;
 
+import org.wuhollow.core.block.FinalityVerifier;
+import org.wuhollow.core.block.Finality;
 import java.util.stream.IntStream;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,7 +96,7 @@ final class BlockConfirmer {
               startHeight,
               ledgers,
               lastHeight -> createOrdererCall(startHeight, lastHeight),
-              orderers -> orderers.size() >= configuration.getHeaderQuorum());
+              orderers -> FinalityVerifier.judgeAttesters(configuration, orderers.stream().map(NodeDefinition::getId).toList()) == Finality.QUORUM);
       if (hashes.isEmpty()) {
         continue;
       }

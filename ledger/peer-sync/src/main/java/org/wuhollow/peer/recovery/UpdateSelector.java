@@ -1,5 +1,7 @@
 package org.wuhollow.peer.recovery;
 
+import org.wuhollow.core.block.FinalityVerifier;
+import org.wuhollow.core.block.Finality;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,13 +92,8 @@ final class UpdateSelector {
     } catch (MalformedDataException _) {
       return false;
     }
-    return Stream.concat(
-                header.getSignaturesList().stream().map(NodeSignature::getNodeId),
-                servingNodes.stream().map(NodeDefinition::getId))
-            .filter(nodeId -> current.findOrderer(nodeId) != null)
-            .distinct()
-            .count()
-        >= current.computeGrowthSafeThreshold();
+    List<Integer> senderIds = servingNodes.stream().map(NodeDefinition::getId).toList();
+return FinalityVerifier.judgeHeader(current, header, senderIds).isAtLeast(Finality.PROVEN);
   }
 
   /** Returns the updates at {@code index} that are not outvoted, the best supported first. */

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.sync;
 
+import org.wuhollow.core.block.FinalityVerifier;
 import static org.wuhollow.peer.sync.SourceSelector.MAX_LIVE_GAP_BLOCKS;
 
 import java.util.concurrent.BlockingQueue;
@@ -172,7 +173,7 @@ final class BlockReceiver implements LocalPeer {
     ChainVerifier.HeadVerdict verdict = verifier.verifyHead(head);
     // The head of another configuration can be on another chain, whose blocks then show the fork.
     if (!(verdict instanceof ChainVerifier.FinalHead)
-        && HeaderSigners.reachThreshold(configuration, head)) {
+        && FinalityVerifier.hasCorrectSigner(configuration, head)) {
       try {
         verdict = new ChainVerifier.FinalHead(BlockHeader.decode(head.getHeader()).height());
       } catch (MalformedDataException _) {
@@ -184,7 +185,7 @@ final class BlockReceiver implements LocalPeer {
     } else if (verdict instanceof ChainVerifier.LaterConfigurationHead) {
       NetworkConfiguration latest = client.getReachableConfiguration(configuration);
       if (latest.getNumber() > configuration.getNumber()
-          && HeaderSigners.reachThreshold(latest, head)) {
+          && FinalityVerifier.hasCorrectSigner(latest, head)) {
         knownHead.recordHeader(BlockHeader.decode(head.getHeader()).height(), head, latest);
       }
     }
@@ -324,20 +325,8 @@ final class BlockReceiver implements LocalPeer {
     configurationLeaseEndMs = clockMs.getAsLong() + CONFIGURATION_LEASE_MS;
   }
 
-  /**
-   * Signatures prove a block only if they are a quorum's, also in the latest configuration. Retired
-   * keys, or the liars that a later configuration tolerates, can produce fewer.
-   */
   private boolean needsConfirmation(SignedHeader header) {
-    NetworkConfiguration verified = getConfiguration();
-    NetworkConfiguration latest = client.getReachableConfiguration(verified);
-    // The verifier refuses a wrong or repeated signature, and fewer than the minimum.
-    int signatureCount =
-        Math.max(header.getSignaturesCount(), verified.getMinHeaderSignatureCount());
-    return discardedChains.mayStartDiscardedChain(header)
-        || signatureCount < verified.getHeaderQuorum()
-        || (latest.getNumber() > verified.getNumber()
-            && !latest.getOrderers().equals(verified.getOrderers())
-            && HeaderSigners.listSignerIds(latest, header).size() < latest.getHeaderQuorum());
-  }
+NetworkConfiguration signing = getConfiguration();
+return discardedChains.mayStartDiscardedChain(header) || !FinalityVerifier.isProvenBySignatures(header, signing, client.getReachableConfiguration(signing));
+}
 }

@@ -1,5 +1,8 @@
 package org.wuhollow.peer.sync;
 
+import java.util.List;
+import org.wuhollow.core.block.FinalityVerifier;
+import org.wuhollow.core.block.Finality;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -101,11 +104,7 @@ public final class DiscardedChainFilter {
   }
 
   private boolean isTrueOfCorrectOrderer(Predicate<Head> condition) {
-    NetworkConfiguration configuration = latestConfiguration.get();
-    return configuration.getOrderers().stream()
-            .map(orderer -> headByNodeId.get(orderer.getId()))
-            .filter(head -> head != null && condition.test(head))
-            .count()
-        >= configuration.computeGrowthSafeThreshold();
+    List<Integer> nodeIds = headByNodeId.entrySet().stream().filter(entry -> condition.test(entry.getValue())).map(Map.Entry::getKey).toList();
+return FinalityVerifier.judgeAttesters(latestConfiguration.get(), nodeIds).isAtLeast(Finality.PROVEN);
   }
 }

@@ -1,5 +1,7 @@
 package org.wuhollow.peer.sync;
 
+import org.wuhollow.core.block.FinalityVerifier;
+import org.wuhollow.core.block.Finality;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -81,8 +83,8 @@ private final PendingHeads oldHeads = new PendingHeads();
   /** The index is the configuration's number. It is extended when a conflict needs it. */
   private final List<NetworkConfiguration> configurations = new ArrayList<>();
 
-  /** The last conflicting head of each orderer. */
-  private final Map<Integer, Hash> headHashByOrdererId = new HashMap<>();
+  /** The last conflicting head of each node. */
+ private final Map<Integer, Hash> headHashByNodeId = new HashMap<>();
 
   private volatile @Nullable Fork fork;
   private volatile boolean isProven;
@@ -118,7 +120,7 @@ private final PendingHeads oldHeads = new PendingHeads();
         return;
       }
       // Any node can show such a header, which must not make the snapshot depend on an old hash.
-if (findSigningConfiguration(head.signed()) == null) {
+if (findSigningConfiguration(latestConfiguration.get(), head.signed()) == null) {
 continue;
 }
 boolean isSuccessor = head.height() > snapshotHeight;
@@ -219,24 +221,17 @@ storedHashes.readHash(header.height(), hash -> {
     if (isProven) {
       return;
     }
-    NetworkConfiguration configuration = latestConfiguration.get();
-    if (HeaderSigners.reachThreshold(configuration, signed)) {
-      isProven =
-          origin.isConfirmed()
-              || countWitnesses(configuration, origin.nodeId(), signed)
-                  >= configuration.computeGrowthSafeThreshold();
-      if (!isProven && fork != null) {
-        return;
-      }
-    } else {
-      configuration =
-          getConfiguration(
-              configuration, BlockHeader.decode(signed.getHeader()).configurationNumber());
-      if (fork != null || !HeaderSigners.reachThreshold(configuration, signed)) {
-        return;
-      }
-    }
-    List<Integer> signerIds = HeaderSigners.listSignerIds(configuration, signed);
+    NetworkConfiguration latest = latestConfiguration.get();
+NetworkConfiguration configuration = findSigningConfiguration(latest, signed);
+if (configuration == null) {
+return;
+}
+isProven = configuration.getNumber() == latest.getNumber()
+ && (origin.isConfirmed() || FinalityVerifier.judgeHeader(latest, signed, recordHead(origin.nodeId(), signed)).isAtLeast(Finality.PROVEN));
+if (!isProven && fork != null) {
+return;
+}
+List<Integer> signerIds = FinalityVerifier.listSignerIds(configuration, signed);
     String description =
         String.format(
             Locale.ROOT,
@@ -257,27 +252,20 @@ storedHashes.readHash(header.height(), hash -> {
     fork = new Fork(height, localHash, otherHash, signerIds);
   }
 
-  /** Counts the orderers that have signed {@code signed}, or have shown it as their head. */
-  private long countWitnesses(NetworkConfiguration configuration, int nodeId, SignedHeader signed) {
-    Hash hash = BlockHeader.computeHash(signed.getHeader());
-    if (configuration.findOrderer(nodeId) != null) {
-      headHashByOrdererId.put(nodeId, hash);
-    }
-    List<Integer> signerIds = HeaderSigners.listSignerIds(configuration, signed);
-    return configuration.getOrderers().stream()
-        .map(NodeDefinition::getId)
-        .filter(id -> signerIds.contains(id) || hash.equals(headHashByOrdererId.get(id)))
-        .count();
-  }
+  /** Returns the nodes whose last conflicting head is {@code signed}, with {@code nodeId}. */
+private List<Integer> recordHead(int nodeId, SignedHeader signed) {
+Hash hash = BlockHeader.computeHash(signed.getHeader());
+headHashByNodeId.put(nodeId, hash);
+return headHashByNodeId.keySet().stream().filter(id -> hash.equals(headHashByNodeId.get(id))).toList();
+}
 
   /** Returns the latest configuration, or else the header's own, if f + 1 of its orderers signed. */
-  private synchronized @Nullable NetworkConfiguration findSigningConfiguration(SignedHeader signed) {
-    NetworkConfiguration latest = latestConfiguration.get();
-    if (HeaderSigners.reachThreshold(latest, signed)) {
+  private synchronized @Nullable NetworkConfiguration findSigningConfiguration(NetworkConfiguration latest, SignedHeader signed) {
+    if (FinalityVerifier.hasCorrectSigner(latest, signed)) {
       return latest;
     }
     NetworkConfiguration named = getConfiguration(latest, BlockHeader.decode(signed.getHeader()).configurationNumber());
-    return HeaderSigners.reachThreshold(named, signed) ? named : null;
+    return FinalityVerifier.hasCorrectSigner(named, signed) ? named : null;
   }
 
   /** Returns {@code latest} for a higher {@code number}. */

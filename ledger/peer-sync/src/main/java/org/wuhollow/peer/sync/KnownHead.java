@@ -1,5 +1,6 @@
 package org.wuhollow.peer.sync;
 
+import org.wuhollow.core.block.FinalityVerifier;
 import java.util.function.LongSupplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.SignedHeader;
@@ -54,7 +55,7 @@ final class KnownHead {
   synchronized long getHeight(NetworkConfiguration configuration) {
     if (configuration.getNumber() > configurationNumber) {
       configurationNumber = configuration.getNumber();
-      if (!HeaderSigners.reachThreshold(configuration, header)) {
+      if (!FinalityVerifier.hasCorrectSigner(configuration, header)) {
         height = 0;
       }
     }

@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.catchup;
 
+import org.wuhollow.core.block.FinalityVerifier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -51,7 +52,7 @@ public final class BlockFetcher {
   private static final long MAX_STATUS_AGE_MS = 1_500;
 
   /** How long orderers and peers get to confirm the next block before it may be skipped. */
-  private static final long WITNESS_TIMEOUT_MS = 10_000;
+  private static final long ATTESTER_TIMEOUT_MS = 10_000;
 
   /** How long the orderers get to supply a damaged block before the peers are asked too. */
   private static final long REPAIR_TIMEOUT_MS = 10_000;
@@ -78,7 +79,7 @@ public final class BlockFetcher {
     /** The last request until its response. A response is still used after the timeout. */
     @Nullable OpenRequest request;
 
-    /** The store's height when this source sent a block that lacks witnesses. */
+    /** The store's height when this source sent a block that lacks attesters. */
     long unconfirmedAtHeight = -1;
 
     boolean isAwaited;
@@ -103,7 +104,7 @@ public final class BlockFetcher {
   private final LongFunction<@Nullable Hash> findDecidedHash;
   private final Consumer<Block> onFinal;
   private final Map<Integer, Source> sources = new TreeMap<>();
-  private final BlockWitnesses witnesses = new BlockWitnesses();
+  private final BlockSenders senders = new BlockSenders();
   private final RepairQueue repairQueue = new RepairQueue();
   private final NavigableMap<Long, Answer> earlyAnswersByHeight = new TreeMap<>();
   private int rangeBlockCount = BlockServer.MAX_RESPONSE_BLOCKS / 4;
@@ -111,7 +112,7 @@ public final class BlockFetcher {
   private long lastSeenHeight;
   private boolean isLatestConfigurationCurrent;
 
-  /** When a block first lacked witnesses at the store's height. */
+  /** When a block first lacked attesters at the store's height. */
   private long unconfirmedTimeMs;
 
   /** When the pending repairs began, or an orderer last supplied a copy. */
@@ -270,7 +271,7 @@ public final class BlockFetcher {
             .filter(source -> !isSilent(source) && source.height > store.getHeight())
             .toList();
     if (running.stream().noneMatch(this::isUnconfirmed)
-        || getTimeMs() - unconfirmedTimeMs < WITNESS_TIMEOUT_MS
+        || getTimeMs() - unconfirmedTimeMs < ATTESTER_TIMEOUT_MS
         || !includesCorrectOrderer(running, getLatestConfiguration())) {
       return false;
     }
@@ -431,7 +432,7 @@ public final class BlockFetcher {
       return false;
     }
     Source source = request.source();
-    response.getBlocksList().forEach(block -> witnesses.recordBlock(source.ordererId, block));
+    response.getBlocksList().forEach(block -> senders.recordBlock(source.ordererId, block));
     long minHeight = request.minHeight();
     for (Block block : response.getBlocksList()) {
       BlockHeader header = verifyBlock(block);
@@ -439,7 +440,7 @@ public final class BlockFetcher {
       if (header == null || header.height() < minHeight) {
         return false;
       }
-      if (lacksWitness(header, block)) {
+      if (lacksAttesters(header, block)) {
         if (sources.values().stream().noneMatch(this::isUnconfirmed)) {
           unconfirmedTimeMs = getTimeMs();
         }
@@ -457,27 +458,26 @@ public final class BlockFetcher {
 
   /** Takes a block from a peer. Returns false if it is invalid or beyond any requested range. */
   public boolean applyBlock(int peerId, Block block) {
-    witnesses.recordBlock(peerId, block);
+    senders.recordBlock(peerId, block);
     BlockHeader header = verifyBlock(block);
     if (header == null) {
       return false;
     }
     if (header.height() > store.getHeight() + 1) {
-      // An earlier block lacks witnesses. The next peer's copy of this one may need this peer too.
+      // An earlier block lacks attesters. The next peer's copy of this one may need this peer too.
       return header.height() <= store.getHeight() + BlockServer.MAX_RESPONSE_BLOCKS;
     }
-    return lacksWitness(header, block) || appendBlock(header, block, /* allowsGap= */ false);
+    return lacksAttesters(header, block) || appendBlock(header, block, /* allowsGap= */ false);
   }
 
-  private boolean lacksWitness(BlockHeader header, Block block) {
+  private boolean lacksAttesters(BlockHeader header, Block block) {
     return header.height() > store.getHeight()
-        && !hasCorrectWitness(header, block)
-        && !BlockWitnesses.computeHash(block).equals(findDecidedHash.apply(header.height()));
+        && !isProvenFinal(header, block)
+        && !BlockSenders.computeHash(block).equals(findDecidedHash.apply(header.height()));
   }
 
-  private boolean hasCorrectWitness(BlockHeader header, Block block) {
-    return witnesses.hasCorrectWitness(
-        block,
+  private boolean isProvenFinal(BlockHeader header, Block block) {
+    return FinalityVerifier.isProvenWithSenders(block.getSignedHeader(), senders.listSenderIds(block),
         store.getConfigurations().getConfigurationAt(header.height()),
         getLatestConfiguration(),
         isLatestConfigurationCurrent);
@@ -521,11 +521,11 @@ public final class BlockFetcher {
       return false;
     }
     Block block = response.getBlocks(0);
-    witnesses.recordBlock(source.ordererId, block);
+    senders.recordBlock(source.ordererId, block);
     Hash storedHash = store.findBlockHash(header.height());
     if (storedHash == null
-        ? !hasCorrectWitness(header, block)
-        : !storedHash.equals(BlockWitnesses.computeHash(block))) {
+        ? !isProvenFinal(header, block)
+        : !storedHash.equals(BlockSenders.computeHash(block))) {
       return false;
     }
     ordererRepairTimeMs = getTimeMs();
@@ -549,7 +549,7 @@ public final class BlockFetcher {
    * peer can hold a discarded chain with valid signatures, so a stored header must have its hash.
    */
   boolean applyPeerRepair(long height, Block block) {
-    if (!BlockWitnesses.computeHash(block).equals(store.findBlockHash(height))
+    if (!BlockSenders.computeHash(block).equals(store.findBlockHash(height))
         || verifyBlock(block) == null) {
       return false;
     }

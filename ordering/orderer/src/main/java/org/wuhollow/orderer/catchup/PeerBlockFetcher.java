@@ -88,7 +88,7 @@ public final class PeerBlockFetcher {
       fetchIfStalled();
     } else if (!store.isBacklogged()) {
       failureCount++;
-      // A block can need several peers as witnesses, so each is asked once without a delay.
+      // A block can need several peers as attesters, so each is asked once without a delay.
       if (stalledRangeCount < survey.listPeerIdsAhead().size()) {
         fetchIfStalled();
       }
