@@ -1,5 +1,6 @@
 package org.wuhollow.orderer;
 
+import org.wuhollow.core.crypto.Hash;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,6 +52,8 @@ import org.wuhollow.protocol.replication.VouchRequest;
  * An orderer as a deterministic state machine. It has no threads and no sockets: all inputs come
  * from its {@link OrdererEnvironment} and from calls on that environment's event loop. Only {@link
  * #getStatus} and {@link #getBlockSource} may be called from other threads.
+ *
+ * <p>Its state is an {@link EpochState} and a {@link ServiceState}, which list their transitions.
  */
 public final class Orderer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Orderer.class);
@@ -82,36 +85,22 @@ public final class Orderer implements AutoCloseable {
   private final Map<Integer, Long> penaltyEndTimesMs = new HashMap<>();
   private final CoalescingTimer tickTimer;
   private final CoalescingTimer pruningTimer;
-  private final CoalescingTimer epochStartTimer;
-  private final List<AdmissionQueue.Entry> carriedBundles = new ArrayList<>();
+  private final EpochLifecycle epochs;
 
-  /** Null while this node is not an orderer of the configuration, and between two epochs. */
-  private @Nullable Epoch epoch;
-
-  /** Completes when the plugins of all ended epochs have released their directories. */
-  private CompletableFuture<Void> pluginClosure = CompletableFuture.completedFuture(null);
-
-  /** The directories of the epochs below this one have been deleted. */
-  private long firstStoredEpoch;
+private ServiceState serviceState = ServiceState.STARTING;
 
   /** A configuration that the stored chain may not have reached. Its orderers can supply blocks. */
   private NetworkConfiguration latestKnownConfiguration;
 
-  /** Whether an epoch is known to have begun after this process started, and so every later one. */
-  private boolean isContinuation;
-
-  /** Carries the operator's statement across the configuration blocks that it fetches. */
-  private Vouch remainingVouch = Vouch.NONE;
+  
 
   /** When the operator last vouched for the peers. */
   private long peersVouchTimeMs;
 
-  private boolean isStopping;
-  private boolean isLagging;
+  
   private long lastTickHeight;
 
-  /** From then on bundles are admitted, and wait in the queue during a change of epoch. */
-  private boolean hasBeenCurrent;
+  
 
   private volatile OrdererStatus status =
       new OrdererStatus(false, 0, false, null, List.of(), false, MarkerState.SUSPENDED, null);
@@ -141,7 +130,7 @@ public final class Orderer implements AutoCloseable {
             environment,
             store,
             () -> latestKnownConfiguration,
-            height -> epoch == null ? null : epoch.findDecidedHash(height),
+            this::findDecidedHash,
             this::commitBlock);
     server = new BlockServer(environment, store);
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
@@ -154,13 +143,13 @@ public final class Orderer implements AutoCloseable {
     peerRepairer = new PeerBlockRepairer(environment, store, ledgerClient, fetcher);
     tickTimer = new CoalescingTimer(environment.scheduler(), this::tick);
     pruningTimer = new CoalescingTimer(environment.scheduler(), this::pruneBlocks);
-    epochStartTimer = new CoalescingTimer(environment.scheduler(), this::startEpoch);
+    epochs = new EpochLifecycle(environment, store, equivocations, this::createEpoch, this::handleEpochStart);
   }
 
   public void start() {
     listener.onConfiguration(getConfiguration());
-    startEpoch();
-    store.reportDamagedBlocks();
+    epochs.startEpoch();
+store.reportDamagedBlocks();
     tick();
   }
 
@@ -169,7 +158,8 @@ public final class Orderer implements AutoCloseable {
    * bundles are final and this orderer does not lead, which can be never without a quorum.
    */
   public void prepareStop(Runnable onReady) {
-    isStopping = true;
+    serviceState = ServiceState.STOPPING;
+Epoch epoch = epochs.findRunningEpoch();
     if (epoch == null || epoch.prepareStop()) {
       onReady.run();
     } else {
@@ -210,14 +200,14 @@ public final class Orderer implements AutoCloseable {
 
   /** Returns the answer to a client of {@code organizationId}, without a request ID. */
   public SubmitResponse submitBundle(int organizationId, ByteString bundle) {
-    if (isStopping || !hasBeenCurrent || isLagging || !isInConfiguration()) {
+    if (serviceState != ServiceState.SERVING || !isInConfiguration()) {
       environment.metrics().countEvent("bundle_unavailable");
       return Admission.createRefusal(SubmitResponse.Status.UNAVAILABLE, describeUnavailability());
     }
     SubmitResponse response =
         admission.admitBundle(organizationId, bundle, getConfiguration(), getTimeMs());
-    if (epoch != null) {
-      epoch.getOwnLane().scheduleCut();
+    Epoch epoch = epochs.findRunningEpoch();
+if (epoch != null) { epoch.getOwnLane().scheduleCut();
     }
     return response;
   }
@@ -227,7 +217,8 @@ public final class Orderer implements AutoCloseable {
       int organizationId,
       SignedConfigurationUpdate update,
       Consumer<ConfigurationUpdateOutcome> callback) {
-    if (epoch == null || !epoch.isCurrent()) {
+    Epoch epoch = epochs.findRunningEpoch();
+if (epoch == null || !epoch.isCurrent()) {
       callback.accept(new ConfigurationUpdateOutcome.Unavailable(describeUnavailability()));
     } else if (updateSubmissions.submit(organizationId, update, callback)) {
       epoch.getPendingWork().addVerifiedUpdate(update.toByteString());
@@ -260,8 +251,8 @@ public final class Orderer implements AutoCloseable {
    * accepted and the one up to which its blocks are final; or with null if it is not current.
    */
   public void requestFinality(Consumer<@Nullable DecisionProgress> callback) {
-    if (epoch == null) {
-      callback.accept(null);
+    Epoch epoch = epochs.findRunningEpoch();
+if (epoch == null) { callback.accept(null);
     } else {
       epoch.requestFinality(callback);
     }
@@ -279,15 +270,15 @@ public final class Orderer implements AutoCloseable {
       peersVouchTimeMs = getTimeMs();
       if (isAddedLater()) {
         LOG.warn("The operator vouches for the peers; this applies once this orderer is added");
-        remainingVouch = Vouch.FOR_PEERS;
+        epochs.vouchForPeersInNextEpoch();
         lostBatch.setVouched(true);
         survey.discardHeads();
         survey.restartSurvey();
         return new VouchOutcome.Accepted();
       }
     }
-    if (epoch == null) {
-      return isInConfiguration()
+    Epoch epoch = epochs.findRunningEpoch();
+if (epoch == null) { return isInConfiguration()
           ? new VouchOutcome.BetweenEpochs()
           : new VouchOutcome.NotAnOrderer();
     }
@@ -333,9 +324,8 @@ public final class Orderer implements AutoCloseable {
       case BLOCK_RESPONSE -> fetcher.acceptResponse(senderId, message.getBlockResponse());
       case PAYLOAD_REQUEST -> {
         server.servePayload(senderId, message.getPayloadRequest());
-        if (epoch != null) {
-          epoch
-              .getPendingWork()
+        Epoch epoch = epochs.findRunningEpoch();
+if (epoch != null) { epoch.getPendingWork()
               .recordPayloadRequest(senderId, message.getPayloadRequest().getBatch());
         }
       }
@@ -353,7 +343,8 @@ public final class Orderer implements AutoCloseable {
   }
 
   private void handleEpochMessage(int senderId, OrdererMessage message) {
-    long epochDistance = message.getEpoch() - getConfiguration().getNumber();
+    Epoch epoch = epochs.findRunningEpoch();
+long epochDistance = message.getEpoch() - getConfiguration().getNumber();
     if (epochDistance == 0 && epoch != null) {
       if (!epoch.handleMessage(senderId, message)) {
         LOG.warn("Orderer {} sent an invalid {} message", senderId, message.getBodyCase());
@@ -369,7 +360,7 @@ public final class Orderer implements AutoCloseable {
     BlockHeader header = BlockHeader.decode(block.getSignedHeader().getHeader());
     boolean endsEpoch = header.kind() == BlockHeader.Kind.CONFIGURATION;
     if (endsEpoch) {
-      endEpoch(header);
+      epochs.endEpoch(header);
     }
     store.append(block);
     int transactionCount =
@@ -380,8 +371,8 @@ public final class Orderer implements AutoCloseable {
         transactionCount,
         block.getPayloadsList().stream().mapToInt(ByteString::size).sum(),
         getTimeMs());
-    if (endsEpoch) {
-      LOG.info(
+    Epoch epoch = epochs.findRunningEpoch();
+if (endsEpoch) { LOG.info(
           "Configuration {} is in force after block {}",
           getConfiguration().getNumber(),
           header.height());
@@ -397,97 +388,29 @@ public final class Orderer implements AutoCloseable {
     publishStatusIfRecovering();
   }
 
-  private void endEpoch(BlockHeader header) {
-    Epoch ended = epoch;
-    epoch = null;
-    isContinuation |=
-        ended != null
-            && ended
-                .getConsensus()
-                .isFreshDecision(OrderingMetadata.decode(header).completedPosition());
-    if (ended != null) {
-      remainingVouch = isContinuation ? Vouch.NONE : ended.getGuard().getRemainingVouch();
-      retireEpoch(ended);
-    }
+  private @Nullable Hash findDecidedHash(long height) {
+Epoch epoch = epochs.findRunningEpoch();
+return epoch == null ? null : epoch.findDecidedHash(height);
+}
 
-    // Deferred, so that a catch-up through several epochs starts a plugin only for the last.
-    epochStartTimer.scheduleWithin(0);
-  }
+private Epoch createEpoch() {
+EpochContext context = new EpochContext(environment, getConfiguration(), clock);
+return new Epoch(context, new MarkerProtocol(context, markers), survey, store, admission, statusExchange, new EpochHost());
+}
 
-  /** Closes the epoch of the current configuration, and keeps its bundles and proofs. */
-  private void retireEpoch(Epoch retired) {
-    carriedBundles.addAll(retired.getOwnLane().removeUnorderedBundles());
-    equivocations.addProofs(getConfiguration().getNumber(), retired.getConsensus().getStatus());
-    closeEpoch(retired);
-  }
+private void handleEpochStart() {
+publishStatus();
+earlyMessages.drainTo(this::handleMessage);
+}
 
-  private void startEpoch() {
-    NetworkConfiguration configuration = getConfiguration();
-    EpochDirectories directories = new EpochDirectories(environment);
-    deleteEndedEpochs();
-    try {
-      if (configuration.findOrderer(environment.selfId()) != null) {
-        store.flushNow();
-        EpochContext context = new EpochContext(environment, configuration, clock);
-        Epoch started =
-            new Epoch(
-                context,
-                new MarkerProtocol(context, markers),
-                survey,
-                store,
-                admission,
-                statusExchange,
-                new EpochHost());
-        epoch = started;
-        started.start(directories.prepareDirectory(configuration.getNumber()), isContinuation);
-        started.getOwnLane().addCarriedBundles(carriedBundles);
-        if (remainingVouch != Vouch.NONE) {
-          started.getGuard().acceptVouch(remainingVouch);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(
-          "Cannot start epoch " + configuration.getNumber() + ": " + e.getMessage(), e);
-    }
-    carriedBundles.clear();
-    publishStatus();
-    earlyMessages.drainTo(this::handleMessage);
-  }
-
-  private void deleteEndedEpochs() {
-    long currentEpoch = getConfiguration().getNumber();
-    if (firstStoredEpoch < currentEpoch && pluginClosure.isDone()) {
-      pluginClosure.join();
-      try {
-        new EpochDirectories(environment).deleteEpochsBefore(currentEpoch);
-      } catch (IOException e) {
-        throw new UncheckedIOException("Cannot delete an ended epoch: " + e.getMessage(), e);
-      }
-      firstStoredEpoch = currentEpoch;
-    }
-  }
-
-  private void closeEpoch(Epoch closed) {
-    try {
-      pluginClosure = CompletableFuture.allOf(pluginClosure, closed.closeAsync());
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot close the consensus plugin: " + e.getMessage(), e);
-    }
-  }
-
-  private void tick() {
-    deleteEndedEpochs();
+private void tick() {
+epochs.deleteEndedEpochs();
     markers.confirmStoredMarkers();
-    OrdererWait wait = epoch == null ? null : epoch.findWait();
-    giveUpLostBatch(wait != null && wait.reason() == OrdererWait.Reason.BATCH);
-    boolean isCatchUpStalled = store.getHeight() == lastTickHeight && mayLackBlocks();
-    lastTickHeight = store.getHeight();
-    survey.repeatSurveyDuringWait(wait != null || isCatchUpStalled);
-    survey.sendQuestions(getConfiguration());
-    if (hasMissedUpdate()) {
-      survey.sendQuestions(latestKnownConfiguration);
-    }
-    statusExchange.setDiskAccepted(epoch != null && epoch.getGuard().isDiskAccepted());
+    OrdererWait wait = findWait();
+giveUpLostBatch(wait != null && wait.reason() == OrdererWait.Reason.BATCH);
+surveyPeers(wait != null);
+Epoch epoch = epochs.findRunningEpoch();
+statusExchange.setDiskAccepted(epoch != null && epoch.getGuard().isDiskAccepted());
     statusExchange.broadcastIfDue();
     fetchMissingBlocks();
     peerRepairer.repairIfOverdue();
@@ -501,50 +424,53 @@ public final class Orderer implements AutoCloseable {
     tickTimer.scheduleWithin(TICK_MS);
   }
 
+  private @Nullable OrdererWait findWait() {
+Epoch epoch = epochs.findRunningEpoch();
+return epoch == null ? null : epoch.findWait();
+}
+
+private void surveyPeers(boolean isWaiting) {
+    boolean isCatchUpStalled = store.getHeight() == lastTickHeight && mayLackBlocks();
+    lastTickHeight = store.getHeight();
+    survey.repeatSurveyDuringWait(isWaiting || isCatchUpStalled);
+    survey.sendQuestions(getConfiguration());
+    if (hasMissedUpdate()) {
+      survey.sendQuestions(latestKnownConfiguration);
+    }
+}
+
   /**
    * Only a running quorum that finalizes its decisions shows that the head is the latest block.
    * Otherwise the peers must tell, since the other orderers can have moved, been removed, or lost
    * the next block.
    */
   private boolean mayLackBlocks() {
-    return isLagging
-        || isAddedLater()
+    Epoch epoch = epochs.findRunningEpoch();
+return statusExchange.isLagging() || isAddedLater()
         || (epoch != null && !epoch.areDecidedBlocksFinal())
         || (isInConfiguration() && !(status.isCurrent() && statusExchange.isQuorumRunning()));
   }
 
   private void giveUpLostBatch(boolean isBatchOverdue) {
-    if (epoch == null) {
-      Vouch vouch = pluginClosure.isDone() ? lostBatch.pollRestart() : null;
-      if (vouch != null) {
-        pluginClosure.join();
-        remainingVouch = vouch;
-        survey.restartSurvey();
-        // They can carry the discarded decisions.
-        earlyMessages.clear();
-        epochStartTimer.scheduleWithin(0);
-      }
-    } else if (lostBatch.shouldDiscardState(isBatchOverdue)) {
-      discardEpoch(epoch);
-      lostBatch.recordDiscardedState();
-    }
-  }
+    Epoch epoch = epochs.findRunningEpoch();
+if (epoch == null) {
+Vouch vouch = epochs.arePluginsClosed() ? lostBatch.pollRestart() : null;
+if (vouch != null) {
+survey.restartSurvey();
+// They can carry the discarded decisions.
+earlyMessages.clear();
+epochs.restartEpoch(vouch);
+}
+} else if (lostBatch.shouldDiscardState(isBatchOverdue)) {
+LOG.warn("Discarding the decisions after block {}: a batch is lost", store.getHeight());
+markers.recordDiscardedState();
+epochs.discardEpoch(epoch);
+lostBatch.recordDiscardedState();
+}
+}
 
-  private void discardEpoch(Epoch discarded) {
-    LOG.warn("Discarding the decisions after block {}: a batch is lost", store.getHeight());
-    epoch = null;
-    isContinuation = false;
-    remainingVouch = Vouch.NONE;
-    retireEpoch(discarded);
-    markers.recordDiscardedState();
-    try {
-      new EpochDirectories(environment).markDiscarded(getConfiguration().getNumber());
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot discard the consensus state: " + e.getMessage(), e);
-    }
-  }
-
-  private void fetchMissingBlocks() {
+private void fetchMissingBlocks() {
+Epoch epoch = epochs.findRunningEpoch();
     fetcher.setLatestConfigurationCurrent(arePeersVouchedAndSurveyed());
     // A fetched block could end the epoch before the markers can be compared with its state.
     if (epoch != null && epoch.getGuard().isReadingDisk()) {
@@ -574,13 +500,15 @@ public final class Orderer implements AutoCloseable {
   }
 
   private void publishStatus() {
-    ConsensusStatus consensusStatus = epoch == null ? null : epoch.refreshConsensusStatus();
+    Epoch epoch = epochs.findRunningEpoch();
+ConsensusStatus consensusStatus = epoch == null ? null : epoch.refreshConsensusStatus();
     if (consensusStatus != null) {
       equivocations.addProofs(getConfiguration().getNumber(), consensusStatus);
     }
-    isLagging = statusExchange.isLagging();
+    boolean isLagging = statusExchange.isLagging();
     boolean isCurrent = epoch != null && epoch.isCurrent() && !isLagging;
-    OrdererWait wait = epoch == null ? null : epoch.findWait();
+    serviceState = serviceState.applyProgress(isCurrent, isLagging);
+OrdererWait wait = findWait();
     List<Integer> awaitedIds = List.of();
     if (consensusStatus != null && !consensusStatus.isRejoinComplete()) {
       awaitedIds = consensusStatus.awaitedOrdererIds();
@@ -591,7 +519,6 @@ public final class Orderer implements AutoCloseable {
       wait = new OrdererWait(OrdererWait.Reason.ISOLATED, List.of());
     }
     if (isCurrent && !status.isCurrent()) {
-      hasBeenCurrent = true;
       markers.recordCatchUp();
       LOG.info(
           "Current at height {} in epoch {}", store.getHeight(), getConfiguration().getNumber());
@@ -624,13 +551,12 @@ public final class Orderer implements AutoCloseable {
 
   /** By the operator's statement, the peers that have answered show the latest configuration. */
   private boolean arePeersVouchedAndSurveyed() {
-    Vouch vouch = epoch == null ? remainingVouch : epoch.getGuard().getRemainingVouch();
-    return vouch == Vouch.FOR_PEERS
+    return epochs.getVouch() == Vouch.FOR_PEERS
         && getTimeMs() - peersVouchTimeMs >= RejoinGuard.SURVEY_TIMEOUT_MS;
   }
 
   private String describeUnavailability() {
-    if (isStopping) {
+    if (serviceState == ServiceState.STOPPING) {
       return "this orderer is stopping";
     }
     return !isInConfiguration()
@@ -647,10 +573,7 @@ public final class Orderer implements AutoCloseable {
   @Override
   public void close() {
     try (store) {
-      if (epoch != null) {
-        closeEpoch(epoch);
-      }
-      pluginClosure.join();
+      epochs.close();
     }
   }
 
@@ -658,7 +581,8 @@ public final class Orderer implements AutoCloseable {
     @Override
     public void commitBlock(Block block) {
       Orderer.this.commitBlock(block);
-      if (epoch == null || epoch.areDecidedBlocksFinal()) {
+      Epoch epoch = epochs.findRunningEpoch();
+if (epoch == null || epoch.areDecidedBlocksFinal()) {
         lostBatch.setVouched(false);
       }
     }
@@ -677,8 +601,8 @@ public final class Orderer implements AutoCloseable {
   private final class StoreListener implements BlockStore.Listener {
     @Override
     public void onDurable(ChainTip tip) {
-      if (epoch != null) {
-        epoch.handleDurableTip(tip);
+      Epoch epoch = epochs.findRunningEpoch();
+if (epoch != null) { epoch.handleDurableTip(tip);
       }
     }
 
