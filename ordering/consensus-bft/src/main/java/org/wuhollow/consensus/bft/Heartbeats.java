@@ -1,5 +1,9 @@
 package org.wuhollow.consensus.bft;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import org.wuhollow.consensus.bft.message.Certificate;
@@ -20,8 +24,10 @@ final class Heartbeats {
     long lastSentAtMs;
     long lastReceivedAtMs;
     long roundTripMs = -1;
-    boolean isAnswered;
-  }
+
+boolean isAnswered;
+final HeartbeatGaps gaps = new HeartbeatGaps();
+}
 
   private final Environment environment;
   private final Scheduler scheduler;
@@ -33,7 +39,8 @@ final class Heartbeats {
 
   private Rank lastCommitRank = Certificate.ORIGIN.getRank();
   private long quorumRoundTripMs;
-  private boolean hasResigned;
+  private long silenceTimeoutMs = Timeouts.SILENCE_TIMEOUT_MS;
+private boolean hasResigned;
 
   Heartbeats(Environment environment, Scheduler scheduler) {
     this.environment = environment;
@@ -44,7 +51,7 @@ final class Heartbeats {
 
   boolean isSilent(int ordererId) {
     Contact contact = contacts.get(ordererId);
-    return contact != null && contact.silentMs >= Timeouts.SILENCE_TIMEOUT_MS;
+    return contact != null && contact.silentMs >= silenceTimeoutMs;
   }
 
   /**
@@ -52,7 +59,7 @@ final class Heartbeats {
    */
   boolean isUnableToLead(int ordererId) {
     Contact contact = contacts.get(ordererId);
-    return contact != null && contact.notVotingMs >= Timeouts.SILENCE_TIMEOUT_MS;
+    return contact != null && contact.notVotingMs >= silenceTimeoutMs;
   }
 
   void resign() {
@@ -63,7 +70,7 @@ final class Heartbeats {
   void onResignation(int senderId) {
     Contact contact = contacts.get(senderId);
     if (contact != null) {
-      contact.notVotingMs = Timeouts.SILENCE_TIMEOUT_MS;
+      contact.notVotingMs = computeTimeoutMs(HeartbeatGaps.MAX_GAP_MS);
     }
   }
 
@@ -86,8 +93,18 @@ final class Heartbeats {
     for (Contact contact : contacts.values()) {
       contact.silentMs += Timeouts.TICK_MS;
       contact.notVotingMs += Timeouts.TICK_MS;
-    }
-  }
+
+}
+// On starved machines every leader has such gaps, so replacing it gains nothing. Skipping the f longest keeps faulty orderers from extending the timeout.
+long gapMs = contacts.values().stream().map(contact -> contact.gaps.getRecurringGapMs(getTimeMs())).sorted(Comparator.reverseOrder()).skip(environment.membership().getMaxFaultyCount()).findFirst().orElse(0L);
+silenceTimeoutMs = computeTimeoutMs(gapMs);
+}
+
+
+
+private static long computeTimeoutMs(long gapMs) {
+return Math.max(Timeouts.SILENCE_TIMEOUT_MS, 2 * gapMs);
+}
 
   void sendHeartbeats(boolean isVoting) {
     earlierCommitRank = lastCommitRank;
@@ -122,7 +139,10 @@ final class Heartbeats {
     if (contact == null) {
       return;
     }
-    contact.silentMs = 0;
+    if (heartbeat.isVoting()) {
+contact.gaps.recordGap(contact.silentMs, getTimeMs());
+}
+contact.silentMs = 0;
     if (heartbeat.isVoting()) {
       contact.notVotingMs = 0;
     }

@@ -66,6 +66,26 @@ class ClusterScenarioTest {
     assertThat(cluster.getView()).isEqualTo(view);
   }
 
+  /** Each orderer gets a processor once per {@code intervalMs}, and sends its messages only then. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 3_000})
+  void starvedOrderersSettleOnALeaderAndLaterReplaceADeadOneQuickly(long intervalMs) {
+    TestCluster cluster = TestCluster.startAll(7);
+    cluster.setDelayFunction(
+        envelope -> DELAY_MS + Math.floorMod(envelope.senderId() * intervalMs / 7 - cluster.events.getTimeMs(), intervalMs));
+    cluster.events.runFor(180_000);
+    long view = cluster.getView();
+
+    cluster.events.runFor(120_000);
+
+    assertThat(cluster.getView()).isEqualTo(view);
+    cluster.decide("starved", 120_000);
+    cluster.setDelayFunction(_ -> DELAY_MS);
+    cluster.events.runFor(60_000);
+    cluster.crash(cluster.getLeaderId(0));
+    cluster.decide("after", 1_000);
+  }
+
   @Test
   void twoSuccessiveLeadersThatCensorAreReplaced() {
     TestCluster cluster = TestCluster.startAll(7);
