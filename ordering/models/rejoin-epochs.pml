@@ -8,7 +8,8 @@
  * last LIARS accept every entry, and answer in every epoch as established orderers without it.
  *
  * The paths are those of the code: the rule, its case in which all answer, a vouch by the markers
- * or by the operator of an intact disk, the query after a vouch, and the continuation. A fenced
+ * or by the operator of an intact disk, the query after a vouch or a restart of all, and the
+ * continuation. A fenced
  * round is one step here, which rejoin-raft.pml and rejoin-bft.pml justify. Some peer holds each
  * decision, but only the case in which all answer hears that peer; see restored-orderers.pml.
  *
@@ -17,9 +18,10 @@
  * restart-markers.pml. The markers of the other orderers show exactly their votes of one epoch.
  * The set of orderers does not change.
  *
- * Parameters: N, QUORUM, LIARS, RESTARTING, EPOCHS, GROUP, WRITES, REPLACED.
+ * Parameters: N, QUORUM, LIARS, RESTARTING, EPOCHS, GROUP, WRITES, REPLACED. With RESTORE_ALL, the
+ * other correct orderers also return to their initial disks, once each.
  * Mutations: NO_PROVISIONAL_MARKER, RAISE_PROVISIONAL_MARKER, NO_VOUCH_QUERY,
- * QUERY_COUNTS_REJOINING, QUERY_IGNORES_DISK, CARRY_SELF_VOUCH, NO_LEARNED_UPDATE.
+ * QUERY_COUNTS_REJOINING, QUERY_IGNORES_DISK, CARRY_SELF_VOUCH, NO_LEARNED_UPDATE, NO_RESTART_QUERY.
  */
 #include "common.pml"
 #define CORRECT (N - LIARS)
@@ -38,6 +40,11 @@
 /* A provisional marker says nothing about later epochs. */
 #define IS_CONFIRMED(value, isProvisional) ((value) >= (isProvisional -> MARKER_OF(epoch[0], 0) : 1))
 
+#ifdef RESTORE_ALL
+#define IS_RESTORABLE !HAS(restored, i) && STATE(i) > 1
+#else
+#define IS_RESTORABLE false
+#endif
 #ifdef NO_PROVISIONAL_MARKER
 #define WRITES_PROVISIONALLY false
 #else
@@ -122,8 +129,9 @@ end:
          j = 0
        }
        if
-       :: i < RESTARTING -> /* Restart. */
+       :: i < RESTARTING || IS_RESTORABLE -> /* Restart. */
           select(j : 1 .. STATE(i));
+          j = (i < RESTARTING -> j : 1);
           restored = restored | (j < STATE(i) -> BIT(i) : 0);
           epoch[i] = (j - 1) / 2;
           entryHolders = entryHolders & ~BIT(i) | ((j - 1) % 2) << i;
@@ -141,6 +149,14 @@ end:
           !HAS(established, i) && SIZE(sameEpoch) == CORRECT - 1 &&
           (epoch[i] == EPOCHS - 1 || !IS_DECIDED(epoch[i])) ->
           finish_fence(entryHolders != 0 || IS_DECIDED(epoch[i]))
+       :: /* All orderers answer, and enough of its marker holders, but no peer with a decision. */
+          i == 0 && !HAS(established, i) && SIZE(sameEpoch) == CORRECT - 1 && SIZE(covered) >= READS ->
+          entryHolders = entryHolders | (entryHolders != 0 -> BIT(i) : 0);
+#ifdef NO_RESTART_QUERY
+          become_established(); fresh = fresh | (BIT(i) & ~entryHolders)
+#else
+          trust_disk()
+#endif
        :: !HAS(established, i) &&
           (i == 0 -> SIZE(covered) >= READS : !HAS(voters[epoch[i]] & ~entryHolders, i)) ->
           trust_disk() /* Its markers vouch. */

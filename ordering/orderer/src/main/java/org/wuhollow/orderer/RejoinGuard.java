@@ -182,7 +182,7 @@ final class RejoinGuard {
       LOG.info("The peers' markers show that this disk is current");
       isSelfVouched = true;
     }
-    consensus.get().onPeersChecked();
+    consensus.get().onPeersChecked(hasPeerBlocks() && survey.listSilentPeerIds().isEmpty());
     if (isSelfVouched || isVouchedByOperator()) {
       consensus.get().vouchForDisk();
     }

@@ -110,8 +110,8 @@ final class BftConsensus implements Consensus {
   }
 
   @Override
-  public void onPeersChecked() {
-    getRunning().replica().getRejoiner().onPeersChecked();
+  public void onPeersChecked(boolean isComplete) {
+    getRunning().replica().getRejoiner().onPeersChecked(isComplete);
   }
 
   @Override

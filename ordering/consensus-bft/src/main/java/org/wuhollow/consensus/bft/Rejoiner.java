@@ -77,9 +77,15 @@ final class Rejoiner {
   private long observedSequence;
   private long stalledMs;
   private boolean arePeersChecked;
+private boolean mayLackPeerBlocks;
 
-  /** After a vouch the round goes on, until its answers show which decisions precede this start. */
-  private boolean isLearningAfterVouch;
+  /**
+   * After a vouch, or a fence that neither all peers nor enough established orderers have confirmed, the round goes on until
+   * its answers show which decisions precede this start. All others can have old disks, and an update
+   * that they have forgotten would otherwise count as fresh: this replica would then enter the next epoch
+   * without a rejoin, although it may have voted there.
+   */
+  private boolean isLearningDecisions;
 
   /** Extends every decision that was made before this process started. */
   private Certificate learnedLock = Certificate.ORIGIN;
@@ -115,7 +121,7 @@ final class Rejoiner {
   }
 
   boolean isFreshDecision(long sequence) {
-    return isComplete() && !isLearningAfterVouch && sequence > learnedLock.getSequence();
+    return isComplete() && !isLearningDecisions && sequence > learnedLock.getSequence();
   }
 
   RejoinStatus getRejoinStatus() {
@@ -140,7 +146,7 @@ final class Rejoiner {
   }
 
   boolean isExpected(RejoinResponse response) {
-    return (isCollectingAnswers() || state == State.OBSERVING || isLearningAfterVouch)
+    return (isCollectingAnswers() || state == State.OBSERVING || isLearningDecisions)
         && response.nonce() == round.getNonce();
   }
 
@@ -159,13 +165,14 @@ final class Rejoiner {
     }
   }
 
-  void onPeersChecked() {
+  void onPeersChecked(boolean isComplete) {
     arePeersChecked = true;
+mayLackPeerBlocks = !isComplete;
   }
 
   void vouchForDisk() {
     if (isCollectingAnswers()) {
-      isLearningAfterVouch = true;
+      isLearningDecisions = true;
       state = State.VOUCHED;
       minView = initialView + 1;
       sendRequests();
@@ -176,14 +183,14 @@ final class Rejoiner {
     RejoinRequest request = new RejoinRequest(round.getNonce(), minView);
     if (state == State.VOUCHED) {
       environment.outbox().broadcast(request);
-    } else if (isCollectingAnswers() || isLearningAfterVouch) {
+    } else if (isCollectingAnswers() || isLearningDecisions) {
       round.getMissingOrdererIds().forEach(id -> environment.outbox().send(id, request));
     }
   }
 
   void advance() {
-    if (isLearningAfterVouch && round.isCompleteWithLocalDisk()) {
-      isLearningAfterVouch = false;
+    if (isLearningDecisions && state != State.CATCHING_UP && round.isCompleteWithLocalDisk()) {
+      isLearningDecisions = false;
       learnedLock = store.getLock();
     }
     if (state == State.QUERYING && isRoundComplete()) {
@@ -197,7 +204,8 @@ final class Rejoiner {
     }
     if (state == State.FENCING && !needsNextView() && isRoundComplete()) {
       state = State.CATCHING_UP;
-      learnedLock = store.getLock();
+learnedLock = store.getLock();
+isLearningDecisions = mayLackPeerBlocks && !round.isCompleteWithLocalDisk();
     }
     if ((state == State.CATCHING_UP && hasLearnedEntries())
         || (state == State.VOUCHED && !needsNextView())) {

@@ -114,6 +114,29 @@ class ScriptedRejoinTest extends ScriptedPeers {
     assertThat(askReplica().isViewUncontested()).isTrue();
   }
 
+  /** All seven can have returned to disks from before an update, after which this one has voted. */
+  @Test
+  void answersOfRejoiningOrderersDoNotMakeADecisionFresh() {
+    restartReplica();
+replica.consensus.onPeersChecked(false);
+Certificate thirdView = certify(Statement.createWish(3));
+    answerLastRequest(6, RejoinStatus.REJOINING, Certificate.ORIGIN);
+    answerLastRequest(6, RejoinStatus.REJOINING, thirdView);
+    assertThat(askReplica().rejoinStatus()).isEqualTo(RejoinStatus.ESTABLISHED);
+
+    answerLastRequest(3, RejoinStatus.ESTABLISHED, thirdView);
+    assertThat(isFresh(1)).isFalse();
+    answerLastRequest(4, RejoinStatus.ESTABLISHED, thirdView);
+    assertThat(isFresh(1)).isTrue();
+  }
+
+  private void answerLastRequest(int senderCount, RejoinStatus status, Certificate viewCertificate) {
+    long nonce = listSent(RejoinRequest.class).getLast().nonce();
+    for (int id = 1; id <= senderCount; id++) {
+      deliver(id, new RejoinResponse(nonce, status, viewCertificate, Certificate.ORIGIN));
+    }
+  }
+
   @Test
   void votesAndPromisesWaitForTheMarkerHolders() {
     List<VoteMarker> markers = new ArrayList<>();

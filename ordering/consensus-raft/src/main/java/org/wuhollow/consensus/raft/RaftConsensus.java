@@ -145,8 +145,8 @@ final class RaftConsensus implements Consensus {
   }
 
   @Override
-  public void onPeersChecked() {
-    thread.executeTask(() -> getReplica().onPeersChecked());
+  public void onPeersChecked(boolean isComplete) {
+    thread.executeTask(() -> getReplica().onPeersChecked(isComplete));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.wuhollow.consensus.raft;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,10 +58,15 @@ final class RejoinGate {
   private final Supplier<LogPosition> lastDecision;
   private @Nullable Attempt attempt;
 
-  /** After a vouch, asks which decisions precede this start. */
-  private @Nullable Attempt vouchQuery;
+  /**
+   * Asks which decisions precede this start, after a vouch or a fence that neither all peers nor enough established orderers
+   * have confirmed. All others can have old disks, and an update that they have forgotten would otherwise
+   * count as fresh: this replica would then enter the next epoch without a rejoin, although it may have voted there.
+   */
+  private @Nullable Attempt decisionQuery;
 
   private boolean arePeersChecked;
+private boolean mayLackPeerBlocks;
   private long nextResendMs;
   private long resumeDeadlineMs = NEVER;
   private long catchUpDeadlineMs;
@@ -114,8 +121,9 @@ final class RejoinGate {
     }
   }
 
-  void onPeersChecked() throws IOException {
+  void onPeersChecked(boolean isComplete) throws IOException {
     arePeersChecked = true;
+mayLackPeerBlocks = !isComplete;
     if (membership.getOtherIds().isEmpty()) {
       trustDisk();
     } else if (attempt != null) {
@@ -133,11 +141,10 @@ final class RejoinGate {
     if (!isParticipating) {
       isParticipating = true;
       catchUpPosition = LogPosition.atStartOfTerm(fencedTerm + 1);
-      startRound(RejoinPhase.QUERY, 0);
-      vouchQuery = attempt;
+      startDecisionQuery();
     }
     becomeEstablished();
-    finishVouchQuery();
+    finishDecisionQuery();
   }
 
   /** Final blocks can be ahead of every log, and no election may then choose a log without them. */
@@ -145,13 +152,19 @@ final class RejoinGate {
     state.skipTo(lastDecision.get());
   }
 
-  private void finishVouchQuery() {
-    if (vouchQuery != null && vouchQuery.round().isCompleteWithLocalDisk()) {
+  private void startDecisionQuery() {
+startRound(RejoinPhase.QUERY, 0);
+decisionQuery = attempt;
+attempt = null;
+}
+
+private void finishDecisionQuery() {
+    if (decisionQuery != null && decisionQuery.round().isCompleteWithLocalDisk()) {
       LogPosition highestLogEnd =
-          vouchQuery.round().getContents().stream()
+          decisionQuery.round().getContents().stream()
               .map(RejoinReply::logEnd)
               .reduce(state.getLogEnd(), BinaryOperator.maxBy(Comparator.naturalOrder()));
-      vouchQuery = null;
+      decisionQuery = null;
       firstFreshPosition = new LogPosition(highestLogEnd.term(), highestLogEnd.index() + 1);
       catchUpPosition = Collections.max(List.of(catchUpPosition, highestLogEnd));
     }
@@ -163,7 +176,7 @@ final class RejoinGate {
 
   /** Returns whether the replica votes, and {@code lastDelivered} covers all earlier decisions. */
   boolean isRejoinComplete(LogPosition lastDelivered) {
-    return isEstablished && vouchQuery == null && !lastDelivered.isBefore(catchUpPosition);
+    return isEstablished && decisionQuery == null && !lastDelivered.isBefore(catchUpPosition);
   }
 
   /** Returns whether the fence is in place, so that appends may reach Ratis. */
@@ -205,11 +218,10 @@ final class RejoinGate {
     if (attempt != null && nowMs >= resumeDeadlineMs) {
       advanceAttempt(attempt);
     }
-    if (vouchQuery != null && nowMs >= nextResendMs) {
-      sendQuestion(vouchQuery);
-    } else if (attempt != null && nowMs >= nextResendMs) {
-      sendQuestion(attempt);
-    } else if (attempt == null && !isEstablished && nowMs >= catchUpDeadlineMs) {
+    if (nowMs >= nextResendMs) {
+Stream.of(decisionQuery, attempt).filter(Objects::nonNull).forEach(this::sendQuestion);
+}
+if (attempt == null && !isEstablished && nowMs >= catchUpDeadlineMs) {
       startRound(RejoinPhase.QUERY, 0);
     }
   }
@@ -226,9 +238,9 @@ final class RejoinGate {
   }
 
   void onReply(int senderId, RejoinReply reply) throws IOException {
-    if (vouchQuery != null
-        && vouchQuery.round().addAnswer(senderId, reply.nonce(), toAnswer(reply))) {
-      finishVouchQuery();
+    if (decisionQuery != null
+        && decisionQuery.round().addAnswer(senderId, reply.nonce(), toAnswer(reply))) {
+      finishDecisionQuery();
     }
     Attempt current = attempt;
     if (current != null && current.round().addAnswer(senderId, reply.nonce(), toAnswer(reply))) {
@@ -257,11 +269,14 @@ final class RejoinGate {
         startRound(RejoinPhase.FENCE, term + 1);
       }
       case FENCE -> {
-        LogPosition nextTermStart = LogPosition.atStartOfTerm(term + 1);
+        boolean areDecisionsKnown = !mayLackPeerBlocks || current.round().isCompleteWithLocalDisk();
+LogPosition nextTermStart = LogPosition.atStartOfTerm(term + 1);
         startParticipating(
             Collections.max(replies.stream().map(RejoinReply::logEnd).toList()),
-            nextTermStart,
-            nextTermStart);
+            nextTermStart, areDecisionsKnown ? nextTermStart : LogPosition.MAX);
+if (!areDecisionsKnown) {
+startDecisionQuery();
+}
       }
     }
   }

@@ -140,8 +140,7 @@ final class Replica {
     VoteMarker recoveredState = createMarker();
     context.scheduler().execute(() -> attestor.reportRecoveredState(recoveredState));
     gate.start(context.isContinuation());
-    if (!attestor.checksPeers()) {
-      gate.onPeersChecked();
+    if (!attestor.checksPeers()) { gate.onPeersChecked(/* isComplete= */ true);
     }
     nextTickMs = context.scheduler().getMonotonicTimeMs();
     onTick();
@@ -223,8 +222,8 @@ final class Replica {
     gate.trustDisk();
   }
 
-  void onPeersChecked() throws IOException {
-    gate.onPeersChecked();
+  void onPeersChecked(boolean isComplete) throws IOException {
+    gate.onPeersChecked(isComplete);
   }
 
   /** Does whatever the last task has made possible. */

@@ -20,14 +20,7 @@ import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.protocol.replication.VoteMarker;
 import org.wuhollow.storage.LocalFileSystem;
 
-/** Orderer 2 of three runs alone, on a clock that only the test advances. */
-class ElectionTimeoutTest implements Scheduler, Replica.Listener {
-  private final List<RaftMessage> sentMessages = new CopyOnWriteArrayList<>();
-  private final List<Runnable> heldActions = new CopyOnWriteArrayList<>();
-  private final CompletableFuture<Void> failure = new CompletableFuture<>();
-  private final ReplicaThread thread = new ReplicaThread("raft-test", this::onFailure);
-  private volatile long nowMs;
-
+class ElectionTimeoutTest extends SingleReplicaTestBase {
   @Test
   void preVoteStartsAfterTheRankDelayAndWaitsForItsMarker(@TempDir Path directory)
       throws IOException {
@@ -39,7 +32,7 @@ class ElectionTimeoutTest implements Scheduler, Replica.Listener {
             heldActions.add(action);
           }
         };
-    Replica replica = new Replica(createContext(directory), 16, thread, attestor, this);
+    Replica replica = new Replica(createContext(directory, true), 16, thread, attestor, this);
     try {
       runAndWait(replica::start);
       runAndWait(replica::advance);
@@ -63,7 +56,7 @@ class ElectionTimeoutTest implements Scheduler, Replica.Listener {
   void leaderMayBeSilentLongerAfterManyTermsWithoutADecision(@TempDir Path directory)
       throws Exception {
     Replica replica =
-        new Replica(createContext(directory), 16, thread, new DiskAttestor() {}, this);
+        new Replica(createContext(directory, true), 16, thread, new DiskAttestor() {}, this);
     try {
       runAndWait(replica::start);
       for (long term = 1; term <= 9; term++) {
@@ -84,84 +77,4 @@ class ElectionTimeoutTest implements Scheduler, Replica.Listener {
     }
   }
 
-  private void receiveMessage(Replica replica, RaftMessage message) {
-    runAndWait(() -> replica.onMessage(1, RaftMessageCodec.encodeMessage(message)));
-    runAndWait(replica::advance);
-  }
-
-  private static RaftMessage createHeartbeat(long term) {
-    return new RaftMessage.AppendRequest(
-        AppendEntriesRequestProto.newBuilder()
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(Membership.toPeerId(1).toByteString())
-                    .setReplyId(Membership.toPeerId(2).toByteString())
-                    .setRaftGroupId(
-                        RaftGroupIdProto.newBuilder().setId(RatisServer.GROUP_ID.toByteString())))
-            .setLeaderTerm(term)
-            .setLeaderCommit(-1)
-            .build());
-  }
-
-  private ConsensusContext createContext(Path directory) {
-    return new ConsensusContext(
-        0,
-        List.of(1, 2, 3),
-        2,
-        2,
-        null,
-        LocalFileSystem.INSTANCE,
-        directory,
-        this,
-        (_, bytes) -> sentMessages.add(RaftMessageCodec.decodeMessage(bytes)),
-        new SplittableRandom(1),
-        DecisionPosition.START,
-        /* isContinuation= */ true);
-  }
-
-  private void runAndWait(ReplicaThread.Task task) {
-    CompletableFuture<Void> completion = new CompletableFuture<>();
-    thread.executeTask(task);
-    thread.executeTask(() -> completion.complete(null));
-    CompletableFuture.anyOf(completion, failure).join();
-  }
-
-  @Override
-  public long getMonotonicTimeMs() {
-    return nowMs;
-  }
-
-  @Override
-  public long getWallTimeMs() {
-    return nowMs;
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    task.run();
-  }
-
-  @Override
-  public Scheduler.Timer schedule(long delayMs, Runnable task) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void executeBlocking(Scheduler.BlockingOperation operation, Runnable onComplete) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void onDecisions(List<DecisionReader.Decision> decisions, Runnable onApplied) {}
-
-  @Override
-  public void onStatusChanged(ReplicaStatus status) {}
-
-  @Override
-  public void onCatchUpRequired() {}
-
-  @Override
-  public void onFailure(Throwable cause) {
-    failure.completeExceptionally(cause);
-  }
 }

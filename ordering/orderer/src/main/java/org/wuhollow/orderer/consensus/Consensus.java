@@ -65,8 +65,10 @@ public interface Consensus extends AutoCloseable {
    * Signals that no peer is known to hold a block above the positions that this plugin has been
    * given. If {@link DiskAttestor#checksPeers}, only established orderers complete a rejoin until
    * then. Afterwards, and after a vouch, the plugin votes only to extend those positions.
+   *
+   * @param isComplete whether every peer has answered, so that none can hold a later block
    */
-  default void onPeersChecked() {}
+  default void onPeersChecked(boolean isComplete) {}
 
   /**
    * Signals that this node is about to stop. It should keep voting, and have another orderer lead
