@@ -6,13 +6,13 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 ## Ordering
 - Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
   [likely cause](bugs/raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
-- Seen once, at a load average of 229: `bft` reached view 86 in five minutes. Its timeout for a silent leader has no backoff.
 - After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bugs/orderer-trusts-too-few-signers.md).
+  A forgery also needs an outdated `updates.bin`, more liars than that configuration tolerates, and no correct peer that answers. Without this exception, such a ledger could not be continued at all.
 - The fixes against forged headers ran with lying orderers only in simulations.
 - A restarted bare quorum may [also wait](bugs/holder-missed-own-peer-change.md) if only an intermediate
   missed epoch had other foreign peers, or if a marker's owner is down throughout its holder's catch-up.
 - A provisional write confirms a marker only in memory, and an answer with `confirmed_epoch_count` 0 is not renewed after the first write to that holder.
-- `rejoin-epochs.pml` omits the case in which all orderers but not all peers answer, and [more](bugs/marker-from-ended-epoch.md).
+  Both only make a holder abstain, so they can cost a wait, but accept no old disk.
 
 ## Peers and tools
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
@@ -28,7 +28,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen: a failed restore of a damaged old backup leaves an `updates.bin` with only the earlier updates, which the next restore keeps. The peer still became ready.
 - By reading: `restore` fails on a file system without locks, and a ready own peer that is cut off gives `doctor` an outdated configuration.
 - Seen once in four rounds, and its log is lost: a peer whose snapshot contradicted a head was neither ready nor halted after 120 s, and then gave no status.
-- By reading: in the check of a snapshot, one height that needs a paused member uses the whole deadline, and two members that still run on a discarded chain could halt a healthy peer.
+  A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
