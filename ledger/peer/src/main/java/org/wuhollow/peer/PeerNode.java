@@ -1,6 +1,5 @@
 package org.wuhollow.peer;
 
-import org.wuhollow.peer.recovery.BlockHashBackfill;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import java.io.File;
@@ -37,6 +36,7 @@ import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.marker.MarkerService;
+import org.wuhollow.peer.recovery.BlockHashBackfill;
 import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.peer.report.AccessPolicy;
@@ -179,14 +179,15 @@ public final class PeerNode implements AutoCloseable {
             context::setConfiguration,
             context::reportFatalError);
     resources.push(synchronizer);
-var hashBackfill = new BlockHashBackfill(context, ledger);
-resources.push(hashBackfill);
+    var hashBackfill = new BlockHashBackfill(context, ledger);
+    resources.push(hashBackfill);
     Optional.ofNullable(lastSynchronizer).ifPresent(synchronizer::copyEvidenceFrom);
     lastSynchronizer = synchronizer;
     knownHeight = () -> synchronizer.getStatus().knownHeight();
     startServerIfMember(synchronizer);
     ledger.addCommitListener(_ -> startServerIfMember(synchronizer));
-    context.setStatusSupplier(() -> createStatus(synchronizer.getStatus(), hashBackfill.getFirstHeight()), this::isReady);
+    context.setStatusSupplier(
+        () -> createStatus(synchronizer.getStatus(), hashBackfill.getFirstHeight()), this::isReady);
     synchronizer.start(recovery.createHistorySource());
   }
 

@@ -1,14 +1,10 @@
 package org.wuhollow.peer;
 
-import org.wuhollow.core.block.BlockHeader;
-import org.wuhollow.protocol.RecoveryServiceGrpc;
-import org.wuhollow.protocol.BlockRange;
-import com.google.protobuf.ByteString;
-import org.wuhollow.storage.LocalFileSystem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,12 +14,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.BlockRange;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.testsupport.ExpectedFailure;
+import org.wuhollow.protocol.RecoveryServiceGrpc;
+import org.wuhollow.storage.LocalFileSystem;
 
 /** The leaf is at height 0, and can reach the other peers' height only through a snapshot. */
 class SnapshotForkTest extends PeerNetworkTestBase {
@@ -54,7 +53,6 @@ class SnapshotForkTest extends PeerNetworkTestBase {
   }
 
   @Test
-  
   void contradictingHeadOfABlockThatIsOfflineEverywhereHaltsThePeer() throws Exception {
     deleteFirstSegment(List.copyOf(runningPeers.keySet()));
 
@@ -90,12 +88,15 @@ class SnapshotForkTest extends PeerNetworkTestBase {
     commitBlocks(0);
     waitUntilAllHashesAreStored(leaf);
 
-    restartWithoutHashes(runningPeers.keySet().stream().filter(peer -> !peer.equals(leaf)).toList());
+    restartWithoutHashes(
+        runningPeers.keySet().stream().filter(peer -> !peer.equals(leaf)).toList());
 
     waitUntilAllHashesAreStored(relay);
     assertThat(getHashFile(relay)).hasSameBinaryContentAs(getHashFile(leaf));
     for (NodeDefinition peer : chain.getGenesis().getPeers(3)) {
-      assertThat(getDetail(peer, "first_hash_height")).as("on the word of one other member").isNotEqualTo(1L);
+      assertThat(getDetail(peer, "first_hash_height"))
+          .as("on the word of one other member")
+          .isNotEqualTo(1L);
     }
   }
 
@@ -111,7 +112,8 @@ class SnapshotForkTest extends PeerNetworkTestBase {
   }
 
   @Test
-  void storedBlockOfAnotherChainHaltsThePeerAlthoughItsHeightIsOfflineEverywhere() throws Exception {
+  void storedBlockOfAnotherChainHaltsThePeerAlthoughItsHeightIsOfflineEverywhere()
+      throws Exception {
     List<NodeDefinition> peers = List.copyOf(runningPeers.keySet());
     deleteFirstSegment(peers);
     peers.forEach(this::stopPeer);
@@ -139,14 +141,21 @@ class SnapshotForkTest extends PeerNetworkTestBase {
   /** Members on another chain could otherwise halt a peer, or hide a fork from it. */
   @Test
   void peerSuppliesHashesOnlyForTheChainOfTheAnchor() {
-    assertThat(requestFirstHash(chain.getBlock(SNAPSHOT_HEIGHT))).containsExactly(computeHash(chain.getBlock(1)));
+    assertThat(requestFirstHash(chain.getBlock(SNAPSHOT_HEIGHT)))
+        .containsExactly(computeHash(chain.getBlock(1)));
     assertThat(requestFirstHash(createBlockOfOtherChain(SNAPSHOT_HEIGHT))).isEmpty();
   }
 
   private List<ByteString> requestFirstHash(Block anchor) {
     NodeContext caller = runningPeers.get(chain.getGenesis().getPeers(3).getFirst()).context();
     return RecoveryServiceGrpc.newBlockingStub(caller.getTransport().getChannel(relay.getId()))
-        .summarizeBlocks(BlockRange.newBuilder().setFirstHeight(1).setLastHeight(1).setAnchorHeight(SNAPSHOT_HEIGHT).setAnchorHash(computeHash(anchor)).build())
+        .summarizeBlocks(
+            BlockRange.newBuilder()
+                .setFirstHeight(1)
+                .setLastHeight(1)
+                .setAnchorHeight(SNAPSHOT_HEIGHT)
+                .setAnchorHash(computeHash(anchor))
+                .build())
         .getBlockHashesList();
   }
 

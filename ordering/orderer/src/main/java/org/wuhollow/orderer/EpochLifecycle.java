@@ -20,7 +20,9 @@ import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
 
-/** Makes every transition of the {@link EpochState}, and holds what one epoch passes to the next. */
+/**
+ * Makes every transition of the {@link EpochState}, and holds what one epoch passes to the next.
+ */
 final class EpochLifecycle implements AutoCloseable {
   private final OrdererEnvironment environment;
   private final BlockStore store;
@@ -41,7 +43,12 @@ final class EpochLifecycle implements AutoCloseable {
   private long firstStoredEpoch;
 
   /** {@code onStarted} runs after each transition out of {@link Pending}. */
-  EpochLifecycle(OrdererEnvironment environment, BlockStore store, EquivocationArchive equivocations, Supplier<Epoch> epochFactory, Runnable onStarted) {
+  EpochLifecycle(
+      OrdererEnvironment environment,
+      BlockStore store,
+      EquivocationArchive equivocations,
+      Supplier<Epoch> epochFactory,
+      Runnable onStarted) {
     this.environment = environment;
     this.store = store;
     this.equivocations = equivocations;
@@ -57,7 +64,9 @@ final class EpochLifecycle implements AutoCloseable {
 
   /** Returns the operator's statement that applies to the running or the next epoch. */
   Vouch getVouch() {
-    return state instanceof Running(Epoch epoch) ? epoch.getGuard().getRemainingVouch() : basis.getVouch();
+    return state instanceof Running(Epoch epoch)
+        ? epoch.getGuard().getRemainingVouch()
+        : basis.getVouch();
   }
 
   /** For an orderer that a block above its stored chain adds. */
@@ -99,8 +108,13 @@ final class EpochLifecycle implements AutoCloseable {
     if (ended != null) {
       boolean isContinuation =
           basis == RejoinBasis.CONTINUATION
-              || ended.getConsensus().isFreshDecision(OrderingMetadata.decode(header).completedPosition());
-      basis = isContinuation ? RejoinBasis.CONTINUATION : RejoinBasis.of(ended.getGuard().getRemainingVouch());
+              || ended
+                  .getConsensus()
+                  .isFreshDecision(OrderingMetadata.decode(header).completedPosition());
+      basis =
+          isContinuation
+              ? RejoinBasis.CONTINUATION
+              : RejoinBasis.of(ended.getGuard().getRemainingVouch());
       retireEpoch(ended);
     }
     startTimer.scheduleWithin(0);

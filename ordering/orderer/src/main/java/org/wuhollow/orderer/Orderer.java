@@ -1,14 +1,9 @@
 package org.wuhollow.orderer;
 
-import org.wuhollow.core.crypto.Hash;
 import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,9 +11,9 @@ import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.orderer.RejoinGuard.Vouch;
 import org.wuhollow.orderer.admission.Admission;
-import org.wuhollow.orderer.admission.AdmissionQueue;
 import org.wuhollow.orderer.catchup.BlockFetcher;
 import org.wuhollow.orderer.catchup.BlockServer;
 import org.wuhollow.orderer.catchup.PeerBlockFetcher;
@@ -27,7 +22,6 @@ import org.wuhollow.orderer.catchup.PeerHeadSurvey;
 import org.wuhollow.orderer.catchup.PeerLedgerClient;
 import org.wuhollow.orderer.catchup.StatusExchange;
 import org.wuhollow.orderer.chain.ChainTip;
-import org.wuhollow.orderer.chain.OrderingMetadata;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.marker.MarkerClient;
@@ -87,20 +81,15 @@ public final class Orderer implements AutoCloseable {
   private final CoalescingTimer pruningTimer;
   private final EpochLifecycle epochs;
 
-private ServiceState serviceState = ServiceState.STARTING;
+  private ServiceState serviceState = ServiceState.STARTING;
 
   /** A configuration that the stored chain may not have reached. Its orderers can supply blocks. */
   private NetworkConfiguration latestKnownConfiguration;
 
-  
-
   /** When the operator last vouched for the peers. */
   private long peersVouchTimeMs;
 
-  
   private long lastTickHeight;
-
-  
 
   private volatile OrdererStatus status =
       new OrdererStatus(false, 0, false, null, List.of(), false, MarkerState.SUSPENDED, null);
@@ -143,13 +132,15 @@ private ServiceState serviceState = ServiceState.STARTING;
     peerRepairer = new PeerBlockRepairer(environment, store, ledgerClient, fetcher);
     tickTimer = new CoalescingTimer(environment.scheduler(), this::tick);
     pruningTimer = new CoalescingTimer(environment.scheduler(), this::pruneBlocks);
-    epochs = new EpochLifecycle(environment, store, equivocations, this::createEpoch, this::handleEpochStart);
+    epochs =
+        new EpochLifecycle(
+            environment, store, equivocations, this::createEpoch, this::handleEpochStart);
   }
 
   public void start() {
     listener.onConfiguration(getConfiguration());
     epochs.startEpoch();
-store.reportDamagedBlocks();
+    store.reportDamagedBlocks();
     tick();
   }
 
@@ -159,7 +150,7 @@ store.reportDamagedBlocks();
    */
   public void prepareStop(Runnable onReady) {
     serviceState = ServiceState.STOPPING;
-Epoch epoch = epochs.findRunningEpoch();
+    Epoch epoch = epochs.findRunningEpoch();
     if (epoch == null || epoch.prepareStop()) {
       onReady.run();
     } else {
@@ -207,7 +198,8 @@ Epoch epoch = epochs.findRunningEpoch();
     SubmitResponse response =
         admission.admitBundle(organizationId, bundle, getConfiguration(), getTimeMs());
     Epoch epoch = epochs.findRunningEpoch();
-if (epoch != null) { epoch.getOwnLane().scheduleCut();
+    if (epoch != null) {
+      epoch.getOwnLane().scheduleCut();
     }
     return response;
   }
@@ -218,7 +210,7 @@ if (epoch != null) { epoch.getOwnLane().scheduleCut();
       SignedConfigurationUpdate update,
       Consumer<ConfigurationUpdateOutcome> callback) {
     Epoch epoch = epochs.findRunningEpoch();
-if (epoch == null || !epoch.isCurrent()) {
+    if (epoch == null || !epoch.isCurrent()) {
       callback.accept(new ConfigurationUpdateOutcome.Unavailable(describeUnavailability()));
     } else if (updateSubmissions.submit(organizationId, update, callback)) {
       epoch.getPendingWork().addVerifiedUpdate(update.toByteString());
@@ -252,7 +244,8 @@ if (epoch == null || !epoch.isCurrent()) {
    */
   public void requestFinality(Consumer<@Nullable DecisionProgress> callback) {
     Epoch epoch = epochs.findRunningEpoch();
-if (epoch == null) { callback.accept(null);
+    if (epoch == null) {
+      callback.accept(null);
     } else {
       epoch.requestFinality(callback);
     }
@@ -278,7 +271,8 @@ if (epoch == null) { callback.accept(null);
       }
     }
     Epoch epoch = epochs.findRunningEpoch();
-if (epoch == null) { return isInConfiguration()
+    if (epoch == null) {
+      return isInConfiguration()
           ? new VouchOutcome.BetweenEpochs()
           : new VouchOutcome.NotAnOrderer();
     }
@@ -325,7 +319,9 @@ if (epoch == null) { return isInConfiguration()
       case PAYLOAD_REQUEST -> {
         server.servePayload(senderId, message.getPayloadRequest());
         Epoch epoch = epochs.findRunningEpoch();
-if (epoch != null) { epoch.getPendingWork()
+        if (epoch != null) {
+          epoch
+              .getPendingWork()
               .recordPayloadRequest(senderId, message.getPayloadRequest().getBatch());
         }
       }
@@ -344,7 +340,7 @@ if (epoch != null) { epoch.getPendingWork()
 
   private void handleEpochMessage(int senderId, OrdererMessage message) {
     Epoch epoch = epochs.findRunningEpoch();
-long epochDistance = message.getEpoch() - getConfiguration().getNumber();
+    long epochDistance = message.getEpoch() - getConfiguration().getNumber();
     if (epochDistance == 0 && epoch != null) {
       if (!epoch.handleMessage(senderId, message)) {
         LOG.warn("Orderer {} sent an invalid {} message", senderId, message.getBodyCase());
@@ -372,7 +368,8 @@ long epochDistance = message.getEpoch() - getConfiguration().getNumber();
         block.getPayloadsList().stream().mapToInt(ByteString::size).sum(),
         getTimeMs());
     Epoch epoch = epochs.findRunningEpoch();
-if (endsEpoch) { LOG.info(
+    if (endsEpoch) {
+      LOG.info(
           "Configuration {} is in force after block {}",
           getConfiguration().getNumber(),
           header.height());
@@ -389,28 +386,35 @@ if (endsEpoch) { LOG.info(
   }
 
   private @Nullable Hash findDecidedHash(long height) {
-Epoch epoch = epochs.findRunningEpoch();
-return epoch == null ? null : epoch.findDecidedHash(height);
-}
+    Epoch epoch = epochs.findRunningEpoch();
+    return epoch == null ? null : epoch.findDecidedHash(height);
+  }
 
-private Epoch createEpoch() {
-EpochContext context = new EpochContext(environment, getConfiguration(), clock);
-return new Epoch(context, new MarkerProtocol(context, markers), survey, store, admission, statusExchange, new EpochHost());
-}
+  private Epoch createEpoch() {
+    EpochContext context = new EpochContext(environment, getConfiguration(), clock);
+    return new Epoch(
+        context,
+        new MarkerProtocol(context, markers),
+        survey,
+        store,
+        admission,
+        statusExchange,
+        new EpochHost());
+  }
 
-private void handleEpochStart() {
-publishStatus();
-earlyMessages.drainTo(this::handleMessage);
-}
+  private void handleEpochStart() {
+    publishStatus();
+    earlyMessages.drainTo(this::handleMessage);
+  }
 
-private void tick() {
-epochs.deleteEndedEpochs();
+  private void tick() {
+    epochs.deleteEndedEpochs();
     markers.confirmStoredMarkers();
     OrdererWait wait = findWait();
-giveUpLostBatch(wait != null && wait.reason() == OrdererWait.Reason.BATCH);
-surveyPeers(wait != null);
-Epoch epoch = epochs.findRunningEpoch();
-statusExchange.setDiskAccepted(epoch != null && epoch.getGuard().isDiskAccepted());
+    giveUpLostBatch(wait != null && wait.reason() == OrdererWait.Reason.BATCH);
+    surveyPeers(wait != null);
+    Epoch epoch = epochs.findRunningEpoch();
+    statusExchange.setDiskAccepted(epoch != null && epoch.getGuard().isDiskAccepted());
     statusExchange.broadcastIfDue();
     fetchMissingBlocks();
     peerRepairer.repairIfOverdue();
@@ -425,11 +429,11 @@ statusExchange.setDiskAccepted(epoch != null && epoch.getGuard().isDiskAccepted(
   }
 
   private @Nullable OrdererWait findWait() {
-Epoch epoch = epochs.findRunningEpoch();
-return epoch == null ? null : epoch.findWait();
-}
+    Epoch epoch = epochs.findRunningEpoch();
+    return epoch == null ? null : epoch.findWait();
+  }
 
-private void surveyPeers(boolean isWaiting) {
+  private void surveyPeers(boolean isWaiting) {
     boolean isCatchUpStalled = store.getHeight() == lastTickHeight && mayLackBlocks();
     lastTickHeight = store.getHeight();
     survey.repeatSurveyDuringWait(isWaiting || isCatchUpStalled);
@@ -437,7 +441,7 @@ private void surveyPeers(boolean isWaiting) {
     if (hasMissedUpdate()) {
       survey.sendQuestions(latestKnownConfiguration);
     }
-}
+  }
 
   /**
    * Only a running quorum that finalizes its decisions shows that the head is the latest block.
@@ -446,31 +450,32 @@ private void surveyPeers(boolean isWaiting) {
    */
   private boolean mayLackBlocks() {
     Epoch epoch = epochs.findRunningEpoch();
-return statusExchange.isLagging() || isAddedLater()
+    return statusExchange.isLagging()
+        || isAddedLater()
         || (epoch != null && !epoch.areDecidedBlocksFinal())
         || (isInConfiguration() && !(status.isCurrent() && statusExchange.isQuorumRunning()));
   }
 
   private void giveUpLostBatch(boolean isBatchOverdue) {
     Epoch epoch = epochs.findRunningEpoch();
-if (epoch == null) {
-Vouch vouch = epochs.arePluginsClosed() ? lostBatch.pollRestart() : null;
-if (vouch != null) {
-survey.restartSurvey();
-// They can carry the discarded decisions.
-earlyMessages.clear();
-epochs.restartEpoch(vouch);
-}
-} else if (lostBatch.shouldDiscardState(isBatchOverdue)) {
-LOG.warn("Discarding the decisions after block {}: a batch is lost", store.getHeight());
-markers.recordDiscardedState();
-epochs.discardEpoch(epoch);
-lostBatch.recordDiscardedState();
-}
-}
+    if (epoch == null) {
+      Vouch vouch = epochs.arePluginsClosed() ? lostBatch.pollRestart() : null;
+      if (vouch != null) {
+        survey.restartSurvey();
+        // They can carry the discarded decisions.
+        earlyMessages.clear();
+        epochs.restartEpoch(vouch);
+      }
+    } else if (lostBatch.shouldDiscardState(isBatchOverdue)) {
+      LOG.warn("Discarding the decisions after block {}: a batch is lost", store.getHeight());
+      markers.recordDiscardedState();
+      epochs.discardEpoch(epoch);
+      lostBatch.recordDiscardedState();
+    }
+  }
 
-private void fetchMissingBlocks() {
-Epoch epoch = epochs.findRunningEpoch();
+  private void fetchMissingBlocks() {
+    Epoch epoch = epochs.findRunningEpoch();
     fetcher.setLatestConfigurationCurrent(arePeersVouchedAndSurveyed());
     // A fetched block could end the epoch before the markers can be compared with its state.
     if (epoch != null && epoch.getGuard().isReadingDisk()) {
@@ -501,14 +506,14 @@ Epoch epoch = epochs.findRunningEpoch();
 
   private void publishStatus() {
     Epoch epoch = epochs.findRunningEpoch();
-ConsensusStatus consensusStatus = epoch == null ? null : epoch.refreshConsensusStatus();
+    ConsensusStatus consensusStatus = epoch == null ? null : epoch.refreshConsensusStatus();
     if (consensusStatus != null) {
       equivocations.addProofs(getConfiguration().getNumber(), consensusStatus);
     }
     boolean isLagging = statusExchange.isLagging();
     boolean isCurrent = epoch != null && epoch.isCurrent() && !isLagging;
     serviceState = serviceState.applyProgress(isCurrent, isLagging);
-OrdererWait wait = findWait();
+    OrdererWait wait = findWait();
     List<Integer> awaitedIds = List.of();
     if (consensusStatus != null && !consensusStatus.isRejoinComplete()) {
       awaitedIds = consensusStatus.awaitedOrdererIds();
@@ -582,7 +587,7 @@ OrdererWait wait = findWait();
     public void commitBlock(Block block) {
       Orderer.this.commitBlock(block);
       Epoch epoch = epochs.findRunningEpoch();
-if (epoch == null || epoch.areDecidedBlocksFinal()) {
+      if (epoch == null || epoch.areDecidedBlocksFinal()) {
         lostBatch.setVouched(false);
       }
     }
@@ -602,7 +607,8 @@ if (epoch == null || epoch.areDecidedBlocksFinal()) {
     @Override
     public void onDurable(ChainTip tip) {
       Epoch epoch = epochs.findRunningEpoch();
-if (epoch != null) { epoch.handleDurableTip(tip);
+      if (epoch != null) {
+        epoch.handleDurableTip(tip);
       }
     }
 

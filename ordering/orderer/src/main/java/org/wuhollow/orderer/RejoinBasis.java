@@ -11,7 +11,9 @@ enum RejoinBasis {
   VOUCHED_DISK(Vouch.FOR_DISK),
   VOUCHED_PEERS(Vouch.FOR_PEERS),
 
-  /** There are none, since an epoch has begun after this process started, as has every later one. */
+  /**
+   * There are none, since an epoch has begun after this process started, as has every later one.
+   */
   CONTINUATION(Vouch.NONE);
 
   private final Vouch vouch;

@@ -53,17 +53,20 @@ class ForkedPeerTest {
     LocalFileSystem.INSTANCE.deleteRecursively(data.resolve("state"));
     assertForkedPeerHalts();
     processes.killNodes(List.of(FORKED_PEER));
-    
 
     String statusCommand =
-        "status --as trader1 --json --expiry-height " + (confirmed.height() + 40) + " " + confirmed.transactionId().toHex();
-    assertThat(cluster.runCommand(statusCommand).assertSuccess().output()).doesNotContain("expired");
-    
-// With that file, the peer would take the other chain for one that the members have discarded.
-Files.delete(data.resolveSibling("halt-resolution"));
-restoreDisk(FORKED_PEER);
-assertForkedPeerHalts();
-processes.stopNodes(List.of(CURRENT_PEER));
+        "status --as trader1 --json --expiry-height "
+            + (confirmed.height() + 40)
+            + " "
+            + confirmed.transactionId().toHex();
+    assertThat(cluster.runCommand(statusCommand).assertSuccess().output())
+        .doesNotContain("expired");
+
+    // With that file, the peer would take the other chain for one that the members have discarded.
+    Files.delete(data.resolveSibling("halt-resolution"));
+    restoreDisk(FORKED_PEER);
+    assertForkedPeerHalts();
+    processes.stopNodes(List.of(CURRENT_PEER));
     assertThat(cluster.runCommand(statusCommand).output()).doesNotContain("expired");
   }
 
@@ -76,7 +79,8 @@ processes.stopNodes(List.of(CURRENT_PEER));
     processes = cluster.getProcesses();
     cluster.invokeGrain("bank1", "open_account owner=bank1 account=main").assertSuccess();
     List<String> allNodes = processes.listNodeNames();
-    List<String> restoredNodes = allNodes.stream().filter(name -> !name.equals(FORKED_PEER)).toList();
+    List<String> restoredNodes =
+        allNodes.stream().filter(name -> !name.equals(FORKED_PEER)).toList();
     processes.waitUntilCaughtUp(allNodes, TestCluster.TIMEOUT);
     processes.stopNodes(allNodes);
     for (String name : restoredNodes) {
@@ -95,7 +99,8 @@ processes.stopNodes(List.of(CURRENT_PEER));
   private void assertForkedPeerHalts() throws Exception {
     Path haltFile = getDataDirectory(FORKED_PEER).resolve("halt");
     processes.startNodes(List.of(FORKED_PEER));
-    CatchUpTest.waitUntil("the peer halts or is ready", () -> Files.exists(haltFile) || isForkedPeerReady());
+    CatchUpTest.waitUntil(
+        "the peer halts or is ready", () -> Files.exists(haltFile) || isForkedPeerReady());
     assertThat(isForkedPeerReady()).isFalse();
     assertThat(haltFile).exists();
   }
@@ -108,10 +113,15 @@ processes.stopNodes(List.of(CURRENT_PEER));
   private Outcome.Committed commitDeposits(int count) throws IOException {
     Path bank = cluster.getDirectory().loadOrganization("bank1").getPath();
     Operation deposit =
-        Operation.of(ClientIdentity.load(bank, ClientIdentity.ADMIN_NAME), "grain", "deposit_cash", Map.of("owner", "bank1", "account", "main", "amount", "1.00"))
+        Operation.of(
+                ClientIdentity.load(bank, ClientIdentity.ADMIN_NAME),
+                "grain",
+                "deposit_cash",
+                Map.of("owner", "bank1", "account", "main", "amount", "1.00"))
             .withTimeout(TestCluster.TIMEOUT.dividedBy(2));
     try (LedgerClient client = LedgerClient.open(bank)) {
-      List<Outcome> outcomes = Stream.generate(() -> client.submit(deposit).join()).limit(count).toList();
+      List<Outcome> outcomes =
+          Stream.generate(() -> client.submit(deposit).join()).limit(count).toList();
       assertThat(outcomes).hasOnlyElementsOfType(Outcome.Committed.class);
       return (Outcome.Committed) outcomes.getFirst();
     }

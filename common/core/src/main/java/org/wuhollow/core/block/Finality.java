@@ -6,8 +6,8 @@ public enum Finality {
   UNPROVEN,
 
   /**
-   * They are at least f + 1. The block is final, on the reader's chain or on another, unless a later
-   * configuration has retired their keys or tolerates more liars.
+   * They are at least f + 1. The block is final, on the reader's chain or on another, unless a
+   * later configuration has retired their keys or tolerates more liars.
    */
   FINAL_IF_CURRENT,
 

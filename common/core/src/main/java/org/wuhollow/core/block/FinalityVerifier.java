@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -28,22 +27,27 @@ public final class FinalityVerifier {
   private FinalityVerifier() {}
 
   /** Counts each orderer of {@code configuration} among {@code attesterIds} once. */
-  public static Finality judgeAttesters(NetworkConfiguration configuration, Collection<Integer> attesterIds) {
-    long count = attesterIds.stream().distinct().filter(id -> configuration.findOrderer(id) != null).count();
+  public static Finality judgeAttesters(
+      NetworkConfiguration configuration, Collection<Integer> attesterIds) {
+    long count =
+        attesterIds.stream().distinct().filter(id -> configuration.findOrderer(id) != null).count();
     if (count >= configuration.getHeaderQuorum()) {
       return Finality.QUORUM;
     }
     if (count < configuration.getHeaderSignatureThreshold()) {
       return Finality.UNPROVEN;
     }
-    return count >= configuration.computeGrowthSafeThreshold() ? Finality.PROVEN : Finality.FINAL_IF_CURRENT;
+    return count >= configuration.computeGrowthSafeThreshold()
+        ? Finality.PROVEN
+        : Finality.FINAL_IF_CURRENT;
   }
 
   /** Judges an unverified header by {@link #listSignerIds} and by the nodes that serve it. */
   public static Finality judgeHeader(
       NetworkConfiguration configuration, SignedHeader signed, Collection<Integer> senderIds) {
     return judgeAttesters(
-        configuration, Stream.concat(listSignerIds(configuration, signed).stream(), senderIds.stream()).toList());
+        configuration,
+        Stream.concat(listSignerIds(configuration, signed).stream(), senderIds.stream()).toList());
   }
 
   /** Returns whether the signatures of an unverified header prove anything. */
@@ -52,10 +56,11 @@ public final class FinalityVerifier {
   }
 
   /**
-   * Returns the orderers of {@code configuration} that have signed, whatever configuration number the
-   * header names. Verifies at most one signature per orderer.
+   * Returns the orderers of {@code configuration} that have signed, whatever configuration number
+   * the header names. Verifies at most one signature per orderer.
    */
-  public static List<Integer> listSignerIds(NetworkConfiguration configuration, SignedHeader signed) {
+  public static List<Integer> listSignerIds(
+      NetworkConfiguration configuration, SignedHeader signed) {
     Hash blockHash = BlockHeader.computeHash(signed.getHeader());
     Set<Integer> checkedIds = new HashSet<>();
     return signed.getSignaturesList().stream()
@@ -66,14 +71,15 @@ public final class FinalityVerifier {
   }
 
   /**
-   * Returns whether a peer can commit a block without a confirmation by other nodes: its signers are
-   * a quorum, also of {@code latest}. The caller must still pass it to {@link BlockVerifier} under
-   * {@code signing}, so a live block's signatures are not verified here a second time.
+   * Returns whether a peer can commit a block without a confirmation by other nodes: its signers
+   * are a quorum, also of {@code latest}. The caller must still pass it to {@link BlockVerifier}
+   * under {@code signing}, so a live block's signatures are not verified here a second time.
    */
   public static boolean isProvenBySignatures(
       SignedHeader signed, NetworkConfiguration signing, NetworkConfiguration latest) {
     // BlockVerifier refuses a wrong or repeated signature, and fewer than the minimum.
-    int signatureCount = Math.max(signed.getSignaturesCount(), signing.getMinHeaderSignatureCount());
+    int signatureCount =
+        Math.max(signed.getSignaturesCount(), signing.getMinHeaderSignatureCount());
     return signatureCount >= signing.getHeaderQuorum()
         && (latest.getNumber() <= signing.getNumber()
             || latest.getOrderers().equals(signing.getOrderers())
@@ -82,8 +88,8 @@ public final class FinalityVerifier {
 
   /**
    * Returns whether an orderer can store a fetched block. Peers count too, since all other orderers
-   * may have lost it. The signatures must be verified under {@code signing}, which is {@code latest}
-   * or precedes it.
+   * may have lost it. The signatures must be verified under {@code signing}, which is {@code
+   * latest} or precedes it.
    *
    * @param isLatestCurrent whether it is certain that no configuration follows {@code latest}.
    *     Otherwise a header with less than a quorum of signatures needs a quorum of attesters.
@@ -105,16 +111,21 @@ public final class FinalityVerifier {
         .forEach(attesterIds::add);
     List<Integer> ordererOwnerIds = listOwnerIds(attesterIds, latest::findOrderer);
     Set<Integer> peerOwnerIds = Set.copyOf(listOwnerIds(attesterIds, latest::findPeer));
-    long furtherOwnerCount = peerOwnerIds.stream().filter(id -> !ordererOwnerIds.contains(id)).count();
+    long furtherOwnerCount =
+        peerOwnerIds.stream().filter(id -> !ordererOwnerIds.contains(id)).count();
     return ordererOwnerIds.size() + furtherOwnerCount >= latest.getHeaderSignatureThreshold()
         && (hasQuorum
             || isLatestCurrent
-            || countRepresentedOrderers(ordererOwnerIds, peerOwnerIds, latest) >= latest.getHeaderQuorum());
+            || countRepresentedOrderers(ordererOwnerIds, peerOwnerIds, latest)
+                >= latest.getHeaderQuorum());
   }
 
   /** A key that has been replaced may have leaked. */
-  private static boolean hasSameKey(@Nullable NodeDefinition earlier, @Nullable NodeDefinition later) {
-    return earlier != null && later != null && earlier.getSigningKey().equals(later.getSigningKey());
+  private static boolean hasSameKey(
+      @Nullable NodeDefinition earlier, @Nullable NodeDefinition later) {
+    return earlier != null
+        && later != null
+        && earlier.getSigningKey().equals(later.getSigningKey());
   }
 
   /**
@@ -123,12 +134,19 @@ public final class FinalityVerifier {
    */
   private static long countRepresentedOrderers(
       List<Integer> ordererOwnerIds, Set<Integer> peerOwnerIds, NetworkConfiguration latest) {
-    List<Integer> allOwnerIds = latest.getOrderers().stream().map(NodeDefinition::getOrganizationId).toList();
+    List<Integer> allOwnerIds =
+        latest.getOrderers().stream().map(NodeDefinition::getOrganizationId).toList();
     return ordererOwnerIds.stream().filter(id -> !peerOwnerIds.contains(id)).count()
-        + peerOwnerIds.stream().mapToInt(id -> Math.max(1, Collections.frequency(allOwnerIds, id))).sum();
+        + peerOwnerIds.stream()
+            .mapToInt(id -> Math.max(1, Collections.frequency(allOwnerIds, id)))
+            .sum();
   }
 
-  private static List<Integer> listOwnerIds(Set<Integer> nodeIds, IntFunction<@Nullable NodeDefinition> findNode) {
-    return nodeIds.stream().flatMap(id -> Stream.ofNullable(findNode.apply(id))).map(NodeDefinition::getOrganizationId).toList();
+  private static List<Integer> listOwnerIds(
+      Set<Integer> nodeIds, IntFunction<@Nullable NodeDefinition> findNode) {
+    return nodeIds.stream()
+        .flatMap(id -> Stream.ofNullable(findNode.apply(id)))
+        .map(NodeDefinition::getOrganizationId)
+        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.commit;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -8,7 +9,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
-import com.google.protobuf.ByteString;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.storage.FileHandle;
 
@@ -49,7 +49,8 @@ public final class BlockHashFile implements AutoCloseable {
   private void truncateToLog(BlockLog log) throws IOException {
     long height = Math.min(log.getLastHeight(), handle.getSize() / RECORD_BYTES);
     Optional<Hash> stored = findHash(height);
-    Optional<Hash> expected = stored.flatMap(_ -> log.findBlock(height)).map(BlockLinks::computeHash);
+    Optional<Hash> expected =
+        stored.flatMap(_ -> log.findBlock(height)).map(BlockLinks::computeHash);
     handle.truncate(expected.isEmpty() || expected.equals(stored) ? height * RECORD_BYTES : 0);
     handle.sync();
   }

@@ -107,7 +107,7 @@ final class Committer {
     for (ValidatedBlock block : group) {
       VerifiedBlock source = block.source();
       storage.blockHashes().writeHash(block.height(), source.blockHash());
-if (source.isConfigurationBlock()) {
+      if (source.isConfigurationBlock()) {
         storage
             .configurations()
             .appendUpdate(

@@ -244,7 +244,9 @@ public final class Ledger implements LedgerView, AutoCloseable {
 
   /** Reads the block only if {@link #getBlockHashes} lacks its hash. */
   public Optional<Hash> findBlockHash(long height) {
-    return getBlockHashes().findHash(height).or(() -> findBlock(height).map(BlockLinks::computeHash));
+    return getBlockHashes()
+        .findHash(height)
+        .or(() -> findBlock(height).map(BlockLinks::computeHash));
   }
 
   /** Returns the log, for backfill, repair and archiving. */

@@ -28,7 +28,9 @@ import org.wuhollow.storage.StateFileReader;
  * and the log's later blocks remain to be replayed.
  */
 record LedgerStorage(
-    BlockLog blockLog, BlockHashFile blockHashes, StateStore stateStore,
+    BlockLog blockLog,
+    BlockHashFile blockHashes,
+    StateStore stateStore,
     ConfigurationHistory configurations,
     DuplicateIndex duplicateIndex,
     StatusIndex statusIndex,
@@ -44,8 +46,8 @@ record LedgerStorage(
       BlockLog blockLog = new BlockLog(environment);
       opened.push(blockLog);
       var blockHashes = BlockHashFile.open(environment, blockLog);
-opened.push(blockHashes);
-StateStore store = openStateStore(environment, blockLog, shouldCreateState);
+      opened.push(blockHashes);
+      StateStore store = openStateStore(environment, blockLog, shouldCreateState);
       opened.push(store);
       Savepoint savepoint = readSavepoint(store, environment);
       var configurations = ConfigurationHistory.open(environment, savepoint.configurationNumber());
@@ -62,7 +64,8 @@ StateStore store = openStateStore(environment, blockLog, shouldCreateState);
               onFatalError);
       opened.push(duplicateIndex);
       var storage =
-          new LedgerStorage(blockLog, blockHashes, store, configurations, duplicateIndex, statusIndex, head);
+          new LedgerStorage(
+              blockLog, blockHashes, store, configurations, duplicateIndex, statusIndex, head);
       storage.loadRecentDecisions(decisions);
       return storage;
     } catch (IOException | RuntimeException e) {
@@ -80,7 +83,8 @@ StateStore store = openStateStore(environment, blockLog, shouldCreateState);
 
   /** Leaves the state store open if readers still hold snapshots of it. */
   void close(boolean shouldCloseStateStore) throws IOException {
-    try (blockLog; blockHashes;
+    try (blockLog;
+        blockHashes;
         configurations;
         duplicateIndex;
         statusIndex) {

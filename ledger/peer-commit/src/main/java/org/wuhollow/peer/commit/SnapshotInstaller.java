@@ -127,8 +127,8 @@ public final class SnapshotInstaller {
         }
       }
       // The log is about to skip the heights of any hashes that have outlived their blocks.
-BlockHashFile.open(environment, log).close();
-if (log.getLastHeight() + 1 < firstHeight) {
+      BlockHashFile.open(environment, log).close();
+      if (log.getLastHeight() + 1 < firstHeight) {
         log.getSegmentStore().skipTo(firstHeight);
       }
       for (long height = log.getLastHeight() + 1; height <= manifest.getHeight(); height++) {

@@ -203,9 +203,9 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
         () -> {
           requireNoHalt();
           if (!range.getAnchorHash().isEmpty()) {
-return readBlockHashes(range);
-}
-var list = BlockSummaryList.newBuilder();
+            return readBlockHashes(range);
+          }
+          var list = BlockSummaryList.newBuilder();
           readPrefix(
               range,
               MAX_SUMMARIZED_BYTES,
@@ -220,18 +220,25 @@ var list = BlockSummaryList.newBuilder();
     long startNanos = System.nanoTime();
     long firstHeight = range.getFirstHeight();
     long anchorHeight = range.getAnchorHeight();
-    if (firstHeight < 1 || range.getLastHeight() < firstHeight || anchorHeight < range.getLastHeight()) {
+    if (firstHeight < 1
+        || range.getLastHeight() < firstHeight
+        || anchorHeight < range.getLastHeight()) {
       throw Status.INVALID_ARGUMENT
           .withDescription("1 <= first_height <= last_height <= anchor_height does not hold")
           .asRuntimeException();
     }
     boolean hasAnchor =
-        ledger.findBlockHash(anchorHeight).map(Hash::toByteString).filter(range.getAnchorHash()::equals).isPresent();
+        ledger
+            .findBlockHash(anchorHeight)
+            .map(Hash::toByteString)
+            .filter(range.getAnchorHash()::equals)
+            .isPresent();
     var list = BlockSummaryList.newBuilder();
     if (hasAnchor) {
       long lastHeight = Math.min(range.getLastHeight(), firstHeight + MAX_SUMMARY_COUNT - 1);
       Map<Long, Hash> hashes = ledger.getBlockHashes().readHashes(firstHeight, lastHeight);
-      // The check of a snapshot asks for single heights, and need not wait for the backfill of hashes.
+      // The check of a snapshot asks for single heights, and need not wait for the backfill of
+      // hashes.
       ledger.findBlockHash(firstHeight).ifPresent(hash -> hashes.put(firstHeight, hash));
       for (long height = firstHeight; height <= lastHeight; height++) {
         Hash hash = hashes.get(height);

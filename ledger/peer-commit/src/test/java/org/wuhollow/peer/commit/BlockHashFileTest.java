@@ -39,7 +39,9 @@ class BlockHashFileTest {
     content[2 * BlockHashFile.RECORD_BYTES] ^= 1;
     Files.write(file, content);
 
-    assertThat(getFile().readHashes(1, 10)).containsOnlyKeys(1L, 4L).containsEntry(4L, ledger.get().getHead().blockHash());
+    assertThat(getFile().readHashes(1, 10))
+        .containsOnlyKeys(1L, 4L)
+        .containsEntry(4L, ledger.get().getHead().blockHash());
   }
 
   @Test

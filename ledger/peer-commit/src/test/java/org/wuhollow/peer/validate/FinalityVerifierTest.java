@@ -29,8 +29,15 @@ class FinalityVerifierTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, UNPROVEN, UNPROVEN", "2, FINAL_IF_CURRENT, UNPROVEN", "3, QUORUM, PROVEN", "4, QUORUM, PROVEN", "5, QUORUM, QUORUM"})
-  void strengthFollowsTheNumberOfOrderers(int count, Finality expectedOfFour, Finality expectedOfSeven) {
+  @CsvSource({
+    "1, UNPROVEN, UNPROVEN",
+    "2, FINAL_IF_CURRENT, UNPROVEN",
+    "3, QUORUM, PROVEN",
+    "4, QUORUM, PROVEN",
+    "5, QUORUM, QUORUM"
+  })
+  void strengthFollowsTheNumberOfOrderers(
+      int count, Finality expectedOfFour, Finality expectedOfSeven) {
     List<Integer> ordererIds = IntStream.range(11, 11 + count).boxed().toList();
 
     assertThat(FinalityVerifier.judgeAttesters(genesis, ordererIds)).isEqualTo(expectedOfFour);
@@ -40,11 +47,16 @@ class FinalityVerifierTest {
   @Test
   void peersRepetitionsAndWrongSignaturesDoNotCount() {
     SignedHeader padded =
-        header.toBuilder().addSignatures(header.getSignatures(0)).addSignatures(header.getSignatures(0).toBuilder().setNodeId(17)).build();
+        header.toBuilder()
+            .addSignatures(header.getSignatures(0))
+            .addSignatures(header.getSignatures(0).toBuilder().setNodeId(17))
+            .build();
     int peerId = latest.getPeers().getFirst().getId();
 
-    assertThat(FinalityVerifier.judgeHeader(latest, padded, List.of(peerId, 11, 14, 14))).isEqualTo(Finality.PROVEN);
-    assertThat(FinalityVerifier.judgeHeader(latest, padded, List.of(14, 15))).isEqualTo(Finality.QUORUM);
+    assertThat(FinalityVerifier.judgeHeader(latest, padded, List.of(peerId, 11, 14, 14)))
+        .isEqualTo(Finality.PROVEN);
+    assertThat(FinalityVerifier.judgeHeader(latest, padded, List.of(14, 15)))
+        .isEqualTo(Finality.QUORUM);
   }
 
   @Test
@@ -57,9 +69,14 @@ class FinalityVerifierTest {
   void ordererNeedsAQuorumOfAttestersForTwoSignaturesUnlessItKnowsAllUpdates() {
     SignedHeader old = header.toBuilder().removeSignatures(2).build();
 
-    assertThat(FinalityVerifier.isProvenWithSenders(old, List.of(), genesis, latest, true)).isFalse();
-    assertThat(FinalityVerifier.isProvenWithSenders(old, List.of(15), genesis, latest, true)).isTrue();
-    assertThat(FinalityVerifier.isProvenWithSenders(old, List.of(15, 16), genesis, latest, false)).isFalse();
-    assertThat(FinalityVerifier.isProvenWithSenders(old, List.of(15, 16, 17), genesis, latest, false)).isTrue();
+    assertThat(FinalityVerifier.isProvenWithSenders(old, List.of(), genesis, latest, true))
+        .isFalse();
+    assertThat(FinalityVerifier.isProvenWithSenders(old, List.of(15), genesis, latest, true))
+        .isTrue();
+    assertThat(FinalityVerifier.isProvenWithSenders(old, List.of(15, 16), genesis, latest, false))
+        .isFalse();
+    assertThat(
+            FinalityVerifier.isProvenWithSenders(old, List.of(15, 16, 17), genesis, latest, false))
+        .isTrue();
   }
 }

@@ -1,8 +1,5 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.core.block.FinalityVerifier;
-import org.wuhollow.core.block.Finality;
-import java.util.stream.IntStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,10 +9,12 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.wuhollow.core.block.Finality;
+import org.wuhollow.core.block.FinalityVerifier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeContext;
-import org.wuhollow.protocol.BlockRange;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedHeader;
@@ -74,8 +73,6 @@ final class BlockConfirmer {
         survey.createBlockRule()::confirmsCopy);
   }
 
-  
-
   /** Other nodes supply the part of the chain that the orderers have pruned. */
   private List<Hash> fetchHashesOfOrderersChain(long height) throws InterruptedException {
     NetworkConfiguration configuration = survey.getConfiguration();
@@ -96,7 +93,10 @@ final class BlockConfirmer {
               startHeight,
               ledgers,
               lastHeight -> createOrdererCall(startHeight, lastHeight),
-              orderers -> FinalityVerifier.judgeAttesters(configuration, orderers.stream().map(NodeDefinition::getId).toList()) == Finality.QUORUM);
+              orderers ->
+                  FinalityVerifier.judgeAttesters(
+                          configuration, orderers.stream().map(NodeDefinition::getId).toList())
+                      == Finality.QUORUM);
       if (hashes.isEmpty()) {
         continue;
       }
@@ -112,12 +112,17 @@ final class BlockConfirmer {
     return walker.fetchHashes(height, ledgers);
   }
 
-  private static PeerConnections.Call<Map<Long, Hash>> createOrdererCall(long height, long lastHeight) {
+  private static PeerConnections.Call<Map<Long, Hash>> createOrdererCall(
+      long height, long lastHeight) {
     long endHeight = height + Math.min(lastHeight - height, HeaderReader.MAX_RANGE_BLOCKS - 1);
     return stub -> {
-List<HeaderReader.Link> links = HeaderReader.createRangeCall(height, endHeight).callPeer(stub);
-return IntStream.range(0, links.size()).boxed().collect(Collectors.toMap(index -> height + index, index -> links.get(index).blockHash()));
-};
+      List<HeaderReader.Link> links =
+          HeaderReader.createRangeCall(height, endHeight).callPeer(stub);
+      return IntStream.range(0, links.size())
+          .boxed()
+          .collect(
+              Collectors.toMap(index -> height + index, index -> links.get(index).blockHash()));
+    };
   }
 
   /** {@code calls} takes the height of the called node. */
@@ -137,17 +142,16 @@ return IntStream.range(0, links.size()).boxed().collect(Collectors.toMap(index -
             TIMEOUT,
             node -> calls.apply(Objects.requireNonNull(ledgers.get(node)).getHeight()),
             answers ->
-                HashAgreement.findAgreedHash(height, answers, includesCorrectNode)
-                    .isPresent());
+                HashAgreement.findAgreedHash(height, answers, includesCorrectNode).isPresent());
     List<Hash> agreedHashes = new ArrayList<>();
     while (true) {
-      Optional<Hash> hash = HashAgreement.findAgreedHash(height + agreedHashes.size(), hashesByNode, includesCorrectNode);
+      Optional<Hash> hash =
+          HashAgreement.findAgreedHash(
+              height + agreedHashes.size(), hashesByNode, includesCorrectNode);
       if (hash.isEmpty()) {
         return agreedHashes;
       }
       agreedHashes.add(hash.get());
     }
   }
-
-  
 }

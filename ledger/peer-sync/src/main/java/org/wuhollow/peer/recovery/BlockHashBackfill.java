@@ -47,7 +47,8 @@ public final class BlockHashBackfill implements AutoCloseable {
     connections = new PeerConnections(context.getTransport());
     survey = new PeerSurvey(context.getNodeId(), context::getConfiguration, connections);
     firstHeight = ledger.getHeight() + 1;
-    thread = Threads.createLoop("block-hash-backfill", this::maintainFile, context::reportFatalError);
+    thread =
+        Threads.createLoop("block-hash-backfill", this::maintainFile, context::reportFatalError);
     thread.start();
   }
 
@@ -66,12 +67,16 @@ public final class BlockHashBackfill implements AutoCloseable {
     }
   }
 
-  /** Returns once the file has every hash of the range, which is the anchor for the next lower one. */
+  /**
+   * Returns once the file has every hash of the range, which is the anchor for the next lower one.
+   */
   private void completeRange(long minHeight, long maxHeight) throws InterruptedException {
     long startNanos = System.nanoTime();
     Map<Long, Hash> known = file.readHashes(minHeight, maxHeight);
     NavigableSet<Long> missingHeights = new TreeSet<>();
-    LongStream.rangeClosed(minHeight, maxHeight).filter(height -> !known.containsKey(height)).forEach(missingHeights::add);
+    LongStream.rangeClosed(minHeight, maxHeight)
+        .filter(height -> !known.containsKey(height))
+        .forEach(missingHeights::add);
     throttle.pauseAfter(startNanos, (long) known.size() * BlockHashFile.RECORD_BYTES);
     for (long delayMs = MIN_RETRY_DELAY_MS; ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
       hashOnlineBlocks(missingHeights);
@@ -109,7 +114,9 @@ public final class BlockHashBackfill implements AutoCloseable {
     if (anchorHash == null) {
       return;
     }
-    var call = HashAgreement.createAnchoredCall(missingHeights.first(), anchorHeight, anchorHeight, anchorHash);
+    var call =
+        HashAgreement.createAnchoredCall(
+            missingHeights.first(), anchorHeight, anchorHeight, anchorHash);
     TrustRule rule = survey.createBlockRule();
     Map<NodeDefinition, Map<Long, Hash>> answers =
         connections.callAll(
@@ -120,9 +127,16 @@ public final class BlockHashBackfill implements AutoCloseable {
               Map<Long, Hash> hashes = call.callPeer(stub);
               return anchorHash.equals(hashes.get(anchorHeight)) ? hashes : Map.of();
             },
-            received -> missingHeights.stream().allMatch(height -> HashAgreement.findAgreedHash(height, received, rule::includesTrustedPeer).isPresent()));
+            received ->
+                missingHeights.stream()
+                    .allMatch(
+                        height ->
+                            HashAgreement.findAgreedHash(
+                                    height, received, rule::includesTrustedPeer)
+                                .isPresent()));
     for (long height : List.copyOf(missingHeights)) {
-      Optional<Hash> hash = HashAgreement.findAgreedHash(height, answers, rule::includesTrustedPeer);
+      Optional<Hash> hash =
+          HashAgreement.findAgreedHash(height, answers, rule::includesTrustedPeer);
       if (hash.isPresent()) {
         file.writeHash(height, hash.get());
         missingHeights.remove(height);

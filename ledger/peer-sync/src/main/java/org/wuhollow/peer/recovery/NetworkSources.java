@@ -1,12 +1,12 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.core.crypto.Hash;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.Ledger;
@@ -94,12 +94,15 @@ final class NetworkSources implements RecoverySources {
   }
 
   @Override
-  public Hash fetchChainHash(StagedSnapshot staged, long height) throws IOException, InterruptedException {
-return new SnapshotChain(staged.getManifest().getHeight(), staged::findBlockHash, survey, connections).getHash(height);
-}
+  public Hash fetchChainHash(StagedSnapshot staged, long height)
+      throws IOException, InterruptedException {
+    return new SnapshotChain(
+            staged.getManifest().getHeight(), staged::findBlockHash, survey, connections)
+        .getHash(height);
+  }
 
-@Override
-public BlockSupplier createBlockSupplier(@Nullable Ledger ledger) {
+  @Override
+  public BlockSupplier createBlockSupplier(@Nullable Ledger ledger) {
     return (firstHeight, lastHeight, consumer) -> {
       BlockDownload download =
           ledger == null

@@ -1,9 +1,9 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.core.crypto.Hash;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.protocol.BlockSummary;
 import org.wuhollow.protocol.LedgerDescription;
@@ -35,9 +35,9 @@ interface RecoverySources {
   Optional<BlockSummary> findConfirmedSummary(long height) throws InterruptedException;
 
   /** As {@link SnapshotChain#getHash}. */
-Hash fetchChainHash(StagedSnapshot staged, long height) throws IOException, InterruptedException;
+  Hash fetchChainHash(StagedSnapshot staged, long height) throws IOException, InterruptedException;
 
-/** {@code ledger} is null while it is closed. Otherwise its live blocks have priority. */
+  /** {@code ledger} is null while it is closed. Otherwise its live blocks have priority. */
   BlockSupplier createBlockSupplier(@Nullable Ledger ledger);
 
   /** As {@link SnapshotDownload#stageSnapshot}. */

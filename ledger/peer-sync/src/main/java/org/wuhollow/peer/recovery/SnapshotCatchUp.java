@@ -1,8 +1,5 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.protocol.BlockSummary;
-import org.wuhollow.peer.commit.BlockLinks;
-import org.wuhollow.peer.commit.BlockHashFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,12 +12,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.commit.BlockHashFile;
+import org.wuhollow.peer.commit.BlockLinks;
 import org.wuhollow.peer.commit.BlockLog;
 import org.wuhollow.peer.commit.ChainMismatchException;
 import org.wuhollow.peer.commit.Halt;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.snapshot.BlockSummaries;
+import org.wuhollow.protocol.BlockSummary;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.StoredBlock;
@@ -230,10 +230,12 @@ final class SnapshotCatchUp {
   private void checkBlocksBelowWindow(StagedSnapshot staged)
       throws IOException, InterruptedException {
     SnapshotManifest manifest = staged.getManifest();
-    try (BlockLog log = new BlockLog(environment); var hashes = BlockHashFile.open(environment, log)) {
+    try (BlockLog log = new BlockLog(environment);
+        var hashes = BlockHashFile.open(environment, log)) {
       long height = log.getLastHeight();
       Optional<StoredBlock> lastBlock = log.findBlock(height);
-      Optional<Hash> lastHash = lastBlock.map(BlockLinks::computeHash).or(() -> hashes.findHash(height));
+      Optional<Hash> lastHash =
+          lastBlock.map(BlockLinks::computeHash).or(() -> hashes.findHash(height));
       if (lastHash.isEmpty() || height > manifest.getHeight() - manifest.getWindowBlocksCount()) {
         return;
       }

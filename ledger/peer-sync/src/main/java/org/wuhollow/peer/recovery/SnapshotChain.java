@@ -11,9 +11,9 @@ import org.wuhollow.peer.sync.ForkDetector;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
- * The block hashes of a staged snapshot's chain. Below its window they come from peers that have its
- * last block: from a ready one of the own organization, or else from so many other members that one
- * is correct, so that no single member can cause a halt.
+ * The block hashes of a staged snapshot's chain. Below its window they come from peers that have
+ * its last block: from a ready one of the own organization, or else from so many other members that
+ * one is correct, so that no single member can cause a halt.
  */
 final class SnapshotChain implements ForkDetector.SnapshotHashes {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -76,13 +76,17 @@ final class SnapshotChain implements ForkDetector.SnapshotHashes {
   private Optional<Hash> requestHash(List<NodeDefinition> peers, long height, Duration timeout)
       throws InterruptedException {
     TrustRule rule = survey.createBlockRule();
-    Hash anchorHash = hashByHeight.computeIfAbsent(snapshotHeight, _ -> windowHashes.apply(snapshotHeight).orElseThrow());
+    Hash anchorHash =
+        hashByHeight.computeIfAbsent(
+            snapshotHeight, _ -> windowHashes.apply(snapshotHeight).orElseThrow());
     Map<NodeDefinition, Map<Long, Hash>> hashesByPeer =
         connections.callAll(
             peers,
             timeout,
             HashAgreement.createAnchoredCall(height, height, snapshotHeight, anchorHash),
-            answers -> HashAgreement.findAgreedHash(height, answers, rule::includesTrustedPeer).isPresent());
+            answers ->
+                HashAgreement.findAgreedHash(height, answers, rule::includesTrustedPeer)
+                    .isPresent());
     lastSources = List.copyOf(hashesByPeer.keySet());
     return HashAgreement.findAgreedHash(height, hashesByPeer, rule::includesTrustedPeer);
   }

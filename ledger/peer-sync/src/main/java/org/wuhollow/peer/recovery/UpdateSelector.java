@@ -1,7 +1,5 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.core.block.FinalityVerifier;
-import org.wuhollow.core.block.Finality;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,16 +7,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockVerifier;
+import org.wuhollow.core.block.Finality;
+import org.wuhollow.core.block.FinalityVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.SignedHeader;
 
 /**
@@ -93,7 +91,7 @@ final class UpdateSelector {
       return false;
     }
     List<Integer> senderIds = servingNodes.stream().map(NodeDefinition::getId).toList();
-return FinalityVerifier.judgeHeader(current, header, senderIds).isAtLeast(Finality.PROVEN);
+    return FinalityVerifier.judgeHeader(current, header, senderIds).isAtLeast(Finality.PROVEN);
   }
 
   /** Returns the updates at {@code index} that are not outvoted, the best supported first. */

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.sync;
 
-import org.wuhollow.core.block.FinalityVerifier;
 import static org.wuhollow.peer.sync.SourceSelector.MAX_LIVE_GAP_BLOCKS;
 
 import java.util.concurrent.BlockingQueue;
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.FinalityVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.commit.Ledger;
@@ -326,7 +326,9 @@ final class BlockReceiver implements LocalPeer {
   }
 
   private boolean needsConfirmation(SignedHeader header) {
-NetworkConfiguration signing = getConfiguration();
-return discardedChains.mayStartDiscardedChain(header) || !FinalityVerifier.isProvenBySignatures(header, signing, client.getReachableConfiguration(signing));
-}
+    NetworkConfiguration signing = getConfiguration();
+    return discardedChains.mayStartDiscardedChain(header)
+        || !FinalityVerifier.isProvenBySignatures(
+            header, signing, client.getReachableConfiguration(signing));
+  }
 }

@@ -1,10 +1,8 @@
 package org.wuhollow.peer.sync;
 
-import java.util.List;
-import org.wuhollow.core.block.FinalityVerifier;
-import org.wuhollow.core.block.Finality;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -14,6 +12,8 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.Finality;
+import org.wuhollow.core.block.FinalityVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -104,7 +104,12 @@ public final class DiscardedChainFilter {
   }
 
   private boolean isTrueOfCorrectOrderer(Predicate<Head> condition) {
-    List<Integer> nodeIds = headByNodeId.entrySet().stream().filter(entry -> condition.test(entry.getValue())).map(Map.Entry::getKey).toList();
-return FinalityVerifier.judgeAttesters(latestConfiguration.get(), nodeIds).isAtLeast(Finality.PROVEN);
+    List<Integer> nodeIds =
+        headByNodeId.entrySet().stream()
+            .filter(entry -> condition.test(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return FinalityVerifier.judgeAttesters(latestConfiguration.get(), nodeIds)
+        .isAtLeast(Finality.PROVEN);
   }
 }

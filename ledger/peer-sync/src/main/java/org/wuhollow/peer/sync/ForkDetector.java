@@ -1,8 +1,5 @@
 package org.wuhollow.peer.sync;
 
-import org.wuhollow.core.block.FinalityVerifier;
-import org.wuhollow.core.block.Finality;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -10,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -19,11 +15,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.Finality;
+import org.wuhollow.core.block.FinalityVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.Halt;
-import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
 
@@ -77,14 +74,14 @@ public final class ForkDetector {
 
   private final PendingHeads pendingHeads = new PendingHeads();
 
-/** Heads below the recorded blocks, until the hash at their height is available. */
-private final PendingHeads oldHeads = new PendingHeads();
+  /** Heads below the recorded blocks, until the hash at their height is available. */
+  private final PendingHeads oldHeads = new PendingHeads();
 
   /** The index is the configuration's number. It is extended when a conflict needs it. */
   private final List<NetworkConfiguration> configurations = new ArrayList<>();
 
   /** The last conflicting head of each node. */
- private final Map<Integer, Hash> headHashByNodeId = new HashMap<>();
+  private final Map<Integer, Hash> headHashByNodeId = new HashMap<>();
 
   private volatile @Nullable Fork fork;
   private volatile boolean isProven;
@@ -120,10 +117,10 @@ private final PendingHeads oldHeads = new PendingHeads();
         return;
       }
       // Any node can show such a header, which must not make the snapshot depend on an old hash.
-if (findSigningConfiguration(latestConfiguration.get(), head.signed()) == null) {
-continue;
-}
-boolean isSuccessor = head.height() > snapshotHeight;
+      if (findSigningConfiguration(latestConfiguration.get(), head.signed()) == null) {
+        continue;
+      }
+      boolean isSuccessor = head.height() > snapshotHeight;
       Hash hash = hashes.getHash(Math.min(head.height(), snapshotHeight));
       compareHashes(
           new Origin(head.nodeId(), false),
@@ -146,13 +143,13 @@ boolean isSuccessor = head.height() > snapshotHeight;
     previous.pendingHeads.listHeads().stream()
         .filter(head -> head.height() > blockHashByHeight.lastKey())
         .forEach(pendingHeads::addHead);
-previous.oldHeads.listHeads().forEach(oldHeads::addHead);
-}
+    previous.oldHeads.listHeads().forEach(oldHeads::addHead);
+  }
 
-/** Compares the heads again for which no hash was available, as right after a snapshot. */
-void retryOldHeads() {
-  oldHeads.listHeads().forEach(head -> checkHead(head.nodeId(), head.signed()));
-}
+  /** Compares the heads again for which no hash was available, as right after a snapshot. */
+  void retryOldHeads() {
+    oldHeads.listHeads().forEach(head -> checkHead(head.nodeId(), head.signed()));
+  }
 
   @Nullable Fork findFork() {
     return fork;
@@ -193,12 +190,15 @@ void retryOldHeads() {
     if (previousHash != null || blockHash != null) {
       compareHashes(origin, signed, header, previousHash, blockHash);
     } else if (header.height() > 0 && blockHashByHeight.higherKey(header.height()) != null) {
-oldHeads.addHead(head);
-storedHashes.readHash(header.height() - 1, hash -> compareHashes(origin, signed, header, hash, null));
-storedHashes.readHash(header.height(), hash -> {
-  oldHeads.removeHead(head);
-  compareHashes(origin, signed, header, null, hash);
-});
+      oldHeads.addHead(head);
+      storedHashes.readHash(
+          header.height() - 1, hash -> compareHashes(origin, signed, header, hash, null));
+      storedHashes.readHash(
+          header.height(),
+          hash -> {
+            oldHeads.removeHead(head);
+            compareHashes(origin, signed, header, null, hash);
+          });
     }
   }
 
@@ -222,16 +222,19 @@ storedHashes.readHash(header.height(), hash -> {
       return;
     }
     NetworkConfiguration latest = latestConfiguration.get();
-NetworkConfiguration configuration = findSigningConfiguration(latest, signed);
-if (configuration == null) {
-return;
-}
-isProven = configuration.getNumber() == latest.getNumber()
- && (origin.isConfirmed() || FinalityVerifier.judgeHeader(latest, signed, recordHead(origin.nodeId(), signed)).isAtLeast(Finality.PROVEN));
-if (!isProven && fork != null) {
-return;
-}
-List<Integer> signerIds = FinalityVerifier.listSignerIds(configuration, signed);
+    NetworkConfiguration configuration = findSigningConfiguration(latest, signed);
+    if (configuration == null) {
+      return;
+    }
+    isProven =
+        configuration.getNumber() == latest.getNumber()
+            && (origin.isConfirmed()
+                || FinalityVerifier.judgeHeader(latest, signed, recordHead(origin.nodeId(), signed))
+                    .isAtLeast(Finality.PROVEN));
+    if (!isProven && fork != null) {
+      return;
+    }
+    List<Integer> signerIds = FinalityVerifier.listSignerIds(configuration, signed);
     String description =
         String.format(
             Locale.ROOT,
@@ -253,18 +256,24 @@ List<Integer> signerIds = FinalityVerifier.listSignerIds(configuration, signed);
   }
 
   /** Returns the nodes whose last conflicting head is {@code signed}, with {@code nodeId}. */
-private List<Integer> recordHead(int nodeId, SignedHeader signed) {
-Hash hash = BlockHeader.computeHash(signed.getHeader());
-headHashByNodeId.put(nodeId, hash);
-return headHashByNodeId.keySet().stream().filter(id -> hash.equals(headHashByNodeId.get(id))).toList();
-}
+  private List<Integer> recordHead(int nodeId, SignedHeader signed) {
+    Hash hash = BlockHeader.computeHash(signed.getHeader());
+    headHashByNodeId.put(nodeId, hash);
+    return headHashByNodeId.keySet().stream()
+        .filter(id -> hash.equals(headHashByNodeId.get(id)))
+        .toList();
+  }
 
-  /** Returns the latest configuration, or else the header's own, if f + 1 of its orderers signed. */
-  private synchronized @Nullable NetworkConfiguration findSigningConfiguration(NetworkConfiguration latest, SignedHeader signed) {
+  /**
+   * Returns the latest configuration, or else the header's own, if f + 1 of its orderers signed.
+   */
+  private synchronized @Nullable NetworkConfiguration findSigningConfiguration(
+      NetworkConfiguration latest, SignedHeader signed) {
     if (FinalityVerifier.hasCorrectSigner(latest, signed)) {
       return latest;
     }
-    NetworkConfiguration named = getConfiguration(latest, BlockHeader.decode(signed.getHeader()).configurationNumber());
+    NetworkConfiguration named =
+        getConfiguration(latest, BlockHeader.decode(signed.getHeader()).configurationNumber());
     return FinalityVerifier.hasCorrectSigner(named, signed) ? named : null;
   }
 

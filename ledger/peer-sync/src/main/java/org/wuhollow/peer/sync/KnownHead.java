@@ -1,7 +1,7 @@
 package org.wuhollow.peer.sync;
 
-import org.wuhollow.core.block.FinalityVerifier;
 import java.util.function.LongSupplier;
+import org.wuhollow.core.block.FinalityVerifier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.SignedHeader;
 

@@ -58,7 +58,8 @@ final class PendingHeads {
   }
 
   synchronized void removeHead(Head head) {
-    headsByNodeId.computeIfPresent(head.nodeId(), (_, heads) -> heads.remove(head) && heads.isEmpty() ? null : heads);
+    headsByNodeId.computeIfPresent(
+        head.nodeId(), (_, heads) -> heads.remove(head) && heads.isEmpty() ? null : heads);
   }
 
   synchronized List<Head> listHeads() {

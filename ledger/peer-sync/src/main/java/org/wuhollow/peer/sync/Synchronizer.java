@@ -1,6 +1,5 @@
 package org.wuhollow.peer.sync;
 
-import org.wuhollow.peer.commit.BlockLinks;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.peer.commit.BlockLinks;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.validate.VerifiedBlock;
@@ -46,7 +46,7 @@ public final class Synchronizer implements AutoCloseable {
 
   private static final long OLD_HEAD_RETRY_INTERVAL_MS = 2_000;
 
-private final DeliveryClient client;
+  private final DeliveryClient client;
   private final MeterRegistry meters;
   private final PeerDeliveryService service;
   private final ForkDetector forkDetector;
@@ -112,9 +112,18 @@ private final DeliveryClient client;
                     .ifPresent(ledger::haltPeer));
     forkDetector =
         new ForkDetector(
-            ledger.getGenesisConfiguration(), latestConfiguration,
-(height, onHash) -> ledger.getBlockHashes().findHash(height).ifPresentOrElse(onHash, () -> storedBlocks.readBlock(height, block -> onHash.accept(BlockLinks.computeHash(block)))),
-ledger::haltPeer);
+            ledger.getGenesisConfiguration(),
+            latestConfiguration,
+            (height, onHash) ->
+                ledger
+                    .getBlockHashes()
+                    .findHash(height)
+                    .ifPresentOrElse(
+                        onHash,
+                        () ->
+                            storedBlocks.readBlock(
+                                height, block -> onHash.accept(BlockLinks.computeHash(block)))),
+            ledger::haltPeer);
     receiver =
         new BlockReceiver(
             ledger,
@@ -164,13 +173,13 @@ ledger::haltPeer);
     receiverThread.start();
     sourceMonitor.start();
     monitor.start();
-retryOldHeads();
-}
+    retryOldHeads();
+  }
 
-private void retryOldHeads() {
-forkDetector.retryOldHeads();
-scheduler.schedule(OLD_HEAD_RETRY_INTERVAL_MS, this::retryOldHeads);
-}
+  private void retryOldHeads() {
+    forkDetector.retryOldHeads();
+    scheduler.schedule(OLD_HEAD_RETRY_INTERVAL_MS, this::retryOldHeads);
+  }
 
   public SyncStatus getStatus() {
     return new SyncStatus(

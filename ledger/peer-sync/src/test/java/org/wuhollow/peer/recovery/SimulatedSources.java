@@ -1,7 +1,5 @@
 package org.wuhollow.peer.recovery;
 
-import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.peer.commit.BlockLinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,7 +8,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.StateStores;
+import org.wuhollow.peer.commit.BlockLinks;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
@@ -100,11 +100,11 @@ final class SimulatedSources implements RecoverySources, AutoCloseable {
 
   @Override
   public Hash fetchChainHash(StagedSnapshot staged, long height) throws IOException {
-return BlockLinks.computeHash(sendBlock(height));
-}
+    return BlockLinks.computeHash(sendBlock(height));
+  }
 
-@Override
-public BlockSupplier createBlockSupplier(Ledger openLedger) {
+  @Override
+  public BlockSupplier createBlockSupplier(Ledger openLedger) {
     return (firstHeight, lastHeight, consumer) -> {
       for (long height = firstHeight; height <= lastHeight; height++) {
         consumer.acceptBlock(sendBlock(height));

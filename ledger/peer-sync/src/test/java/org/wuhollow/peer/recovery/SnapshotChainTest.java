@@ -1,7 +1,7 @@
 package org.wuhollow.peer.recovery;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.wuhollow.peer.fixture.Conditions.waitUntil;
 
@@ -61,7 +61,12 @@ class SnapshotChainTest {
     var connections = new PeerConnections(context.getTransport());
     resources.push(connections);
     survey = new PeerSurvey(context.getNodeId(), context::getConfiguration, connections);
-    snapshotChain = new SnapshotChain(SNAPSHOT_HEIGHT, height -> Optional.of(createHash(height)).filter(_ -> height == SNAPSHOT_HEIGHT), survey, connections);
+    snapshotChain =
+        new SnapshotChain(
+            SNAPSHOT_HEIGHT,
+            height -> Optional.of(createHash(height)).filter(_ -> height == SNAPSHOT_HEIGHT),
+            survey,
+            connections);
   }
 
   @AfterEach
@@ -123,7 +128,8 @@ class SnapshotChainTest {
     startSiblingWithoutOldBlocks();
     startLyingMember();
 
-    assertThatThrownBy(() -> snapshotChain.getHash(1)).isInstanceOf(SourcesUnavailableException.class);
+    assertThatThrownBy(() -> snapshotChain.getHash(1))
+        .isInstanceOf(SourcesUnavailableException.class);
   }
 
   @Test
@@ -135,10 +141,10 @@ class SnapshotChainTest {
 
     startPeer(genesis.getPeers(4).getLast(), 1, SnapshotChainTest::sendHash);
 
-for (long height = 1; height <= 10; height++) {
-assertThat(snapshotChain.getHash(height)).isEqualTo(createHash(height));
-assertThat(withheldCallCount.get()).isLessThanOrEqualTo(3);
-}
+    for (long height = 1; height <= 10; height++) {
+      assertThat(snapshotChain.getHash(height)).isEqualTo(createHash(height));
+      assertThat(withheldCallCount.get()).isLessThanOrEqualTo(3);
+    }
   }
 
   private void startSiblingWithoutOldBlocks() throws Exception {
@@ -187,10 +193,10 @@ assertThat(withheldCallCount.get()).isLessThanOrEqualTo(3);
           public void summarizeBlocks(
               BlockRange range, StreamObserver<BlockSummaryList> responses) {
             if (range.getFirstHeight() < firstHeight) {
-responses.onError(Status.OUT_OF_RANGE.asException());
-} else {
-responder.answerRequest(range.getFirstHeight(), responses);
-}
+              responses.onError(Status.OUT_OF_RANGE.asException());
+            } else {
+              responder.answerRequest(range.getFirstHeight(), responses);
+            }
           }
         };
     openContext(peer).startServer(List.of(service));

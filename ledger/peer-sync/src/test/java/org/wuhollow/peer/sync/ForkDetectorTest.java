@@ -1,12 +1,12 @@
 package org.wuhollow.peer.sync;
 
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,7 +86,11 @@ class ForkDetectorTest {
     List<Halt> halts = new ArrayList<>();
     Map<Long, Hash> storedHashes = new HashMap<>();
     var detector =
-        new ForkDetector(chain.getGenesis(), chain::getConfiguration, (height, onHash) -> Optional.ofNullable(storedHashes.get(height)).ifPresent(onHash), halts::add);
+        new ForkDetector(
+            chain.getGenesis(),
+            chain::getConfiguration,
+            (height, onHash) -> Optional.ofNullable(storedHashes.get(height)).ifPresent(onHash),
+            halts::add);
     detector.recordBlock(100, new Hash(5, 6, 7, 8));
     detector.checkHead(11, chain.getBlock(1).getSignedHeader());
     detector.retryOldHeads();
@@ -102,15 +106,19 @@ class ForkDetectorTest {
   void snapshotNeedsTheHashesOfSignedHeadsOnly() throws Exception {
     var chain = new TestChain();
     chain.appendEmptyBlocks(2);
-    var detector = new ForkDetector(chain.getGenesis(), chain::getConfiguration, (_, _) -> {}, _ -> {});
-    detector.checkHead(11, chain.getBlock(1).getSignedHeader().toBuilder().clearSignatures().build());
+    var detector =
+        new ForkDetector(chain.getGenesis(), chain::getConfiguration, (_, _) -> {}, _ -> {});
+    detector.checkHead(
+        11, chain.getBlock(1).getSignedHeader().toBuilder().clearSignatures().build());
     detector.checkHead(11, chain.getBlock(2).getSignedHeader());
     List<Long> requestedHeights = new ArrayList<>();
 
-    detector.checkSnapshot(100, height -> {
-      requestedHeights.add(height);
-      return BlockHeader.computeHash(chain.getBlock(height).getSignedHeader().getHeader());
-    });
+    detector.checkSnapshot(
+        100,
+        height -> {
+          requestedHeights.add(height);
+          return BlockHeader.computeHash(chain.getBlock(height).getSignedHeader().getHeader());
+        });
 
     assertThat(requestedHeights).containsExactly(2L);
   }

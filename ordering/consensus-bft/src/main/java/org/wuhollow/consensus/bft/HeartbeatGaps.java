@@ -16,9 +16,9 @@ final class HeartbeatGaps {
   private static final int RECURRENCE_FACTOR = 2;
 
   /** Two gaps can be one partition of the sender and one of the recipient. */
-private static final int MIN_SERIES_LENGTH = 3;
+  private static final int MIN_SERIES_LENGTH = 3;
 
-/** A recurring gap counts for this many times its length. */
+  /** A recurring gap counts for this many times its length. */
   private static final int RETENTION_FACTOR = 10;
 
   private record Gap(long lengthMs, long endTimeMs) {
@@ -29,14 +29,14 @@ private static final int MIN_SERIES_LENGTH = 3;
 
   private final List<Gap> recurringGaps = new ArrayList<>();
   private Gap lastGap = new Gap(0, 0);
-private long seriesLength;
+  private long seriesLength;
 
   void recordGap(long lengthMs, long nowMs) {
     if (lengthMs < MIN_GAP_MS) {
       return;
     }
     seriesLength = lastGap.isRecent(RECURRENCE_FACTOR, nowMs - lengthMs) ? seriesLength + 1 : 1;
-if (seriesLength >= MIN_SERIES_LENGTH) {
+    if (seriesLength >= MIN_SERIES_LENGTH) {
       recurringGaps.add(new Gap(Math.min(lengthMs, lastGap.lengthMs()), nowMs));
     }
     lastGap = new Gap(Math.min(lengthMs, MAX_GAP_MS), nowMs);

@@ -1,8 +1,5 @@
 package org.wuhollow.consensus.bft;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,9 +22,9 @@ final class Heartbeats {
     long lastReceivedAtMs;
     long roundTripMs = -1;
 
-boolean isAnswered;
-final HeartbeatGaps gaps = new HeartbeatGaps();
-}
+    boolean isAnswered;
+    final HeartbeatGaps gaps = new HeartbeatGaps();
+  }
 
   private final Environment environment;
   private final Scheduler scheduler;
@@ -40,7 +37,7 @@ final HeartbeatGaps gaps = new HeartbeatGaps();
   private Rank lastCommitRank = Certificate.ORIGIN.getRank();
   private long quorumRoundTripMs;
   private long silenceTimeoutMs = Timeouts.SILENCE_TIMEOUT_MS;
-private boolean hasResigned;
+  private boolean hasResigned;
 
   Heartbeats(Environment environment, Scheduler scheduler) {
     this.environment = environment;
@@ -93,18 +90,22 @@ private boolean hasResigned;
     for (Contact contact : contacts.values()) {
       contact.silentMs += Timeouts.TICK_MS;
       contact.notVotingMs += Timeouts.TICK_MS;
+    }
+    // On starved machines every leader has such gaps, so replacing it gains nothing. Skipping the f
+    // longest keeps faulty orderers from extending the timeout.
+    long gapMs =
+        contacts.values().stream()
+            .map(contact -> contact.gaps.getRecurringGapMs(getTimeMs()))
+            .sorted(Comparator.reverseOrder())
+            .skip(environment.membership().getMaxFaultyCount())
+            .findFirst()
+            .orElse(0L);
+    silenceTimeoutMs = computeTimeoutMs(gapMs);
+  }
 
-}
-// On starved machines every leader has such gaps, so replacing it gains nothing. Skipping the f longest keeps faulty orderers from extending the timeout.
-long gapMs = contacts.values().stream().map(contact -> contact.gaps.getRecurringGapMs(getTimeMs())).sorted(Comparator.reverseOrder()).skip(environment.membership().getMaxFaultyCount()).findFirst().orElse(0L);
-silenceTimeoutMs = computeTimeoutMs(gapMs);
-}
-
-
-
-private static long computeTimeoutMs(long gapMs) {
-return Math.max(Timeouts.SILENCE_TIMEOUT_MS, 2 * gapMs);
-}
+  private static long computeTimeoutMs(long gapMs) {
+    return Math.max(Timeouts.SILENCE_TIMEOUT_MS, 2 * gapMs);
+  }
 
   void sendHeartbeats(boolean isVoting) {
     earlierCommitRank = lastCommitRank;
@@ -140,9 +141,9 @@ return Math.max(Timeouts.SILENCE_TIMEOUT_MS, 2 * gapMs);
       return;
     }
     if (heartbeat.isVoting()) {
-contact.gaps.recordGap(contact.silentMs, getTimeMs());
-}
-contact.silentMs = 0;
+      contact.gaps.recordGap(contact.silentMs, getTimeMs());
+    }
+    contact.silentMs = 0;
     if (heartbeat.isVoting()) {
       contact.notVotingMs = 0;
     }

@@ -77,13 +77,14 @@ final class Rejoiner {
   private long observedSequence;
   private long stalledMs;
   private boolean arePeersChecked;
-private boolean mayLackPeerBlocks;
+  private boolean mayLackPeerBlocks;
 
   /**
-   * After a vouch, or a fence that neither all peers nor enough established orderers have confirmed, the round goes on until
-   * its answers show which decisions precede this start. All others can have old disks, and an update
-   * that they have forgotten would otherwise count as fresh: this replica would then enter the next epoch
-   * without a rejoin, although it may have voted there.
+   * After a vouch, or a fence that neither all peers nor enough established orderers have
+   * confirmed, the round goes on until its answers show which decisions precede this start. All
+   * others can have old disks, and an update that they have forgotten would otherwise count as
+   * fresh: this replica would then enter the next epoch without a rejoin, although it may have
+   * voted there.
    */
   private boolean isLearningDecisions;
 
@@ -167,7 +168,7 @@ private boolean mayLackPeerBlocks;
 
   void onPeersChecked(boolean isComplete) {
     arePeersChecked = true;
-mayLackPeerBlocks = !isComplete;
+    mayLackPeerBlocks = !isComplete;
   }
 
   void vouchForDisk() {
@@ -204,8 +205,8 @@ mayLackPeerBlocks = !isComplete;
     }
     if (state == State.FENCING && !needsNextView() && isRoundComplete()) {
       state = State.CATCHING_UP;
-learnedLock = store.getLock();
-isLearningDecisions = mayLackPeerBlocks && !round.isCompleteWithLocalDisk();
+      learnedLock = store.getLock();
+      isLearningDecisions = mayLackPeerBlocks && !round.isCompleteWithLocalDisk();
     }
     if ((state == State.CATCHING_UP && hasLearnedEntries())
         || (state == State.VOUCHED && !needsNextView())) {

@@ -13,8 +13,6 @@ final class Timeouts {
   /** An orderer that sends no heartbeat for this long is presumed down, before backoff. */
   static final long SILENCE_TIMEOUT_MS = 600;
 
-  
-
   /** The time for a view to start, and for pending work to be decided, before backoff. */
   static final long PROGRESS_TIMEOUT_MS = 1_000;
 

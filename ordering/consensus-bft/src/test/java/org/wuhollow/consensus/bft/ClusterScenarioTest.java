@@ -66,13 +66,18 @@ class ClusterScenarioTest {
     assertThat(cluster.getView()).isEqualTo(view);
   }
 
-  /** Each orderer gets a processor once per {@code intervalMs}, and sends its messages only then. */
+  /**
+   * Each orderer gets a processor once per {@code intervalMs}, and sends its messages only then.
+   */
   @ParameterizedTest
   @ValueSource(longs = {1_000, 3_000})
   void starvedOrderersSettleOnALeaderAndLaterReplaceADeadOneQuickly(long intervalMs) {
     TestCluster cluster = TestCluster.startAll(7);
     cluster.setDelayFunction(
-        envelope -> DELAY_MS + Math.floorMod(envelope.senderId() * intervalMs / 7 - cluster.events.getTimeMs(), intervalMs));
+        envelope ->
+            DELAY_MS
+                + Math.floorMod(
+                    envelope.senderId() * intervalMs / 7 - cluster.events.getTimeMs(), intervalMs));
     cluster.events.runFor(180_000);
     long view = cluster.getView();
 

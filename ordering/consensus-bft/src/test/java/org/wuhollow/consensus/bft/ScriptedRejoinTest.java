@@ -118,8 +118,8 @@ class ScriptedRejoinTest extends ScriptedPeers {
   @Test
   void answersOfRejoiningOrderersDoNotMakeADecisionFresh() {
     restartReplica();
-replica.consensus.onPeersChecked(false);
-Certificate thirdView = certify(Statement.createWish(3));
+    replica.consensus.onPeersChecked(false);
+    Certificate thirdView = certify(Statement.createWish(3));
     answerLastRequest(6, RejoinStatus.REJOINING, Certificate.ORIGIN);
     answerLastRequest(6, RejoinStatus.REJOINING, thirdView);
     assertThat(askReplica().rejoinStatus()).isEqualTo(RejoinStatus.ESTABLISHED);
@@ -130,7 +130,8 @@ Certificate thirdView = certify(Statement.createWish(3));
     assertThat(isFresh(1)).isTrue();
   }
 
-  private void answerLastRequest(int senderCount, RejoinStatus status, Certificate viewCertificate) {
+  private void answerLastRequest(
+      int senderCount, RejoinStatus status, Certificate viewCertificate) {
     long nonce = listSent(RejoinRequest.class).getLast().nonce();
     for (int id = 1; id <= senderCount; id++) {
       deliver(id, new RejoinResponse(nonce, status, viewCertificate, Certificate.ORIGIN));

@@ -1,16 +1,16 @@
 package org.wuhollow.consensus.raft;
 
-import java.util.Objects;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,14 +59,15 @@ final class RejoinGate {
   private @Nullable Attempt attempt;
 
   /**
-   * Asks which decisions precede this start, after a vouch or a fence that neither all peers nor enough established orderers
-   * have confirmed. All others can have old disks, and an update that they have forgotten would otherwise
-   * count as fresh: this replica would then enter the next epoch without a rejoin, although it may have voted there.
+   * Asks which decisions precede this start, after a vouch or a fence that neither all peers nor
+   * enough established orderers have confirmed. All others can have old disks, and an update that
+   * they have forgotten would otherwise count as fresh: this replica would then enter the next
+   * epoch without a rejoin, although it may have voted there.
    */
   private @Nullable Attempt decisionQuery;
 
   private boolean arePeersChecked;
-private boolean mayLackPeerBlocks;
+  private boolean mayLackPeerBlocks;
   private long nextResendMs;
   private long resumeDeadlineMs = NEVER;
   private long catchUpDeadlineMs;
@@ -123,7 +124,7 @@ private boolean mayLackPeerBlocks;
 
   void onPeersChecked(boolean isComplete) throws IOException {
     arePeersChecked = true;
-mayLackPeerBlocks = !isComplete;
+    mayLackPeerBlocks = !isComplete;
     if (membership.getOtherIds().isEmpty()) {
       trustDisk();
     } else if (attempt != null) {
@@ -153,12 +154,12 @@ mayLackPeerBlocks = !isComplete;
   }
 
   private void startDecisionQuery() {
-startRound(RejoinPhase.QUERY, 0);
-decisionQuery = attempt;
-attempt = null;
-}
+    startRound(RejoinPhase.QUERY, 0);
+    decisionQuery = attempt;
+    attempt = null;
+  }
 
-private void finishDecisionQuery() {
+  private void finishDecisionQuery() {
     if (decisionQuery != null && decisionQuery.round().isCompleteWithLocalDisk()) {
       LogPosition highestLogEnd =
           decisionQuery.round().getContents().stream()
@@ -219,9 +220,9 @@ private void finishDecisionQuery() {
       advanceAttempt(attempt);
     }
     if (nowMs >= nextResendMs) {
-Stream.of(decisionQuery, attempt).filter(Objects::nonNull).forEach(this::sendQuestion);
-}
-if (attempt == null && !isEstablished && nowMs >= catchUpDeadlineMs) {
+      Stream.of(decisionQuery, attempt).filter(Objects::nonNull).forEach(this::sendQuestion);
+    }
+    if (attempt == null && !isEstablished && nowMs >= catchUpDeadlineMs) {
       startRound(RejoinPhase.QUERY, 0);
     }
   }
@@ -270,13 +271,14 @@ if (attempt == null && !isEstablished && nowMs >= catchUpDeadlineMs) {
       }
       case FENCE -> {
         boolean areDecisionsKnown = !mayLackPeerBlocks || current.round().isCompleteWithLocalDisk();
-LogPosition nextTermStart = LogPosition.atStartOfTerm(term + 1);
+        LogPosition nextTermStart = LogPosition.atStartOfTerm(term + 1);
         startParticipating(
             Collections.max(replies.stream().map(RejoinReply::logEnd).toList()),
-            nextTermStart, areDecisionsKnown ? nextTermStart : LogPosition.MAX);
-if (!areDecisionsKnown) {
-startDecisionQuery();
-}
+            nextTermStart,
+            areDecisionsKnown ? nextTermStart : LogPosition.MAX);
+        if (!areDecisionsKnown) {
+          startDecisionQuery();
+        }
       }
     }
   }

@@ -140,7 +140,8 @@ final class Replica {
     VoteMarker recoveredState = createMarker();
     context.scheduler().execute(() -> attestor.reportRecoveredState(recoveredState));
     gate.start(context.isContinuation());
-    if (!attestor.checksPeers()) { gate.onPeersChecked(/* isComplete= */ true);
+    if (!attestor.checksPeers()) {
+      gate.onPeersChecked(/* isComplete= */ true);
     }
     nextTickMs = context.scheduler().getMonotonicTimeMs();
     onTick();

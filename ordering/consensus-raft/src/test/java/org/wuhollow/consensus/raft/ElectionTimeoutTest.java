@@ -4,21 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.wuhollow.orderer.consensus.ConsensusContext;
-import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.DiskAttestor;
-import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.protocol.replication.VoteMarker;
-import org.wuhollow.storage.LocalFileSystem;
 
 class ElectionTimeoutTest extends SingleReplicaTestBase {
   @Test
@@ -76,5 +65,4 @@ class ElectionTimeoutTest extends SingleReplicaTestBase {
       thread.stopAfter(replica::close).join();
     }
   }
-
 }

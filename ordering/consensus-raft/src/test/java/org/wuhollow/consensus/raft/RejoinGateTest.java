@@ -16,8 +16,10 @@ class RejoinGateTest extends SingleReplicaTestBase {
 
   /** All three can have returned to disks from before an update, after which this one has voted. */
   @Test
-  void answersOfRejoiningOrderersDoNotMakeADecisionFresh(@TempDir Path directory) throws IOException {
-    Replica replica = new Replica(createContext(directory, false), 16, thread, DiskAttestor.NONE, this);
+  void answersOfRejoiningOrderersDoNotMakeADecisionFresh(@TempDir Path directory)
+      throws IOException {
+    Replica replica =
+        new Replica(createContext(directory, false), 16, thread, DiskAttestor.NONE, this);
     try {
       runAndWait(replica::start);
       runAndWait(() -> replica.onPeersChecked(false));
@@ -35,8 +37,11 @@ class RejoinGateTest extends SingleReplicaTestBase {
   }
 
   private void answerLastQuestion(Replica replica, RejoinStatus status, int... senderIds) {
-    var question = (RejoinQuestion) sentMessages.stream().filter(RejoinQuestion.class::isInstance).toList().getLast();
-    var reply = new RejoinReply(question.nonce(), status, question.term(), LogPosition.EMPTY, false);
+    var question =
+        (RejoinQuestion)
+            sentMessages.stream().filter(RejoinQuestion.class::isInstance).toList().getLast();
+    var reply =
+        new RejoinReply(question.nonce(), status, question.term(), LogPosition.EMPTY, false);
     for (int senderId : senderIds) {
       runAndWait(() -> replica.onMessage(senderId, RaftMessageCodec.encodeMessage(reply)));
     }

@@ -1,8 +1,5 @@
 package org.wuhollow.consensus.raft;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,13 +8,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.orderer.consensus.ConsensusContext;
 import org.wuhollow.orderer.consensus.DecisionPosition;
-import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.consensus.Scheduler;
-import org.wuhollow.protocol.replication.VoteMarker;
 import org.wuhollow.storage.LocalFileSystem;
 
 /** Orderer 2 of three runs alone, on a clock that only the test advances. */

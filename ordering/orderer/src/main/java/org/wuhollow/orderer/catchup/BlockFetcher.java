@@ -1,6 +1,5 @@
 package org.wuhollow.orderer.catchup;
 
-import org.wuhollow.core.block.FinalityVerifier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
+import org.wuhollow.core.block.FinalityVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -477,7 +477,9 @@ public final class BlockFetcher {
   }
 
   private boolean isProvenFinal(BlockHeader header, Block block) {
-    return FinalityVerifier.isProvenWithSenders(block.getSignedHeader(), senders.listSenderIds(block),
+    return FinalityVerifier.isProvenWithSenders(
+        block.getSignedHeader(),
+        senders.listSenderIds(block),
         store.getConfigurations().getConfigurationAt(header.height()),
         getLatestConfiguration(),
         isLatestConfigurationCurrent);

@@ -16,7 +16,8 @@ final class BlockSenders {
   private final Map<Integer, SequencedSet<Hash>> hashesBySender = new HashMap<>();
 
   void recordBlock(int senderId, Block block) {
-    SequencedSet<Hash> hashes = hashesBySender.computeIfAbsent(senderId, _ -> new LinkedHashSet<>());
+    SequencedSet<Hash> hashes =
+        hashesBySender.computeIfAbsent(senderId, _ -> new LinkedHashSet<>());
     hashes.addLast(computeHash(block));
     if (hashes.size() > MAX_HASHES_PER_SENDER) {
       hashes.removeFirst();
@@ -25,7 +26,10 @@ final class BlockSenders {
 
   List<Integer> listSenderIds(Block block) {
     Hash hash = computeHash(block);
-    return hashesBySender.entrySet().stream().filter(entry -> entry.getValue().contains(hash)).map(Map.Entry::getKey).toList();
+    return hashesBySender.entrySet().stream()
+        .filter(entry -> entry.getValue().contains(hash))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   static Hash computeHash(Block block) {
