@@ -36,6 +36,7 @@ import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.marker.MarkerService;
+import org.wuhollow.peer.recovery.BlockHashBackfill;
 import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.peer.report.AccessPolicy;
@@ -178,12 +179,15 @@ public final class PeerNode implements AutoCloseable {
             context::setConfiguration,
             context::reportFatalError);
     resources.push(synchronizer);
+    var hashBackfill = new BlockHashBackfill(context, ledger);
+    resources.push(hashBackfill);
     Optional.ofNullable(lastSynchronizer).ifPresent(synchronizer::copyEvidenceFrom);
     lastSynchronizer = synchronizer;
     knownHeight = () -> synchronizer.getStatus().knownHeight();
     startServerIfMember(synchronizer);
     ledger.addCommitListener(_ -> startServerIfMember(synchronizer));
-    context.setStatusSupplier(() -> createStatus(synchronizer.getStatus()), this::isReady);
+    context.setStatusSupplier(
+        () -> createStatus(synchronizer.getStatus(), hashBackfill.getFirstHeight()), this::isReady);
     synchronizer.start(recovery.createHistorySource());
   }
 
@@ -277,7 +281,7 @@ public final class PeerNode implements AutoCloseable {
         && context.getConfiguration().findPeer(context.getNodeId()) != null;
   }
 
-  private NodeStatus createStatus(Synchronizer.SyncStatus sync) {
+  private NodeStatus createStatus(Synchronizer.SyncStatus sync, long firstHashHeight) {
     ChainHead head = ledger.getHead();
     boolean isMember = isInConfiguration(head.configuration());
     boolean isReady = isReady();
@@ -285,6 +289,7 @@ public final class PeerNode implements AutoCloseable {
     details.put("is_in_configuration", isMember);
     details.put("configuration_number", head.configuration().getNumber());
     details.put("first_height", ledger.getFirstHeight());
+    details.put("first_hash_height", firstHashHeight);
     EncryptionKeyStatus.of(context).addDetails(details);
     details.putAll(OrganizationIndexes.describeIndexes(indexes));
     details.put("received_height", sync.receivedHeight());

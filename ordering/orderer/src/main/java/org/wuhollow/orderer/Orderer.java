@@ -1,13 +1,9 @@
 package org.wuhollow.orderer;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,9 +11,9 @@ import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.orderer.RejoinGuard.Vouch;
 import org.wuhollow.orderer.admission.Admission;
-import org.wuhollow.orderer.admission.AdmissionQueue;
 import org.wuhollow.orderer.catchup.BlockFetcher;
 import org.wuhollow.orderer.catchup.BlockServer;
 import org.wuhollow.orderer.catchup.PeerBlockFetcher;
@@ -26,7 +22,6 @@ import org.wuhollow.orderer.catchup.PeerHeadSurvey;
 import org.wuhollow.orderer.catchup.PeerLedgerClient;
 import org.wuhollow.orderer.catchup.StatusExchange;
 import org.wuhollow.orderer.chain.ChainTip;
-import org.wuhollow.orderer.chain.OrderingMetadata;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.consensus.DecisionProgress;
 import org.wuhollow.orderer.marker.MarkerClient;
@@ -51,6 +46,8 @@ import org.wuhollow.protocol.replication.VouchRequest;
  * An orderer as a deterministic state machine. It has no threads and no sockets: all inputs come
  * from its {@link OrdererEnvironment} and from calls on that environment's event loop. Only {@link
  * #getStatus} and {@link #getBlockSource} may be called from other threads.
+ *
+ * <p>Its state is an {@link EpochState} and a {@link ServiceState}, which list their transitions.
  */
 public final class Orderer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Orderer.class);
@@ -82,36 +79,17 @@ public final class Orderer implements AutoCloseable {
   private final Map<Integer, Long> penaltyEndTimesMs = new HashMap<>();
   private final CoalescingTimer tickTimer;
   private final CoalescingTimer pruningTimer;
-  private final CoalescingTimer epochStartTimer;
-  private final List<AdmissionQueue.Entry> carriedBundles = new ArrayList<>();
+  private final EpochLifecycle epochs;
 
-  /** Null while this node is not an orderer of the configuration, and between two epochs. */
-  private @Nullable Epoch epoch;
-
-  /** Completes when the plugins of all ended epochs have released their directories. */
-  private CompletableFuture<Void> pluginClosure = CompletableFuture.completedFuture(null);
-
-  /** The directories of the epochs below this one have been deleted. */
-  private long firstStoredEpoch;
+  private ServiceState serviceState = ServiceState.STARTING;
 
   /** A configuration that the stored chain may not have reached. Its orderers can supply blocks. */
   private NetworkConfiguration latestKnownConfiguration;
 
-  /** Whether an epoch is known to have begun after this process started, and so every later one. */
-  private boolean isContinuation;
-
-  /** Carries the operator's statement across the configuration blocks that it fetches. */
-  private Vouch remainingVouch = Vouch.NONE;
-
   /** When the operator last vouched for the peers. */
   private long peersVouchTimeMs;
 
-  private boolean isStopping;
-  private boolean isLagging;
   private long lastTickHeight;
-
-  /** From then on bundles are admitted, and wait in the queue during a change of epoch. */
-  private boolean hasBeenCurrent;
 
   private volatile OrdererStatus status =
       new OrdererStatus(false, 0, false, null, List.of(), false, MarkerState.SUSPENDED, null);
@@ -141,7 +119,7 @@ public final class Orderer implements AutoCloseable {
             environment,
             store,
             () -> latestKnownConfiguration,
-            height -> epoch == null ? null : epoch.findDecidedHash(height),
+            this::findDecidedHash,
             this::commitBlock);
     server = new BlockServer(environment, store);
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
@@ -154,12 +132,14 @@ public final class Orderer implements AutoCloseable {
     peerRepairer = new PeerBlockRepairer(environment, store, ledgerClient, fetcher);
     tickTimer = new CoalescingTimer(environment.scheduler(), this::tick);
     pruningTimer = new CoalescingTimer(environment.scheduler(), this::pruneBlocks);
-    epochStartTimer = new CoalescingTimer(environment.scheduler(), this::startEpoch);
+    epochs =
+        new EpochLifecycle(
+            environment, store, equivocations, this::createEpoch, this::handleEpochStart);
   }
 
   public void start() {
     listener.onConfiguration(getConfiguration());
-    startEpoch();
+    epochs.startEpoch();
     store.reportDamagedBlocks();
     tick();
   }
@@ -169,7 +149,8 @@ public final class Orderer implements AutoCloseable {
    * bundles are final and this orderer does not lead, which can be never without a quorum.
    */
   public void prepareStop(Runnable onReady) {
-    isStopping = true;
+    serviceState = ServiceState.STOPPING;
+    Epoch epoch = epochs.findRunningEpoch();
     if (epoch == null || epoch.prepareStop()) {
       onReady.run();
     } else {
@@ -210,12 +191,13 @@ public final class Orderer implements AutoCloseable {
 
   /** Returns the answer to a client of {@code organizationId}, without a request ID. */
   public SubmitResponse submitBundle(int organizationId, ByteString bundle) {
-    if (isStopping || !hasBeenCurrent || isLagging || !isInConfiguration()) {
+    if (serviceState != ServiceState.SERVING || !isInConfiguration()) {
       environment.metrics().countEvent("bundle_unavailable");
       return Admission.createRefusal(SubmitResponse.Status.UNAVAILABLE, describeUnavailability());
     }
     SubmitResponse response =
         admission.admitBundle(organizationId, bundle, getConfiguration(), getTimeMs());
+    Epoch epoch = epochs.findRunningEpoch();
     if (epoch != null) {
       epoch.getOwnLane().scheduleCut();
     }
@@ -227,6 +209,7 @@ public final class Orderer implements AutoCloseable {
       int organizationId,
       SignedConfigurationUpdate update,
       Consumer<ConfigurationUpdateOutcome> callback) {
+    Epoch epoch = epochs.findRunningEpoch();
     if (epoch == null || !epoch.isCurrent()) {
       callback.accept(new ConfigurationUpdateOutcome.Unavailable(describeUnavailability()));
     } else if (updateSubmissions.submit(organizationId, update, callback)) {
@@ -260,6 +243,7 @@ public final class Orderer implements AutoCloseable {
    * accepted and the one up to which its blocks are final; or with null if it is not current.
    */
   public void requestFinality(Consumer<@Nullable DecisionProgress> callback) {
+    Epoch epoch = epochs.findRunningEpoch();
     if (epoch == null) {
       callback.accept(null);
     } else {
@@ -279,13 +263,14 @@ public final class Orderer implements AutoCloseable {
       peersVouchTimeMs = getTimeMs();
       if (isAddedLater()) {
         LOG.warn("The operator vouches for the peers; this applies once this orderer is added");
-        remainingVouch = Vouch.FOR_PEERS;
+        epochs.vouchForPeersInNextEpoch();
         lostBatch.setVouched(true);
         survey.discardHeads();
         survey.restartSurvey();
         return new VouchOutcome.Accepted();
       }
     }
+    Epoch epoch = epochs.findRunningEpoch();
     if (epoch == null) {
       return isInConfiguration()
           ? new VouchOutcome.BetweenEpochs()
@@ -333,6 +318,7 @@ public final class Orderer implements AutoCloseable {
       case BLOCK_RESPONSE -> fetcher.acceptResponse(senderId, message.getBlockResponse());
       case PAYLOAD_REQUEST -> {
         server.servePayload(senderId, message.getPayloadRequest());
+        Epoch epoch = epochs.findRunningEpoch();
         if (epoch != null) {
           epoch
               .getPendingWork()
@@ -353,6 +339,7 @@ public final class Orderer implements AutoCloseable {
   }
 
   private void handleEpochMessage(int senderId, OrdererMessage message) {
+    Epoch epoch = epochs.findRunningEpoch();
     long epochDistance = message.getEpoch() - getConfiguration().getNumber();
     if (epochDistance == 0 && epoch != null) {
       if (!epoch.handleMessage(senderId, message)) {
@@ -369,7 +356,7 @@ public final class Orderer implements AutoCloseable {
     BlockHeader header = BlockHeader.decode(block.getSignedHeader().getHeader());
     boolean endsEpoch = header.kind() == BlockHeader.Kind.CONFIGURATION;
     if (endsEpoch) {
-      endEpoch(header);
+      epochs.endEpoch(header);
     }
     store.append(block);
     int transactionCount =
@@ -380,6 +367,7 @@ public final class Orderer implements AutoCloseable {
         transactionCount,
         block.getPayloadsList().stream().mapToInt(ByteString::size).sum(),
         getTimeMs());
+    Epoch epoch = epochs.findRunningEpoch();
     if (endsEpoch) {
       LOG.info(
           "Configuration {} is in force after block {}",
@@ -397,96 +385,35 @@ public final class Orderer implements AutoCloseable {
     publishStatusIfRecovering();
   }
 
-  private void endEpoch(BlockHeader header) {
-    Epoch ended = epoch;
-    epoch = null;
-    isContinuation |=
-        ended != null
-            && ended
-                .getConsensus()
-                .isFreshDecision(OrderingMetadata.decode(header).completedPosition());
-    if (ended != null) {
-      remainingVouch = isContinuation ? Vouch.NONE : ended.getGuard().getRemainingVouch();
-      retireEpoch(ended);
-    }
-
-    // Deferred, so that a catch-up through several epochs starts a plugin only for the last.
-    epochStartTimer.scheduleWithin(0);
+  private @Nullable Hash findDecidedHash(long height) {
+    Epoch epoch = epochs.findRunningEpoch();
+    return epoch == null ? null : epoch.findDecidedHash(height);
   }
 
-  /** Closes the epoch of the current configuration, and keeps its bundles and proofs. */
-  private void retireEpoch(Epoch retired) {
-    carriedBundles.addAll(retired.getOwnLane().removeUnorderedBundles());
-    equivocations.addProofs(getConfiguration().getNumber(), retired.getConsensus().getStatus());
-    closeEpoch(retired);
+  private Epoch createEpoch() {
+    EpochContext context = new EpochContext(environment, getConfiguration(), clock);
+    return new Epoch(
+        context,
+        new MarkerProtocol(context, markers),
+        survey,
+        store,
+        admission,
+        statusExchange,
+        new EpochHost());
   }
 
-  private void startEpoch() {
-    NetworkConfiguration configuration = getConfiguration();
-    EpochDirectories directories = new EpochDirectories(environment);
-    deleteEndedEpochs();
-    try {
-      if (configuration.findOrderer(environment.selfId()) != null) {
-        store.flushNow();
-        EpochContext context = new EpochContext(environment, configuration, clock);
-        Epoch started =
-            new Epoch(
-                context,
-                new MarkerProtocol(context, markers),
-                survey,
-                store,
-                admission,
-                statusExchange,
-                new EpochHost());
-        epoch = started;
-        started.start(directories.prepareDirectory(configuration.getNumber()), isContinuation);
-        started.getOwnLane().addCarriedBundles(carriedBundles);
-        if (remainingVouch != Vouch.NONE) {
-          started.getGuard().acceptVouch(remainingVouch);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(
-          "Cannot start epoch " + configuration.getNumber() + ": " + e.getMessage(), e);
-    }
-    carriedBundles.clear();
+  private void handleEpochStart() {
     publishStatus();
     earlyMessages.drainTo(this::handleMessage);
   }
 
-  private void deleteEndedEpochs() {
-    long currentEpoch = getConfiguration().getNumber();
-    if (firstStoredEpoch < currentEpoch && pluginClosure.isDone()) {
-      pluginClosure.join();
-      try {
-        new EpochDirectories(environment).deleteEpochsBefore(currentEpoch);
-      } catch (IOException e) {
-        throw new UncheckedIOException("Cannot delete an ended epoch: " + e.getMessage(), e);
-      }
-      firstStoredEpoch = currentEpoch;
-    }
-  }
-
-  private void closeEpoch(Epoch closed) {
-    try {
-      pluginClosure = CompletableFuture.allOf(pluginClosure, closed.closeAsync());
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot close the consensus plugin: " + e.getMessage(), e);
-    }
-  }
-
   private void tick() {
-    deleteEndedEpochs();
+    epochs.deleteEndedEpochs();
     markers.confirmStoredMarkers();
-    OrdererWait wait = epoch == null ? null : epoch.findWait();
+    OrdererWait wait = findWait();
     giveUpLostBatch(wait != null && wait.reason() == OrdererWait.Reason.BATCH);
-    boolean isCatchUpStalled = store.getHeight() == lastTickHeight && mayLackBlocks();
-    lastTickHeight = store.getHeight();
-    survey.repeatSurveyDuringWait(wait != null || isCatchUpStalled);
-    survey.sendQuestions(getConfiguration());
-    if (hasMissedUpdate()) {
-      survey.sendQuestions(latestKnownConfiguration);
-    }
+    surveyPeers(wait != null);
+    Epoch epoch = epochs.findRunningEpoch();
     statusExchange.setDiskAccepted(epoch != null && epoch.getGuard().isDiskAccepted());
     statusExchange.broadcastIfDue();
     fetchMissingBlocks();
@@ -501,50 +428,54 @@ public final class Orderer implements AutoCloseable {
     tickTimer.scheduleWithin(TICK_MS);
   }
 
+  private @Nullable OrdererWait findWait() {
+    Epoch epoch = epochs.findRunningEpoch();
+    return epoch == null ? null : epoch.findWait();
+  }
+
+  private void surveyPeers(boolean isWaiting) {
+    boolean isCatchUpStalled = store.getHeight() == lastTickHeight && mayLackBlocks();
+    lastTickHeight = store.getHeight();
+    survey.repeatSurveyDuringWait(isWaiting || isCatchUpStalled);
+    survey.sendQuestions(getConfiguration());
+    if (hasMissedUpdate()) {
+      survey.sendQuestions(latestKnownConfiguration);
+    }
+  }
+
   /**
    * Only a running quorum that finalizes its decisions shows that the head is the latest block.
    * Otherwise the peers must tell, since the other orderers can have moved, been removed, or lost
    * the next block.
    */
   private boolean mayLackBlocks() {
-    return isLagging
+    Epoch epoch = epochs.findRunningEpoch();
+    return statusExchange.isLagging()
         || isAddedLater()
         || (epoch != null && !epoch.areDecidedBlocksFinal())
         || (isInConfiguration() && !(status.isCurrent() && statusExchange.isQuorumRunning()));
   }
 
   private void giveUpLostBatch(boolean isBatchOverdue) {
+    Epoch epoch = epochs.findRunningEpoch();
     if (epoch == null) {
-      Vouch vouch = pluginClosure.isDone() ? lostBatch.pollRestart() : null;
+      Vouch vouch = epochs.arePluginsClosed() ? lostBatch.pollRestart() : null;
       if (vouch != null) {
-        pluginClosure.join();
-        remainingVouch = vouch;
         survey.restartSurvey();
         // They can carry the discarded decisions.
         earlyMessages.clear();
-        epochStartTimer.scheduleWithin(0);
+        epochs.restartEpoch(vouch);
       }
     } else if (lostBatch.shouldDiscardState(isBatchOverdue)) {
-      discardEpoch(epoch);
+      LOG.warn("Discarding the decisions after block {}: a batch is lost", store.getHeight());
+      markers.recordDiscardedState();
+      epochs.discardEpoch(epoch);
       lostBatch.recordDiscardedState();
     }
   }
 
-  private void discardEpoch(Epoch discarded) {
-    LOG.warn("Discarding the decisions after block {}: a batch is lost", store.getHeight());
-    epoch = null;
-    isContinuation = false;
-    remainingVouch = Vouch.NONE;
-    retireEpoch(discarded);
-    markers.recordDiscardedState();
-    try {
-      new EpochDirectories(environment).markDiscarded(getConfiguration().getNumber());
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot discard the consensus state: " + e.getMessage(), e);
-    }
-  }
-
   private void fetchMissingBlocks() {
+    Epoch epoch = epochs.findRunningEpoch();
     fetcher.setLatestConfigurationCurrent(arePeersVouchedAndSurveyed());
     // A fetched block could end the epoch before the markers can be compared with its state.
     if (epoch != null && epoch.getGuard().isReadingDisk()) {
@@ -574,13 +505,15 @@ public final class Orderer implements AutoCloseable {
   }
 
   private void publishStatus() {
+    Epoch epoch = epochs.findRunningEpoch();
     ConsensusStatus consensusStatus = epoch == null ? null : epoch.refreshConsensusStatus();
     if (consensusStatus != null) {
       equivocations.addProofs(getConfiguration().getNumber(), consensusStatus);
     }
-    isLagging = statusExchange.isLagging();
+    boolean isLagging = statusExchange.isLagging();
     boolean isCurrent = epoch != null && epoch.isCurrent() && !isLagging;
-    OrdererWait wait = epoch == null ? null : epoch.findWait();
+    serviceState = serviceState.applyProgress(isCurrent, isLagging);
+    OrdererWait wait = findWait();
     List<Integer> awaitedIds = List.of();
     if (consensusStatus != null && !consensusStatus.isRejoinComplete()) {
       awaitedIds = consensusStatus.awaitedOrdererIds();
@@ -591,7 +524,6 @@ public final class Orderer implements AutoCloseable {
       wait = new OrdererWait(OrdererWait.Reason.ISOLATED, List.of());
     }
     if (isCurrent && !status.isCurrent()) {
-      hasBeenCurrent = true;
       markers.recordCatchUp();
       LOG.info(
           "Current at height {} in epoch {}", store.getHeight(), getConfiguration().getNumber());
@@ -624,13 +556,12 @@ public final class Orderer implements AutoCloseable {
 
   /** By the operator's statement, the peers that have answered show the latest configuration. */
   private boolean arePeersVouchedAndSurveyed() {
-    Vouch vouch = epoch == null ? remainingVouch : epoch.getGuard().getRemainingVouch();
-    return vouch == Vouch.FOR_PEERS
+    return epochs.getVouch() == Vouch.FOR_PEERS
         && getTimeMs() - peersVouchTimeMs >= RejoinGuard.SURVEY_TIMEOUT_MS;
   }
 
   private String describeUnavailability() {
-    if (isStopping) {
+    if (serviceState == ServiceState.STOPPING) {
       return "this orderer is stopping";
     }
     return !isInConfiguration()
@@ -647,10 +578,7 @@ public final class Orderer implements AutoCloseable {
   @Override
   public void close() {
     try (store) {
-      if (epoch != null) {
-        closeEpoch(epoch);
-      }
-      pluginClosure.join();
+      epochs.close();
     }
   }
 
@@ -658,6 +586,7 @@ public final class Orderer implements AutoCloseable {
     @Override
     public void commitBlock(Block block) {
       Orderer.this.commitBlock(block);
+      Epoch epoch = epochs.findRunningEpoch();
       if (epoch == null || epoch.areDecidedBlocksFinal()) {
         lostBatch.setVouched(false);
       }
@@ -677,6 +606,7 @@ public final class Orderer implements AutoCloseable {
   private final class StoreListener implements BlockStore.Listener {
     @Override
     public void onDurable(ChainTip tip) {
+      Epoch epoch = epochs.findRunningEpoch();
       if (epoch != null) {
         epoch.handleDurableTip(tip);
       }

@@ -106,6 +106,7 @@ final class Committer {
     blockLog.sync();
     for (ValidatedBlock block : group) {
       VerifiedBlock source = block.source();
+      storage.blockHashes().writeHash(block.height(), source.blockHash());
       if (source.isConfigurationBlock()) {
         storage
             .configurations()

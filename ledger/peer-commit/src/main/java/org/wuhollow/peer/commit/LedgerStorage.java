@@ -29,6 +29,7 @@ import org.wuhollow.storage.StateFileReader;
  */
 record LedgerStorage(
     BlockLog blockLog,
+    BlockHashFile blockHashes,
     StateStore stateStore,
     ConfigurationHistory configurations,
     DuplicateIndex duplicateIndex,
@@ -44,6 +45,8 @@ record LedgerStorage(
     try {
       BlockLog blockLog = new BlockLog(environment);
       opened.push(blockLog);
+      var blockHashes = BlockHashFile.open(environment, blockLog);
+      opened.push(blockHashes);
       StateStore store = openStateStore(environment, blockLog, shouldCreateState);
       opened.push(store);
       Savepoint savepoint = readSavepoint(store, environment);
@@ -61,7 +64,8 @@ record LedgerStorage(
               onFatalError);
       opened.push(duplicateIndex);
       var storage =
-          new LedgerStorage(blockLog, store, configurations, duplicateIndex, statusIndex, head);
+          new LedgerStorage(
+              blockLog, blockHashes, store, configurations, duplicateIndex, statusIndex, head);
       storage.loadRecentDecisions(decisions);
       return storage;
     } catch (IOException | RuntimeException e) {
@@ -80,6 +84,7 @@ record LedgerStorage(
   /** Leaves the state store open if readers still hold snapshots of it. */
   void close(boolean shouldCloseStateStore) throws IOException {
     try (blockLog;
+        blockHashes;
         configurations;
         duplicateIndex;
         statusIndex) {

@@ -126,6 +126,8 @@ public final class SnapshotInstaller {
           break;
         }
       }
+      // The log is about to skip the heights of any hashes that have outlived their blocks.
+      BlockHashFile.open(environment, log).close();
       if (log.getLastHeight() + 1 < firstHeight) {
         log.getSegmentStore().skipTo(firstHeight);
       }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.Ledger;
@@ -90,6 +91,14 @@ final class NetworkSources implements RecoverySources {
   @Override
   public Optional<BlockSummary> findConfirmedSummary(long height) throws InterruptedException {
     return createBlockDownload(List.of(), 1).findConfirmedSummary(survey, height);
+  }
+
+  @Override
+  public Hash fetchChainHash(StagedSnapshot staged, long height)
+      throws IOException, InterruptedException {
+    return new SnapshotChain(
+            staged.getManifest().getHeight(), staged::findBlockHash, survey, connections)
+        .getHash(height);
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.wuhollow.peer.recovery;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.protocol.BlockSummary;
 import org.wuhollow.protocol.LedgerDescription;
@@ -32,6 +33,9 @@ interface RecoverySources {
   boolean hasTrustedHolder(long firstHeight, long lastHeight) throws InterruptedException;
 
   Optional<BlockSummary> findConfirmedSummary(long height) throws InterruptedException;
+
+  /** As {@link SnapshotChain#getHash}. */
+  Hash fetchChainHash(StagedSnapshot staged, long height) throws IOException, InterruptedException;
 
   /** {@code ledger} is null while it is closed. Otherwise its live blocks have priority. */
   BlockSupplier createBlockSupplier(@Nullable Ledger ledger);

@@ -2,6 +2,7 @@ package org.wuhollow.peer.sync;
 
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -11,6 +12,8 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.Finality;
+import org.wuhollow.core.block.FinalityVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -101,11 +104,12 @@ public final class DiscardedChainFilter {
   }
 
   private boolean isTrueOfCorrectOrderer(Predicate<Head> condition) {
-    NetworkConfiguration configuration = latestConfiguration.get();
-    return configuration.getOrderers().stream()
-            .map(orderer -> headByNodeId.get(orderer.getId()))
-            .filter(head -> head != null && condition.test(head))
-            .count()
-        >= configuration.computeGrowthSafeThreshold();
+    List<Integer> nodeIds =
+        headByNodeId.entrySet().stream()
+            .filter(entry -> condition.test(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return FinalityVerifier.judgeAttesters(latestConfiguration.get(), nodeIds)
+        .isAtLeast(Finality.PROVEN);
   }
 }

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.sync;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -8,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -17,11 +15,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.Finality;
+import org.wuhollow.core.block.FinalityVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.commit.Halt;
-import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
 
@@ -53,26 +52,36 @@ public final class ForkDetector {
   /** The block hashes of a snapshot's chain. */
   @FunctionalInterface
   public interface SnapshotHashes {
-    /** Returns no hash for a block that is offline at the other peers. */
-    Optional<Hash> findHash(long height) throws IOException, InterruptedException;
+    /** Throws if too few peers supply the hash. */
+    Hash getHash(long height) throws IOException, InterruptedException;
+  }
+
+  /** The hashes of committed blocks. */
+  @FunctionalInterface
+  interface StoredHashes {
+    /** Calls {@code onHash} on any thread, or never if the hash is not available now. */
+    void readHash(long height, Consumer<Hash> onHash);
   }
 
   /** {@code nodeId} has shown the header as its head, unless it is 0. */
   private record Origin(int nodeId, boolean isConfirmed) {}
 
   private final Supplier<NetworkConfiguration> latestConfiguration;
-  private final BlockLookup storedBlocks;
+  private final StoredHashes storedHashes;
   private final Consumer<Halt> onProof;
   private final ConcurrentNavigableMap<Long, Hash> blockHashByHeight =
       new ConcurrentSkipListMap<>();
 
   private final PendingHeads pendingHeads = new PendingHeads();
 
+  /** Heads below the recorded blocks, until the hash at their height is available. */
+  private final PendingHeads oldHeads = new PendingHeads();
+
   /** The index is the configuration's number. It is extended when a conflict needs it. */
   private final List<NetworkConfiguration> configurations = new ArrayList<>();
 
-  /** The last conflicting head of each orderer. */
-  private final Map<Integer, Hash> headHashByOrdererId = new HashMap<>();
+  /** The last conflicting head of each node. */
+  private final Map<Integer, Hash> headHashByNodeId = new HashMap<>();
 
   private volatile @Nullable Fork fork;
   private volatile boolean isProven;
@@ -80,11 +89,11 @@ public final class ForkDetector {
   ForkDetector(
       NetworkConfiguration genesis,
       Supplier<NetworkConfiguration> latestConfiguration,
-      BlockLookup storedBlocks,
+      StoredHashes storedHashes,
       Consumer<Halt> onProof) {
     configurations.add(genesis);
     this.latestConfiguration = latestConfiguration;
-    this.storedBlocks = storedBlocks;
+    this.storedHashes = storedHashes;
     this.onProof = onProof;
   }
 
@@ -107,8 +116,12 @@ public final class ForkDetector {
       if (head.height() > snapshotHeight + 1 || isProven) {
         return;
       }
+      // Any node can show such a header, which must not make the snapshot depend on an old hash.
+      if (findSigningConfiguration(latestConfiguration.get(), head.signed()) == null) {
+        continue;
+      }
       boolean isSuccessor = head.height() > snapshotHeight;
-      Hash hash = hashes.findHash(Math.min(head.height(), snapshotHeight)).orElse(null);
+      Hash hash = hashes.getHash(Math.min(head.height(), snapshotHeight));
       compareHashes(
           new Origin(head.nodeId(), false),
           head.signed(),
@@ -130,6 +143,12 @@ public final class ForkDetector {
     previous.pendingHeads.listHeads().stream()
         .filter(head -> head.height() > blockHashByHeight.lastKey())
         .forEach(pendingHeads::addHead);
+    previous.oldHeads.listHeads().forEach(oldHeads::addHead);
+  }
+
+  /** Compares the heads again for which no hash was available, as right after a snapshot. */
+  void retryOldHeads() {
+    oldHeads.listHeads().forEach(head -> checkHead(head.nodeId(), head.signed()));
   }
 
   @Nullable Fork findFork() {
@@ -161,26 +180,24 @@ public final class ForkDetector {
     } catch (MalformedDataException _) {
       return;
     }
+    var head = new PendingHeads.Head(origin.nodeId(), header.height(), header.timeMs(), signed);
     // Before the comparison, so that a block that is recorded meanwhile is not missed.
     if (origin.nodeId() != 0 && blockHashByHeight.ceilingKey(header.height()) == null) {
-      pendingHeads.addHead(
-          new PendingHeads.Head(origin.nodeId(), header.height(), header.timeMs(), signed));
+      pendingHeads.addHead(head);
     }
     Hash previousHash = blockHashByHeight.get(header.height() - 1);
     Hash blockHash = blockHashByHeight.get(header.height());
     if (previousHash != null || blockHash != null) {
       compareHashes(origin, signed, header, previousHash, blockHash);
-    } else if (blockHashByHeight.higherKey(header.height()) != null) {
-      storedBlocks.readBlock(
+    } else if (header.height() > 0 && blockHashByHeight.higherKey(header.height()) != null) {
+      oldHeads.addHead(head);
+      storedHashes.readHash(
+          header.height() - 1, hash -> compareHashes(origin, signed, header, hash, null));
+      storedHashes.readHash(
           header.height(),
-          stored -> {
-            ByteString local = stored.getBlock().getSignedHeader().getHeader();
-            compareHashes(
-                origin,
-                signed,
-                header,
-                BlockHeader.decode(local).previousHash(),
-                BlockHeader.computeHash(local));
+          hash -> {
+            oldHeads.removeHead(head);
+            compareHashes(origin, signed, header, null, hash);
           });
     }
   }
@@ -204,24 +221,20 @@ public final class ForkDetector {
     if (isProven) {
       return;
     }
-    NetworkConfiguration configuration = latestConfiguration.get();
-    if (HeaderSigners.reachThreshold(configuration, signed)) {
-      isProven =
-          origin.isConfirmed()
-              || countWitnesses(configuration, origin.nodeId(), signed)
-                  >= configuration.computeGrowthSafeThreshold();
-      if (!isProven && fork != null) {
-        return;
-      }
-    } else {
-      configuration =
-          getConfiguration(
-              configuration, BlockHeader.decode(signed.getHeader()).configurationNumber());
-      if (fork != null || !HeaderSigners.reachThreshold(configuration, signed)) {
-        return;
-      }
+    NetworkConfiguration latest = latestConfiguration.get();
+    NetworkConfiguration configuration = findSigningConfiguration(latest, signed);
+    if (configuration == null) {
+      return;
     }
-    List<Integer> signerIds = HeaderSigners.listSignerIds(configuration, signed);
+    isProven =
+        configuration.getNumber() == latest.getNumber()
+            && (origin.isConfirmed()
+                || FinalityVerifier.judgeHeader(latest, signed, recordHead(origin.nodeId(), signed))
+                    .isAtLeast(Finality.PROVEN));
+    if (!isProven && fork != null) {
+      return;
+    }
+    List<Integer> signerIds = FinalityVerifier.listSignerIds(configuration, signed);
     String description =
         String.format(
             Locale.ROOT,
@@ -242,17 +255,26 @@ public final class ForkDetector {
     fork = new Fork(height, localHash, otherHash, signerIds);
   }
 
-  /** Counts the orderers that have signed {@code signed}, or have shown it as their head. */
-  private long countWitnesses(NetworkConfiguration configuration, int nodeId, SignedHeader signed) {
+  /** Returns the nodes whose last conflicting head is {@code signed}, with {@code nodeId}. */
+  private List<Integer> recordHead(int nodeId, SignedHeader signed) {
     Hash hash = BlockHeader.computeHash(signed.getHeader());
-    if (configuration.findOrderer(nodeId) != null) {
-      headHashByOrdererId.put(nodeId, hash);
+    headHashByNodeId.put(nodeId, hash);
+    return headHashByNodeId.keySet().stream()
+        .filter(id -> hash.equals(headHashByNodeId.get(id)))
+        .toList();
+  }
+
+  /**
+   * Returns the latest configuration, or else the header's own, if f + 1 of its orderers signed.
+   */
+  private synchronized @Nullable NetworkConfiguration findSigningConfiguration(
+      NetworkConfiguration latest, SignedHeader signed) {
+    if (FinalityVerifier.hasCorrectSigner(latest, signed)) {
+      return latest;
     }
-    List<Integer> signerIds = HeaderSigners.listSignerIds(configuration, signed);
-    return configuration.getOrderers().stream()
-        .map(NodeDefinition::getId)
-        .filter(id -> signerIds.contains(id) || hash.equals(headHashByOrdererId.get(id)))
-        .count();
+    NetworkConfiguration named =
+        getConfiguration(latest, BlockHeader.decode(signed.getHeader()).configurationNumber());
+    return FinalityVerifier.hasCorrectSigner(named, signed) ? named : null;
   }
 
   /** Returns {@code latest} for a higher {@code number}. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.peer.commit.BlockLinks;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.validate.VerifiedBlock;
@@ -42,6 +43,8 @@ public final class Synchronizer implements AutoCloseable {
 
   /** An outage is logged only at its start. */
   private static final int MAX_LOGGED_CHANGES_PER_HEIGHT = 8;
+
+  private static final long OLD_HEAD_RETRY_INTERVAL_MS = 2_000;
 
   private final DeliveryClient client;
   private final MeterRegistry meters;
@@ -109,7 +112,18 @@ public final class Synchronizer implements AutoCloseable {
                     .ifPresent(ledger::haltPeer));
     forkDetector =
         new ForkDetector(
-            ledger.getGenesisConfiguration(), latestConfiguration, storedBlocks, ledger::haltPeer);
+            ledger.getGenesisConfiguration(),
+            latestConfiguration,
+            (height, onHash) ->
+                ledger
+                    .getBlockHashes()
+                    .findHash(height)
+                    .ifPresentOrElse(
+                        onHash,
+                        () ->
+                            storedBlocks.readBlock(
+                                height, block -> onHash.accept(BlockLinks.computeHash(block)))),
+            ledger::haltPeer);
     receiver =
         new BlockReceiver(
             ledger,
@@ -159,6 +173,12 @@ public final class Synchronizer implements AutoCloseable {
     receiverThread.start();
     sourceMonitor.start();
     monitor.start();
+    retryOldHeads();
+  }
+
+  private void retryOldHeads() {
+    forkDetector.retryOldHeads();
+    scheduler.schedule(OLD_HEAD_RETRY_INTERVAL_MS, this::retryOldHeads);
   }
 
   public SyncStatus getStatus() {

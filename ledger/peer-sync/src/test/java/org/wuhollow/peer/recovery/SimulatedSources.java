@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.StateStores;
+import org.wuhollow.peer.commit.BlockLinks;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
@@ -94,6 +96,11 @@ final class SimulatedSources implements RecoverySources, AutoCloseable {
   @Override
   public Optional<BlockSummary> findConfirmedSummary(long height) {
     return ledger.get().findBlock(height).filter(_ -> isReachable()).map(BlockSummaries::summarize);
+  }
+
+  @Override
+  public Hash fetchChainHash(StagedSnapshot staged, long height) throws IOException {
+    return BlockLinks.computeHash(sendBlock(height));
   }
 
   @Override

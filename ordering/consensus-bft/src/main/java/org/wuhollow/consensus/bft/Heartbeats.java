@@ -1,5 +1,6 @@
 package org.wuhollow.consensus.bft;
 
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import org.wuhollow.consensus.bft.message.Certificate;
@@ -20,7 +21,9 @@ final class Heartbeats {
     long lastSentAtMs;
     long lastReceivedAtMs;
     long roundTripMs = -1;
+
     boolean isAnswered;
+    final HeartbeatGaps gaps = new HeartbeatGaps();
   }
 
   private final Environment environment;
@@ -33,6 +36,7 @@ final class Heartbeats {
 
   private Rank lastCommitRank = Certificate.ORIGIN.getRank();
   private long quorumRoundTripMs;
+  private long silenceTimeoutMs = Timeouts.SILENCE_TIMEOUT_MS;
   private boolean hasResigned;
 
   Heartbeats(Environment environment, Scheduler scheduler) {
@@ -44,7 +48,7 @@ final class Heartbeats {
 
   boolean isSilent(int ordererId) {
     Contact contact = contacts.get(ordererId);
-    return contact != null && contact.silentMs >= Timeouts.SILENCE_TIMEOUT_MS;
+    return contact != null && contact.silentMs >= silenceTimeoutMs;
   }
 
   /**
@@ -52,7 +56,7 @@ final class Heartbeats {
    */
   boolean isUnableToLead(int ordererId) {
     Contact contact = contacts.get(ordererId);
-    return contact != null && contact.notVotingMs >= Timeouts.SILENCE_TIMEOUT_MS;
+    return contact != null && contact.notVotingMs >= silenceTimeoutMs;
   }
 
   void resign() {
@@ -63,7 +67,7 @@ final class Heartbeats {
   void onResignation(int senderId) {
     Contact contact = contacts.get(senderId);
     if (contact != null) {
-      contact.notVotingMs = Timeouts.SILENCE_TIMEOUT_MS;
+      contact.notVotingMs = computeTimeoutMs(HeartbeatGaps.MAX_GAP_MS);
     }
   }
 
@@ -87,6 +91,20 @@ final class Heartbeats {
       contact.silentMs += Timeouts.TICK_MS;
       contact.notVotingMs += Timeouts.TICK_MS;
     }
+    // On starved machines every leader has such gaps, so replacing it gains nothing. Skipping the f
+    // longest keeps faulty orderers from extending the timeout.
+    long gapMs =
+        contacts.values().stream()
+            .map(contact -> contact.gaps.getRecurringGapMs(getTimeMs()))
+            .sorted(Comparator.reverseOrder())
+            .skip(environment.membership().getMaxFaultyCount())
+            .findFirst()
+            .orElse(0L);
+    silenceTimeoutMs = computeTimeoutMs(gapMs);
+  }
+
+  private static long computeTimeoutMs(long gapMs) {
+    return Math.max(Timeouts.SILENCE_TIMEOUT_MS, 2 * gapMs);
   }
 
   void sendHeartbeats(boolean isVoting) {
@@ -121,6 +139,9 @@ final class Heartbeats {
     Contact contact = contacts.get(senderId);
     if (contact == null) {
       return;
+    }
+    if (heartbeat.isVoting()) {
+      contact.gaps.recordGap(contact.silentMs, getTimeMs());
     }
     contact.silentMs = 0;
     if (heartbeat.isVoting()) {

@@ -141,7 +141,7 @@ final class Replica {
     context.scheduler().execute(() -> attestor.reportRecoveredState(recoveredState));
     gate.start(context.isContinuation());
     if (!attestor.checksPeers()) {
-      gate.onPeersChecked();
+      gate.onPeersChecked(/* isComplete= */ true);
     }
     nextTickMs = context.scheduler().getMonotonicTimeMs();
     onTick();
@@ -223,8 +223,8 @@ final class Replica {
     gate.trustDisk();
   }
 
-  void onPeersChecked() throws IOException {
-    gate.onPeersChecked();
+  void onPeersChecked(boolean isComplete) throws IOException {
+    gate.onPeersChecked(isComplete);
   }
 
   /** Does whatever the last task has made possible. */
