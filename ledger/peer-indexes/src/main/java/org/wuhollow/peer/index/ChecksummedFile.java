@@ -7,15 +7,17 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.Checksums;
+import org.wuhollow.storage.FileHandle;
+import org.wuhollow.storage.FileSystem;
+import org.wuhollow.storage.LocalFileSystem;
 
 /**
- * A file of an index: "WHQI", a u32 version, the content, and the CRC32C of all that. It is never
- * synced, since a damaged index is rebuilt.
+ * A file of an index: "WHQI", a u32 version, the content, and the CRC32C of all that. A power loss
+ * can undo its replacement, but cannot tear it.
  *
  * <p>Opening it verifies that checksum, and computes one for each page, which every later read
  * verifies. It is not memory-mapped, because an unreadable page would then crash the JVM, and it
@@ -52,10 +54,19 @@ final class ChecksummedFile {
 
   /** Writes the bytes of a writer from {@link #createWriter}. */
   static void writeFile(Path file, ByteWriter writer) throws IOException {
+    writeFile(LocalFileSystem.INSTANCE, file, writer);
+  }
+
+  static void writeFile(FileSystem fileSystem, Path file, ByteWriter writer) throws IOException {
     writeInt(writer, Checksums.computeCrc32c(writer.asByteBuffer()));
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.write(temporaryFile, writer.toByteArray());
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    try (FileHandle handle = fileSystem.openForWriting(temporaryFile)) {
+      handle.truncate(0);
+      handle.write(0, writer.asByteBuffer());
+      // Otherwise the rename can reach the disk before the content.
+      handle.sync();
+    }
+    fileSystem.rename(temporaryFile, file);
   }
 
   static void writeInt(ByteWriter writer, int value) {

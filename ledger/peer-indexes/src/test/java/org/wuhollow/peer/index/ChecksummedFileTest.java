@@ -9,7 +9,10 @@ import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.storage.FileHandle;
 import org.wuhollow.testsupport.ByteMutator;
+import org.wuhollow.testsupport.InMemoryFileSystem;
 
 final class ChecksummedFileTest {
   @Test
@@ -30,5 +33,21 @@ final class ChecksummedFileTest {
                 IOException.class);
 
     assertThat(refusalCount).isPositive();
+  }
+
+  @Test
+  void powerLossAfterTheRenameLeavesTheWholeFile() throws IOException {
+    var disk = new InMemoryFileSystem();
+    Path file = Path.of("/index/1-unchanged-heights");
+    disk.createDirectories(file.getParent());
+    ByteWriter writer = ChecksummedFile.createWriter().writeUvarint(7);
+
+    ChecksummedFile.writeFile(disk, file, writer);
+    disk.syncDirectory(file.getParent());
+    disk.crash();
+
+    try (FileHandle handle = disk.openForReading(file)) {
+      assertThat(handle.readBytes(0, (int) handle.getSize())).isEqualTo(writer.toByteArray());
+    }
   }
 }
