@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.AtomicFiles;
 import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.log.BlockLog;
 import org.wuhollow.audit.log.BlockReader;
@@ -111,19 +112,52 @@ final class BackupCheck {
     }
   }
 
+  /** As a restore does, this takes the updates from the blocks if the backup has no updates.bin. */
+  private void readUpdatesFromBlocks() throws IOException {
+    if (Files.exists(backup.directory().resolve("updates.bin"))
+        || backup.logs().isEmpty()
+        || backup.getFirstHeight() > 1) {
+      return;
+    }
+    var epoch = new Epoch(genesis.getConfiguration(), verifier.getNetworkId());
+    try (var reader = new BlockReader(backup.logs().getFirst(), 1)) {
+      for (StoredBlock stored = reader.readBlock(); stored != null; stored = reader.readBlock()) {
+        if (Header.decode(stored.getBlock()).isConfiguration()) {
+          require(stored.getBlock().getPayloadsCount() == 1, "a block lacks its update");
+          epoch = UpdateChecker.applyUpdate(epoch, 0, stored.getBlock().getPayloads(0), verifier);
+          organizations.addAll(epoch.getConfiguration().getOrganizationsList());
+        }
+      }
+    }
+  }
+
+  private boolean isAdminKeyKnown(String name, Approval approval) {
+    return organizations.stream()
+        .filter(organization -> name.isEmpty() || organization.getName().equals(name))
+        .filter(organization -> organization.getId() == approval.getOrganizationId())
+        .anyMatch(
+            organization -> organization.getAdminKeysList().contains(approval.getPublicKey()));
+  }
+
   private void checkApproval(Path file) throws IOException {
     ApprovalFile content = ApprovalFile.parseFrom(Files.readAllBytes(file));
     require(content.getFormatVersion() == 1, "its format_version is unknown");
     Approval approval = content.getApproval();
     String name =
         new String(AtomicFiles.readPayload(backup.directory().resolve(ORGANIZATION_FILE)), UTF_8);
+    try {
+      if (!isAdminKeyKnown(name, approval)) {
+        readUpdatesFromBlocks();
+      }
+    } catch (BadDataException | IOException e) {
+      if (!isAdminKeyKnown(name, approval)) {
+        addFailure(null, "a damaged block hides its configuration updates: " + e.getMessage());
+        return;
+      }
+    }
     require(
-        organizations.stream()
-            .filter(organization -> name.isEmpty() || organization.getName().equals(name))
-            .filter(organization -> organization.getId() == approval.getOrganizationId())
-            .anyMatch(
-                organization -> organization.getAdminKeysList().contains(approval.getPublicKey())),
-        "neither genesis.bin nor updates.bin gives its key to the backup's organization");
+        isAdminKeyKnown(name, approval),
+        "neither genesis.bin nor an update gives its key to the backup's organization");
     require(
         verifier.verify(
             approval.getPublicKey(),
