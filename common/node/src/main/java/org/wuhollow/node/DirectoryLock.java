@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +41,12 @@ public final class DirectoryLock implements AutoCloseable {
   }
 
   public static DirectoryLock acquire(Path directory) throws IOException {
-    return acquireLock(directory, /* isShared= */ false);
+    return Objects.requireNonNull(acquireLock(directory, /* isShared= */ false));
   }
 
   /**
    * Excludes an owner without a write, so {@code directory} can be read-only. Returns null if it
-   * has no lock file.
+   * has no lock file, or its file system has no locks.
    */
   public static @Nullable DirectoryLock acquireSharedLock(Path directory) throws IOException {
     return Files.exists(directory.resolve(FILE_NAME))
@@ -53,7 +54,7 @@ public final class DirectoryLock implements AutoCloseable {
         : null;
   }
 
-  private static synchronized DirectoryLock acquireLock(Path directory, boolean isShared)
+  private static synchronized @Nullable DirectoryLock acquireLock(Path directory, boolean isShared)
       throws IOException {
     Path file = directory.toRealPath().resolve(FILE_NAME);
     if (!FILES_LOCKED_HERE.contains(file)) {
@@ -71,6 +72,10 @@ public final class DirectoryLock implements AutoCloseable {
           return new DirectoryLock(file, channel);
         }
       } catch (IOException e) {
+        if (isShared) {
+          // No owner could lock this file system either.
+          return null;
+        }
         throw DiskErrors.attachPath(file, e);
       } finally {
         if (!FILES_LOCKED_HERE.contains(file)) {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.audit.AuditOptions;
+import org.wuhollow.audit.Auditor;
 import org.wuhollow.core.config.GenesisApprovals;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.SigningKey;
@@ -141,9 +143,8 @@ class BackupVerificationTest extends PeerNetworkTestBase {
     restoreAndStartPeer();
   }
 
-  /** A backup of release 0.2.0 or earlier has no updates.bin. */
-  @Test
-  void restoreTakesMissingUpdatesFromTheBlocks() throws Exception {
+  /** As release 0.2.0 made it. Only block 61 has the key of its approval. The peer is emptied. */
+  private void createBackupWithoutUpdatesFile() throws Exception {
     SigningKey laterKey = SigningKey.generate();
     var next = chain.getGenesis().getMessage().toBuilder();
     next.getOrganizationsBuilder(0).setAdminKeys(0, laterKey.getVerifyingKey().getBytes());
@@ -159,6 +160,81 @@ class BackupVerificationTest extends PeerNetworkTestBase {
     wipePeer(leaf);
     Files.delete(backup.path().resolve(UpdatesFile.FILE_NAME));
     Files.delete(peer.path().resolve(UpdatesFile.FILE_NAME));
+  }
+
+  @Test
+  void auditTakesMissingUpdatesFromTheBlocks() throws Exception {
+    createBackupWithoutUpdatesFile();
+
+    assertThat(auditBackup()).noneMatch(failure -> failure.contains("genesis.approval"));
+
+    ApprovalFiles.writeApproval(
+        backup.getGenesisApprovalFile(),
+        GenesisApprovals.createApproval(
+            chain.getGenesis().getNetworkId(), 1, SigningKey.generate()));
+    assertThat(auditBackup()).anyMatch(failure -> failure.contains("genesis.approval"));
+  }
+
+  /** No client signs the transactions of a test chain, which the audit reports. */
+  private List<String> auditBackup() throws Exception {
+    return Auditor.audit(AuditOptions.of(backup.path())).failures().stream()
+        .map(String::valueOf)
+        .filter(failure -> !failure.contains("did not sign it"))
+        .toList();
+  }
+
+  @Test
+  void failedRestoreLeavesNoPartialUpdatesFile() throws Exception {
+    createBackupWithoutUpdatesFile();
+    flipBit(backup.getDataDirectory().resolve("snapshot/manifest"), 100);
+
+    assertThatThrownBy(() -> PeerBackup.restoreBackup(backup.path(), peer))
+        .hasMessageContaining("damaged");
+
+    assertThat(peer.path().resolve(UpdatesFile.FILE_NAME)).doesNotExist();
+  }
+
+  /** Offset 7 is in the version of a file header. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "data/blocks/00000000000000000001.log",
+        "backup-complete-1",
+        "data/blocks/manifest"
+      })
+  void damageOutsideTheBlocksPreventsNeitherRestoreNorUpdate(String name) throws Exception {
+    createBackup();
+    flipBit(backup.path().resolve(name), 7);
+    wipePeer(leaf);
+
+    restoreAndStartPeer();
+    commitBlocks(0);
+    createBackup();
+
+    assertThat(auditBackup()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateRepairsADamagedOrDeletedSegment(boolean isDeleted) throws Exception {
+    createBackup();
+    Path segment = listSegments(backup.getDataDirectory().resolve("blocks")).getFirst();
+    flipBit(segment, 10_000);
+    if (isDeleted) {
+      Files.delete(segment);
+    }
+    assertThat(auditBackup()).isNotEmpty();
+
+    createBackup();
+
+    assertThat(auditBackup()).isEmpty();
+    wipePeer(leaf);
+    restoreAndStartPeer();
+  }
+
+  @Test
+  void restoreTakesMissingUpdatesFromTheBlocks() throws Exception {
+    createBackupWithoutUpdatesFile();
     Files.delete(peer.path().resolve("genesis.bin"));
 
     PeerBackup.restoreBackup(backup.path(), peer);

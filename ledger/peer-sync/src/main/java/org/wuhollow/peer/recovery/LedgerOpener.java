@@ -170,13 +170,7 @@ final class LedgerOpener {
     SegmentStore store = log.getSegmentStore();
     if (height >= log.getFirstHeight()) {
       try {
-        do {
-          repairer.repairBlock(height);
-        } while (store
-            .getManifest()
-            .findSegment(height)
-            .filter(segment -> !segment.hasFile())
-            .isPresent());
+        repairer.repairBlock(height);
       } catch (SourcesUnavailableException e) {
         if (!shouldValidateAgain(log, height) || !store.displaceBlocksFrom(height)) {
           throw e;

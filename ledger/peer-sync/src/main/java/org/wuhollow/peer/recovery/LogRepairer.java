@@ -40,11 +40,14 @@ final class LogRepairer {
     store = log.getSegmentStore();
   }
 
-  /** Takes one step towards a readable block at {@code height}, from the first height on. */
+  /** Repairs the block at {@code height}, which must not be below the first height. */
   void repairBlock(long height) throws IOException, InterruptedException {
-    if (log.checkBlock(height).isEmpty()) {
+    boolean hasFile = false;
+    while (!hasFile && log.checkBlock(height).isEmpty()) {
       store.reconcile();
-      repairSegment(store.getManifest().findSegment(height).orElseThrow());
+      Segment segment = store.getManifest().findSegment(height).orElseThrow();
+      repairSegment(segment);
+      hasFile = segment.hasFile();
     }
   }
 

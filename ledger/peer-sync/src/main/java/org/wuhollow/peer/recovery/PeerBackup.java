@@ -8,26 +8,23 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
-import org.wuhollow.core.codec.MalformedDataException;
-import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.node.DirectoryLock;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.peer.commit.ManifestFile;
 import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
-import org.wuhollow.storage.LogOptions;
-import org.wuhollow.storage.SegmentedLog;
 import org.wuhollow.transport.ApprovalFiles;
 import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.UpdatesFile;
@@ -58,6 +55,9 @@ public final class PeerBackup {
   private static final String NEW_SNAPSHOT_NAME = "new-snapshot";
   private static final String PREVIOUS_SNAPSHOT_NAME = "previous-snapshot";
 
+  private static final String DAMAGE_REMEDY =
+      "repair it with 'wuhollow backup' at a running peer, restore another backup, or copy its data/ by hand";
+
   private PeerBackup() {}
 
   /** Calls {@link #createBackup(NodeDirectory, Path, long)} without a rate limit. */
@@ -67,45 +67,43 @@ public final class PeerBackup {
   }
 
   /**
-   * Creates, continues or updates a backup, and returns the height of its last block. An
+   * Creates, continues, repairs or updates a backup, and returns the height of its last block. An
    * interrupted update leaves a backup that can be restored.
    */
   public static long createBackup(NodeDirectory peer, Path backupDirectory, long bytesPerSecond)
       throws IOException, InterruptedException {
-    if (Files.exists(peer.getDataDirectory().resolve("backfill"))) {
-      throw new IOException(
-          peer.path() + " is still backfilling; wait until first_height in its status is 1");
-    }
     var backup = new NodeDirectory(backupDirectory);
+    Path data = backup.getDataDirectory();
+    refuseOtherVersion(backupDirectory);
     claimDirectory(peer, backup);
     var throttle = new Throttle(1, bytesPerSecond);
     var files = new BackupFiles(throttle);
+    var blocks =
+        new LogFileSupplier(peer.getDataDirectory(), List.of("blocks", "archive"), throttle);
+    NetworkConfiguration genesis = peer.loadGenesisConfiguration();
     try (var _ = DirectoryLock.acquire(backupDirectory);
-        BackupLog log = completeAndOpenLog(backup, peer, throttle)) {
-      IndexBackup.deleteRunsAbove(backup.getDataDirectory(), log.getLastHeight());
-      NetworkConfiguration configuration =
-          readConfiguration(peer, backup.path().resolve("configurations"), files);
+        var log = new BackupLog(data, genesis, blocks)) {
+      long completeHeight = readCompleteHeight(backup).orElse(0L);
+      log.verifyBlocks(completeHeight);
       long height;
-      try (var source = new BackupSource(peer, configuration, throttle)) {
+      try (var source = new BackupSource(peer, loadLatestConfiguration(peer, log), throttle)) {
         // This refuses a peer on another chain before any of its other files is copied.
-        log.appendBlocks(peer.getDataDirectory(), source.readHeight(), throttle);
-        copyNetworkFiles(peer, backup, configuration, files);
+        log.appendBlocks(source.readHeight());
+        copyNetworkFiles(peer, backup, loadLatestConfiguration(peer, log), files);
         // Before the last blocks, so that the index never describes blocks that the backup lacks.
-        IndexBackup.updateIndexes(peer.getDataDirectory(), backup.getDataDirectory(), files);
+        IndexBackup.updateIndexes(peer.getDataDirectory(), data, files);
         files.copyInitialState(peer, backup);
         height =
             source.stageSnapshot(
                 getNewSnapshotDirectory(backup),
-                readSnapshotHeight(StagedSnapshot.getDirectory(backup.getDataDirectory()), log));
+                readSnapshotHeight(StagedSnapshot.getDirectory(data), log));
       }
-      log.appendBlocks(peer.getDataDirectory(), height, throttle);
+      log.appendBlocks(height);
+      log.sealBlocks();
       requireIntactSnapshot(getNewSnapshotDirectory(backup), log);
       replaceSnapshot(backup);
       getMarker(backup)
-          .write(
-              new ByteWriter()
-                  .writeUvarint(Math.max(height, readCompleteHeight(backup)))
-                  .toByteArray());
+          .write(new ByteWriter().writeUvarint(Math.max(height, completeHeight)).toByteArray());
       return height;
     }
   }
@@ -128,12 +126,16 @@ public final class PeerBackup {
     boolean isOwnBackup = isSameOrganization(peer, backup);
     try (var _ = DirectoryLock.acquire(peer.path());
         var _ = DirectoryLock.acquireSharedLock(backupDirectory)) {
-      long height = readCompleteHeight(backup);
+      long height =
+          readCompleteHeight(backup)
+              .orElseThrow(
+                  () ->
+                      new IOException(
+                          backupDirectory.resolve(MARKER_NAME) + " is damaged; " + DAMAGE_REMEDY));
       if (BackupFiles.listNames(backup.getDataDirectory().resolve("blocks"), ".log").isEmpty()) {
         throw new IOException(backup.getDataDirectory() + " holds no blocks; attach its disk");
       }
       Path restoreMarker = startRestore(peer.getDataDirectory());
-      restoreNetworkFiles(backup, peer, isOwnBackup, files);
       files.copyInitialState(backup, peer);
       for (String name : FILE_SYSTEM.listNames(backup.getDataDirectory())) {
         if (!Set.of(NEW_SNAPSHOT_NAME, PREVIOUS_SNAPSHOT_NAME).contains(name)
@@ -142,17 +144,35 @@ public final class PeerBackup {
               backup.getDataDirectory().resolve(name), peer.getDataDirectory().resolve(name));
         }
       }
-      try (BackupLog log = openLog(peer, peer, height)) {
-        IndexBackup.deleteRunsAbove(peer.getDataDirectory(), log.getLastHeight());
+      try (var log =
+          new BackupLog(
+              peer.getDataDirectory(),
+              backup.loadGenesisConfiguration(),
+              PeerBackup::refuseRepair)) {
+        log.verifyBlocks(height);
         requireIntactSnapshot(StagedSnapshot.getDirectory(peer.getDataDirectory()), log);
+        restoreNetworkFiles(backup, peer, isOwnBackup, log.getConfiguration(), files);
       }
       new AtomicFile(FILE_SYSTEM, restoreMarker).delete();
     }
   }
 
+  /** A restore has no source for blocks that the backup lacks. */
+  private static void refuseRepair(
+      long firstHeight, long lastHeight, BlockDownload.BlockConsumer unused) throws IOException {
+    if (firstHeight <= lastHeight) {
+      throw new IOException(
+          "block " + firstHeight + " of the backup is missing or damaged; " + DAMAGE_REMEDY);
+    }
+  }
+
   /** Copies the files that the peer lacks, and removes the copies if the result is not valid. */
   private static void restoreNetworkFiles(
-      NodeDirectory backup, NodeDirectory peer, boolean isOwnBackup, BackupFiles files)
+      NodeDirectory backup,
+      NodeDirectory peer,
+      boolean isOwnBackup,
+      NetworkConfiguration committed,
+      BackupFiles files)
       throws IOException, InterruptedException {
     List<String> names =
         NETWORK_FILE_NAMES.stream()
@@ -164,7 +184,9 @@ public final class PeerBackup {
       files.copyFile(backup.path().resolve(name), peer.path().resolve(name));
     }
     try {
-      if (restoreUpdatesFromBlocks(backup, peer)) {
+      // A backup of release 0.2.0 or earlier has no updates file.
+      if (committed.getNumber() > 0 && !Files.exists(peer.path().resolve(UpdatesFile.FILE_NAME))) {
+        UpdatesFile.writeUpdates(peer.path(), committed);
         names.add(UpdatesFile.FILE_NAME);
       }
       var _ = peer.loadApprovedConfiguration(peer.loadGenesisConfiguration());
@@ -180,22 +202,6 @@ public final class PeerBackup {
               .formatted(String.join(", ", names), backup.path(), e.getMessage()),
           e);
     }
-  }
-
-  /** A backup of release 0.2.0 or earlier has no updates file. Returns whether one was written. */
-  private static boolean restoreUpdatesFromBlocks(NodeDirectory backup, NodeDirectory peer)
-      throws IOException {
-    if (Files.exists(peer.path().resolve(UpdatesFile.FILE_NAME))) {
-      return false;
-    }
-    NetworkConfiguration configuration =
-        BackupLog.readConfiguration(
-            backup.getDataDirectory().resolve("blocks"), peer.loadGenesisConfiguration());
-    if (configuration.getNumber() == 0) {
-      return false;
-    }
-    UpdatesFile.writeUpdates(peer.path(), configuration);
-    return true;
   }
 
   static void requireNoUnfinishedRestore(LedgerEnvironment environment) throws IOException {
@@ -229,41 +235,27 @@ public final class PeerBackup {
     return marker;
   }
 
-  private static BackupLog completeAndOpenLog(
-      NodeDirectory backup, NodeDirectory peer, Throttle throttle)
-      throws IOException, InterruptedException {
-    BackupLog.prependBlocks(
-        backup.getDataDirectory().resolve("blocks"), peer.getDataDirectory(), throttle);
-    return openLog(backup, peer, readCompleteHeight(backup));
+  /** Verifies the peer's files as a restore does. Its updates can lack some of those in the log. */
+  private static NetworkConfiguration loadLatestConfiguration(NodeDirectory peer, BackupLog log)
+      throws IOException {
+    NetworkConfiguration known = peer.loadApprovedConfiguration(peer.loadGenesisConfiguration());
+    return known.getNumber() > log.getConfiguration().getNumber() ? known : log.getConfiguration();
   }
 
-  /**
-   * Verifies the peer's files as a restore does. Its updates can lack some of {@code committed}.
-   */
   private static void copyNetworkFiles(
-      NodeDirectory peer, NodeDirectory backup, NetworkConfiguration committed, BackupFiles files)
+      NodeDirectory peer, NodeDirectory backup, NetworkConfiguration latest, BackupFiles files)
       throws IOException, InterruptedException {
-    NetworkConfiguration known = peer.loadApprovedConfiguration(peer.loadGenesisConfiguration());
     files.copyFile(peer.path().resolve(GENESIS_NAME), backup.path().resolve(GENESIS_NAME));
-    if (committed.getNumber() > 0 || Files.exists(peer.path().resolve(UpdatesFile.FILE_NAME))) {
-      UpdatesFile.writeUpdates(
-          backup.path(), known.getNumber() > committed.getNumber() ? known : committed);
+    if (latest.getNumber() > 0 || Files.exists(peer.path().resolve(UpdatesFile.FILE_NAME))) {
+      UpdatesFile.writeUpdates(backup.path(), latest);
     }
     files.copyFile(peer.getGenesisApprovalFile(), backup.getGenesisApprovalFile());
-  }
-
-  private static BackupLog openLog(NodeDirectory copy, NodeDirectory peer, long minHeight)
-      throws IOException {
-    return BackupLog.openVerified(
-        copy.getDataDirectory().resolve("blocks"),
-        peer.loadGenesisConfiguration().getNetworkId(),
-        minHeight);
   }
 
   /** Returns 0 unless {@code directory} holds an intact snapshot of the chain in {@code log}. */
   private static long readSnapshotHeight(Path directory, BackupLog log) throws IOException {
     return StagedSnapshot.findVerifiedManifest(FILE_SYSTEM, directory)
-        .filter(log::containsSnapshot)
+        .filter(manifest -> log.hasCommitHash(manifest.getHeight(), manifest.getCommitHash()))
         .map(SnapshotManifest::getHeight)
         .orElse(0L);
   }
@@ -281,13 +273,14 @@ public final class PeerBackup {
     return new AtomicFile(FILE_SYSTEM, backup.path().resolve(MARKER_NAME));
   }
 
-  private static long readCompleteHeight(NodeDirectory backup) throws IOException {
+  /** The manifest stands in for a damaged marker. Returns nothing if neither has the height. */
+  private static Optional<Long> readCompleteHeight(NodeDirectory backup) {
     try {
       return getMarker(backup)
-          .read(bytes -> bytes.length == 0 ? 0 : new ByteReader(bytes).readUvarint())
-          .orElse(0L);
+          .read(bytes -> bytes.length == 0 ? 0 : new ByteReader(bytes).readUvarint());
     } catch (DamagedFileException e) {
-      throw new IOException(e.getMessage(), e);
+      var manifestFile = new ManifestFile(FILE_SYSTEM, backup.getDataDirectory());
+      return Optional.of(manifestFile.readManifest().getLastHeight()).filter(height -> height > 0);
     }
   }
 
@@ -334,41 +327,6 @@ public final class PeerBackup {
     }
   }
 
-  /** Reads a copy of the peer's configuration history, since opening a log writes to it. */
-  private static NetworkConfiguration readConfiguration(
-      NodeDirectory peer, Path scratchDirectory, BackupFiles files)
-      throws IOException, InterruptedException {
-    Path source = peer.getDataDirectory().resolve("configurations");
-    for (String name : BackupFiles.listNames(source, ".log")) {
-      files.copyFile(source.resolve(name), scratchDirectory.resolve(name));
-    }
-    try (var log = SegmentedLog.open(FILE_SYSTEM, scratchDirectory, LogOptions.startingAt(1))) {
-      return applyUpdates(peer.loadGenesisConfiguration(), log);
-    } finally {
-      FILE_SYSTEM.deleteRecursively(scratchDirectory);
-    }
-  }
-
-  static NetworkConfiguration applyUpdates(NetworkConfiguration genesis, SegmentedLog log)
-      throws IOException {
-    NetworkConfiguration configuration = genesis;
-    for (long number = 1; number < log.getNextIndex(); number++) {
-      ByteReader reader = new ByteReader(log.read(number));
-      try {
-        reader.readUvarint();
-        configuration = configuration.applyUpdate(reader.readBytes());
-      } catch (MalformedDataException | ConfigurationException e) {
-        throw new IOException(
-            String.format(
-                Locale.ROOT,
-                "update %d in the peer's configurations directory is damaged; back up another peer",
-                number),
-            e);
-      }
-    }
-    return configuration;
-  }
-
   /** Between the two moves the backup has no snapshot, and a restored peer rebuilds its state. */
   private static void replaceSnapshot(NodeDirectory backup) throws IOException {
     Path current = StagedSnapshot.getDirectory(backup.getDataDirectory());
@@ -400,7 +358,7 @@ public final class PeerBackup {
       return;
     }
     for (String name : FILE_SYSTEM.listNames(backupDirectory)) {
-      if (name.matches(MARKER_PREFIX + "[0-9]{1,9}")) {
+      if (name.matches(MARKER_PREFIX + "[0-9]{1,9}") && !name.equals(MARKER_NAME)) {
         throw new UnsupportedVersionException(
             "the format version of " + backupDirectory,
             Long.parseLong(name.substring(MARKER_PREFIX.length())),

@@ -2,22 +2,15 @@ package org.wuhollow.peer.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.protocol.StoredBlockList;
-import org.wuhollow.storage.LogOptions;
-import org.wuhollow.storage.SegmentedLog;
 import org.wuhollow.testsupport.ByteMutator;
-import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class RecoveryFuzzTest {
   private final TestChain chain = new TestChain();
@@ -51,24 +44,5 @@ class RecoveryFuzzTest {
                 InvalidProtocolBufferException.class,
                 MalformedDataException.class))
         .isPositive();
-  }
-
-  @Test
-  void backupReadsAMutatedConfigurationOrReportsDamage() throws Exception {
-    ByteString update = chain.appendWindowUpdate(30).getPayloads(0);
-    ByteString record = new ByteWriter().writeUvarint(1).writeBytes(update).toByteString();
-    ByteMutator.Target target =
-        bytes -> {
-          try (var log =
-              SegmentedLog.open(
-                  new InMemoryFileSystem(), Path.of("/log"), LogOptions.startingAt(1))) {
-            log.append(bytes.toByteArray());
-            assertThat(PeerBackup.applyUpdates(chain.getGenesis(), log).getMessage())
-                .isEqualTo(chain.getConfiguration().getMessage());
-          }
-        };
-    target.acceptBytes(record);
-
-    assertThat(mutator.countRefusals(record, 300, target, IOException.class)).isPositive();
   }
 }
