@@ -672,18 +672,27 @@ test("a prefilled grade is sent with its spaces", async () => {
   }
 });
 
-test("a tender from another account is no duplicate", async () => {
+test("an unsettled repayment from another account is no duplicate", async () => {
   await openLoan("L9012", 9012, "2099-01-01T00:00:00Z");
-  await commitCalls("bank1", "open_account", { owner: "trader1", account: "tender" });
-  await commitCalls("bank1", "deposit_cash", { owner: "trader1", account: "tender", amount: "10" });
+  await commitCalls("bank1", "open_account", { owner: "trader1", account: "other" });
+  await commitCalls("bank1", "deposit_cash", { owner: "trader1", account: "other", amount: "10" });
   const page = await openConsole("trader1", "Loans");
-  await reviewLoanAction(page, "Tender", "L9012", {});
-  await page.route("**/transactions/tender_repayment", (route) => route.abort());
+  await reviewLoanAction(page, "Repay", "L9012", {});
+  await page.route("**/transactions/repay_loan", (route) => route.abort());
   await submitAndReload(page);
-  assert.match(
-    await reviewLoanAction(page, "Tender", "L9012", { account: "tender" }),
-    /in addition to/,
-  );
+  assert.match(await reviewLoanAction(page, "Repay", "L9012", { account: "other" }), /in addition to/);
+});
+
+test("a member that is no party finds a dispute and votes on it", async () => {
+  await openLoan("L9090", 9090, "2099-01-01T00:00:00Z");
+  const borrower = await openConsole("trader1", "Loans");
+  await reviewLoanAction(borrower, "Dispute", "L9090", { reason: "payment refused" });
+  await confirmForm(borrower);
+  const voter = await openConsole("shipper1", "Loans");
+  await waitForText(voter, "payment refused");
+  await reviewLoanAction(voter, "Decide", "L9090", { decision: "bar" });
+  await confirmForm(voter);
+  await waitForText(voter, "shipper1: bar");
 });
 
 test("a search finds a key with a slash, also beside a receipt of that name", async () => {

@@ -6,7 +6,7 @@ export const DECIMAL_FIELD_NAMES = new Set(
 );
 /** Stands for an amount that the organization may not read, which the API gives as null. */
 export const CONFIDENTIAL = "confidential";
-export const TIME_FIELD_NAMES = new Set(["expires", "maturity"]);
+export const TIME_FIELD_NAMES = new Set(["expires", "maturity", "grace_end", "dispute_end"]);
 
 /**
  * Groups the digits of a decimal string. Number would round 64-bit values.

@@ -44,7 +44,7 @@ public final class ReportWriter {
           Map.entry("accounts", "bank owner account currency balance"),
           Map.entry(
               "loans",
-              "bank loan borrower status overdue principal repayment repaid outstanding currency maturity account receipts"),
+              "bank loan borrower status overdue principal repayment repaid outstanding currency maturity account receipts grace_end dispute_end arbiter"),
           Map.entry(
               "credits",
               "bank credit applicant beneficiary status expired amount currency commodity quantity unit tolerance expires account"),
@@ -98,7 +98,7 @@ public final class ReportWriter {
           "tare",
           "net");
   private static final Set<String> TIME_FIELDS =
-      Set.of("time", "expires", "start", "end", "maturity");
+      Set.of("time", "expires", "start", "end", "maturity", "grace_end", "dispute_end");
 
   /** Text that a spreadsheet keeps: a short integer, or a word that is no date or boolean. */
   private static final Pattern INERT_TEXT =

@@ -40,6 +40,10 @@ parameters:
   date: {format: date, description: "Default: today."}
   time_zone: {description: "Such as America/Chicago. Default: UTC."}
   receipts: {description: "Each as warehouse/serial, separated by commas."}
+  shares: {description: "Each receipt's relative part of the debt, such as 60, 40. Every member can read them. Default: by weight."}
+  grace_period: {description: "From the maturity until the bank can enforce, such as P7D. Default: the network's minimum."}
+  dispute_period: {description: "By how much a dispute postpones that, such as P30D. Default: the network's minimum."}
+  arbiter: {x-member: any, description: "Can bar the enforcement of a disputed loan. Neither a party nor an issuer."}
   decision: {enum: [honor, refuse]}
   discrepancies: {description: Separated by semicolons. Required for a refusal.}
   pledged: {enum: ["true", "false"]}
@@ -138,16 +142,30 @@ functions:
     role: owner
     required: [bank, loan]
     parameters:
-      amount: {description: "Default: all that is outstanding."}
-  tender_repayment:
-    summary: Tender a repayment that the bank blocks
+      amount: {description: "Default: what frees the stated receipts."}
+      release: {description: "How many receipts the payment frees, in the loan's order. Default: all, or with an amount, 0."}
+  dispute_loan:
+    summary: Dispute a loan
     role: owner
     required: [bank, loan]
     parameters:
-      account: {description: "While this account holds all that is outstanding, the bank cannot enforce, and can collect it from the maturity on. Default: the loan's account."}
+      reason: {description: "Every member can read it. A dispute postpones the enforcement once."}
+  decide_dispute:
+    summary: Decide a dispute
+    role: admin
+    required: [bank, borrower, loan, decision]
+    parameters:
+      decision: {enum: [bar, lift, release], description: "Bar the enforcement, lift a bar, or release the collateral. Each needs a majority of the members, except the arbiter's bar. A vote is final."}
+  protect_loan:
+    summary: Protect the collateral of an earlier loan
+    required: [bank, borrower, loan]
+  tender_repayment:
+    summary: Retired; use dispute_loan
+    role: retired
+    required: [bank, loan]
   collect_repayment:
-    summary: Collect a tendered repayment
-    role: bank
+    summary: Retired; use repay_loan
+    role: retired
     required: [borrower, loan]
   request_credit:
     summary: Request a letter of credit
@@ -363,7 +381,7 @@ reports:
     summary: A member's loans and requests
     optional: [party, bank, status]
     parameters:
-      status: {enum: [requested, withdrawn, open, overdue, repaid, enforced]}
+      status: {enum: [requested, withdrawn, open, overdue, disputed, repaid, enforced]}
     row: {$ref: "#/components/schemas/Loan"}
   credits:
     summary: A member's letters of credit and requests
@@ -420,7 +438,7 @@ schemas:
     required: [buyer, price, currency, bank, account, expires]
     properties:
       buyer: {type: string}
-      price: {type: string}
+      price: {type: [string, "null"]}
       currency: {type: string}
       bank: {type: string}
       account: {type: string}
@@ -491,7 +509,7 @@ schemas:
     properties:
       account: {type: string}
       currency: {type: string}
-      balance: {type: string}
+      balance: {type: [string, "null"]}
       bank: {type: string}
       owner: {type: string}
   Collateral:
@@ -506,6 +524,22 @@ schemas:
       grade: {type: string}
       unit: {type: string}
       bushels: {type: string}
+      share: {type: string}
+      release_amount: {type: [string, "null"]}
+  Vote:
+    type: object
+    required: [member, decision]
+    properties:
+      member: {type: string}
+      decision: {type: string, enum: [bar, lift, release]}
+  Dispute:
+    type: object
+    required: [status, votes]
+    properties:
+      status: {type: string, enum: [pending, expired, barred, lifted, released]}
+      reason: {type: string}
+      decision: {type: string, enum: [bar, lift, release]}
+      votes: {type: array, items: {$ref: "#/components/schemas/Vote"}}
   Loan:
     type: object
     required: [bank, loan, borrower, status, principal, repayment, currency, maturity, account, receipts]
@@ -514,15 +548,20 @@ schemas:
       loan: {type: string}
       borrower: {type: string}
       status: {type: string, enum: [requested, withdrawn, open, repaid, enforced]}
-      principal: {type: string}
-      repayment: {type: string}
+      principal: {type: [string, "null"]}
+      repayment: {type: [string, "null"]}
       currency: {type: string}
       maturity: {type: string}
       account: {type: string}
       receipts: {type: array, items: {$ref: "#/components/schemas/Collateral"}}
-      repaid: {type: string}
-      outstanding: {type: string}
+      repaid: {type: [string, "null"]}
+      outstanding: {type: [string, "null"]}
       overdue: {type: boolean}
+      grace_end: {type: string}
+      dispute_end: {type: string}
+      arbiter: {type: string}
+      unprotected: {type: boolean}
+      dispute: {$ref: "#/components/schemas/Dispute"}
       amendment: {$ref: "#/components/schemas/Amendment"}
   Presentation:
     type: object
@@ -543,7 +582,7 @@ schemas:
       applicant: {type: string}
       beneficiary: {type: string}
       status: {type: string, enum: [requested, withdrawn, open, presented, honored, closed]}
-      amount: {type: string}
+      amount: {type: [string, "null"]}
       currency: {type: string}
       commodity: {type: string}
       quantity: {type: string}
@@ -701,7 +740,7 @@ schemas:
       owner: {type: string}
       reversal: {type: string}
       account: {type: string}
-      amount: {type: string}
+      amount: {type: [string, "null"]}
       currency: {type: string}
       status: {type: string}
       reason: {type: string}

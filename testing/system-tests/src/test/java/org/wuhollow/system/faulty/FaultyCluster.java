@@ -166,7 +166,7 @@ final class FaultyCluster implements AutoCloseable {
     return Objects.requireNonNull(processes.get(name));
   }
 
-  private static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
     long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
     while (!condition.call()) {
       assertThat(System.nanoTime() - deadlineNanos)

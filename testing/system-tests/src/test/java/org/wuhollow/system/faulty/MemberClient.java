@@ -1,5 +1,6 @@
 package org.wuhollow.system.faulty;
 
+import java.util.TreeMap;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
@@ -190,26 +191,9 @@ final class MemberClient implements AutoCloseable {
             ByteString.EMPTY);
     BundleEntry.Transaction entry =
         signEntry(encodeCall("admin", "identity", "enroll", ""), result.encode());
-    Hash networkId = configuration.getNetworkId();
-    Hash leafHash =
-        BundleEntry.computeLeafHash(
-            entry.computeId(networkId), entry.authorization(), entry.result());
-    ByteString signature =
-        peerKey.sign(
-            SignatureDomain.ENDORSEMENT_ROOT,
-            networkId,
-            Endorsement.computeSubsetDigest(List.of(leafHash)));
-    return new Bundle(
-        List.of(entry),
-        List.of(
-            new Endorsement(
-                peerId,
-                BitSet.valueOf(new long[] {1}),
-                new MerkleProof(0, 1, ByteString.EMPTY),
-                signature)));
-  }
+    return ForgedBundles.endorseEntries(configuration.getNetworkId(), new TreeMap<>(Map.of(peerId, peerKey)), List.of(entry)); }
 
-  private Supplier<EndorseRequest> cacheRequest(IntFunction<ByteString> proposalFactory) {
+private Supplier<EndorseRequest> cacheRequest(IntFunction<ByteString> proposalFactory) {
     return Suppliers.memoizeWithExpiration(
             () ->
                 EndorseRequest.newBuilder()
@@ -233,16 +217,9 @@ final class MemberClient implements AutoCloseable {
   }
 
   private BundleEntry.Transaction signEntry(ByteString proposal, ByteString result) {
-    byte[] saltBytes = new byte[Proposal.SALT_BYTES];
-    ThreadLocalRandom.current().nextBytes(saltBytes);
-    ByteString salt = ByteString.copyFrom(saltBytes);
-    Hash networkId = configuration.getNetworkId();
-    Hash id = Proposal.computeTransactionId(networkId, Proposal.computeNonce(salt), proposal);
-    return new BundleEntry.Transaction(
-        salt, proposal, adminKey.sign(SignatureDomain.PROPOSAL, networkId, id), result);
-  }
+    return ForgedBundles.signEntry(configuration.getNetworkId(), adminKey, proposal, result); }
 
-  private ByteString encodeCall(
+private ByteString encodeCall(
       String identity, String contractName, String call, String reference) {
     List<String> words = List.of(call.split(" ", -1));
     Map<String, ByteString> arguments = new HashMap<>();

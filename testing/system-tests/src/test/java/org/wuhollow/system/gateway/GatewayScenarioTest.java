@@ -36,12 +36,13 @@ class GatewayScenarioTest {
   private TestGateway shipper;
 
   @BeforeAll
-  void startNetwork(@TempDir Path directory) throws IOException {
+  void startNetwork(@TempDir Path directory) throws IOException, InterruptedException {
     cluster = new TestCluster(directory.resolve("cluster"));
     cluster
         .startCluster("--peers-per-org", "2", "--ordering", "raft", "--orderers", "1")
         .assertSuccess();
-    warehouse = new TestGateway(cluster, "warehouse1", maxHeight);
+    cluster.updateConfiguration("limits min_grace_period_seconds=1", directory.resolve("limits"), List.of("bank1", "trader1", "shipper1"));
+warehouse = new TestGateway(cluster, "warehouse1", maxHeight);
     trader = new TestGateway(cluster, "trader1", maxHeight);
     bank = new TestGateway(cluster, "bank1", maxHeight);
     shipper = new TestGateway(cluster, "shipper1", maxHeight);
@@ -123,7 +124,7 @@ class GatewayScenarioTest {
   }
 
   @Test
-  void enforcesALoanWithoutTheBorrowerAndOnlyAfterMaturity()
+  void enforcesALoanWithoutTheBorrowerAndOnlyAfterItsGracePeriod()
       throws IOException, InterruptedException {
     openAccount(bank, "trader1", "loan", "");
     issueReceipt(20);
@@ -140,9 +141,9 @@ class GatewayScenarioTest {
     List<String> borrowerPeers = List.of("trader1-peer1", "trader1-peer2");
     cluster.getProcesses().killNodes(borrowerPeers);
     try {
-      bank.submitCall("enforce_loan loan=long").join().assertProblem(422, "rejected", "matur");
+      bank.submitCall("enforce_loan loan=long").join().assertProblem(422, "rejected", "grace period");
       Thread.sleep(
-          Math.max(0, Duration.between(Instant.now(), maturity.orElseThrow()).toMillis() + 1));
+          Math.max(0, Duration.between(Instant.now(), maturity.orElseThrow().plusSeconds(1)).toMillis() + 1));
       bank.commitCall("enforce_loan " + shortLoan);
       assertReceipt(20, "trader1", "pledged");
       assertReceipt(21, "bank1", "live");

@@ -176,7 +176,7 @@ class SettlementScenarioTest {
     assertReceipt(12, "trader1", "pledged");
 
     cluster.signalNode("bank1-peer1", "STOP");
-    commitCall("trader1", "tender_repayment bank=bank1 loan=L1");
+    commitCall("trader1", "dispute_loan bank=bank1 loan=L1");
     cluster.signalNode("bank1-peer1", "CONT");
     assertRejected("trader1", "repay_loan bank=bank1 loan=L1 amount=650.01", "exceeds");
     commitCall("trader1", "repay_loan bank=bank1 loan=L1");
