@@ -13,7 +13,7 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 | 5 | Damage passes as a torn tail | Fixed | [bug-damaged-payload-log](bugs/damaged-payload-log.md), [bug-damage-passes-as-torn-tail](bugs/damage-passes-as-torn-tail.md) |
 | 6 | Contracts have no sandbox | Fixed | [bug-contract-reads-keys](bugs/contract-reads-keys.md) |
 | 7 | A bank blocks a repayment and enforces | Fixed for a tender in full | [bug-enforcement-despite-tender](bugs/enforcement-despite-tender.md) |
-| 8 | Colluding guards rewrite titles | Fixed for plain pledges, presented titles and offers. Impossible to fix for a loan's collateral while validators run no contract. | [bug-colluders-take-pledged-title](bugs/colluders-take-pledged-title.md), [bug-rewritten-offer-settles](bugs/rewritten-offer-settles.md), `CollusionTest` (EF) |
+| 8 | Colluding guards rewrite titles | Fixed for plain pledges, presented titles and offers. Fixed for a loan's collateral by [overridable guards](overridable-guards-and-loans.md). | [bug-colluders-take-pledged-title](bugs/colluders-take-pledged-title.md), [bug-rewritten-offer-settles](bugs/rewritten-offer-settles.md), `CollusionTest` (EF) |
 | 9 | Former keys in audits and proofs | Fixed. Impossible to fix offline: removed peer keys. Refuted by reading: that unchecked client signatures let one member act as another. | [bug-audit-accepts-former-admin-key](bugs/audit-accepts-former-admin-key.md), [bug-proof-claims-too-much](bugs/proof-claims-too-much.md) |
 | 10 | Revocation and succession | Tokens and certificates are fixed. Impossible to fix, by argument: a successor with a majority can seize a healthy member. | [bug-revoked-access-returns](bugs/revoked-access-returns.md), [bug-leaked-tls-keys](bugs/leaked-tls-keys.md), [bug-governance-limits](bugs/governance-limits.md) |
 | 11 | A missed epoch needs a vouch | Fixed, except for an orderer that the update added or that has no foreign marker peers | [bug-missed-update-and-lost-disk](bugs/missed-update-and-lost-disk.md), [bug-missed-peer-replacement](bugs/missed-peer-replacement.md) |

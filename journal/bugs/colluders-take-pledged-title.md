@@ -11,6 +11,8 @@ needed its endorsement already. Earlier records stay valid with the bank alone. 
 
 ## What remains
 
+The argument about collateral below is wrong: it assumes that a guard is one fixed member. See [overridable guards](../overridable-guards-and-loans.md).
+
 **A loan's collateral.** Tried: the borrower as its guard. The theft failed, but so did seven tests, most of them because enforcement then
 needs the borrower. No other set of guards helps. Validators run no contract, so they see the same write with the same endorsers in
 a theft and in an enforcement, and a set without the borrower can do both. A guard that lapses at the maturity would only delay the theft:
