@@ -680,7 +680,10 @@ test("an unsettled repayment from another account is no duplicate", async () => 
   await reviewLoanAction(page, "Repay", "L9012", {});
   await page.route("**/transactions/repay_loan", (route) => route.abort());
   await submitAndReload(page);
-  assert.match(await reviewLoanAction(page, "Repay", "L9012", { account: "other" }), /in addition to/);
+  assert.match(
+    await reviewLoanAction(page, "Repay", "L9012", { account: "other" }),
+    /in addition to/,
+  );
 });
 
 test("a member that is no party finds a dispute and votes on it", async () => {

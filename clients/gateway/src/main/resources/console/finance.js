@@ -94,7 +94,9 @@ export async function renderLoans(context) {
     [
       "Outstanding",
       (loan) =>
-        loan.status === "open" && loan.outstanding !== undefined && formatMoney(loan.outstanding, loan.currency),
+        loan.status === "open" &&
+        loan.outstanding !== undefined &&
+        formatMoney(loan.outstanding, loan.currency),
       "number",
     ],
     ["Maturity", describeDeadlines, "wrap"],
@@ -119,7 +121,7 @@ export async function renderLoans(context) {
         ),
     ],
     ["Dispute", describeDispute, "wrap"],
-["", (loan) => createLoanActions(context, loan)],
+    ["", (loan) => createLoanActions(context, loan)],
   ];
   const filters = { party: context.session.organization, bank: undefined, status: undefined };
   return [
@@ -132,55 +134,112 @@ export async function renderLoans(context) {
       context,
       { path: "reports/loans", filters },
       columns,
-      "No loans or requests match.",),
-...(hasDisputes(context.operations) ? [createCard("Disputes of all members", await createPagedTable(columns, createLoader({ path: "reports/loans", filters: { ...getFilters(context, {}), status: "disputed" } }, context.signal), "No loan is disputed."))] : []),
+      "No loans or requests match.",
+    ),
+    ...(hasDisputes(context.operations)
+      ? [
+          createCard(
+            "Disputes of all members",
+            await createPagedTable(
+              columns,
+              createLoader(
+                {
+                  path: "reports/loans",
+                  filters: { ...getFilters(context, {}), status: "disputed" },
+                },
+                context.signal,
+              ),
+              "No loan is disputed.",
+            ),
+          ),
+        ]
+      : []),
   ];
 }
 
 /** Version 3 of the contract has tenders instead. @param {PageContext["operations"]} operations */
-function hasDisputes({ openApi }) { return "/v1/contracts/grain/transactions/dispute_loan" in openApi.paths; }
+function hasDisputes({ openApi }) {
+  return "/v1/contracts/grain/transactions/dispute_loan" in openApi.paths;
+}
 
 /** @param {Schemas["Loan"]} loan */
 function describeDeadlines({ maturity, grace_end, dispute_end }) {
-return createElement("div", { class: "stack" }, formatTime(maturity),
- grace_end && createElement("small", {}, `Grace until ${formatTime(grace_end)}`),
- dispute_end && createElement("small", {}, `If disputed, ${formatTime(dispute_end)}`)); }
+  return createElement(
+    "div",
+    { class: "stack" },
+    formatTime(maturity),
+    grace_end && createElement("small", {}, `Grace until ${formatTime(grace_end)}`),
+    dispute_end && createElement("small", {}, `If disputed, ${formatTime(dispute_end)}`),
+  );
+}
 
 /** @param {Schemas["Collateral"][]} receipts @param {string} currency */
 function describeCollateral(receipts, currency) {
-return receipts.flatMap((receipt) => [createReceiptLink(receipt),
- receipts.length > 1 && receipt.share && createElement("small", {}, receipt.release_amount ? `Free after ${formatMoney(receipt.release_amount, currency)}` : `Share ${formatNumber(receipt.share)}`)]); }
+  return receipts.flatMap((receipt) => [
+    createReceiptLink(receipt),
+    receipts.length > 1 &&
+      receipt.share &&
+      createElement(
+        "small",
+        {},
+        receipt.release_amount
+          ? `Free after ${formatMoney(receipt.release_amount, currency)}`
+          : `Share ${formatNumber(receipt.share)}`,
+      ),
+  ]);
+}
 
 /** @param {Schemas["Loan"]} loan */
 function describeDispute({ dispute, arbiter }) {
-return createElement("div", { class: "stack" }, dispute && createBadge(dispute.status), dispute?.reason,
- ...(dispute?.votes ?? []).map(({ member, decision }) => createElement("small", {}, `${member}: ${decision}`)),
- arbiter && createElement("small", {}, `Arbiter: ${arbiter}`)); }
+  return createElement(
+    "div",
+    { class: "stack" },
+    dispute && createBadge(dispute.status),
+    dispute?.reason,
+    ...(dispute?.votes ?? []).map(({ member, decision }) =>
+      createElement("small", {}, `${member}: ${decision}`),
+    ),
+    arbiter && createElement("small", {}, `Arbiter: ${arbiter}`),
+  );
+}
 
 /** @param {PageContext} context @param {Schemas["Loan"]} terms */
 function createDisputeActions({ session, operations }, terms) {
-const { bank, borrower, loan, dispute, dispute_end } = terms;
-const key = { bank, borrower, loan };
-const isBank = bank === session.organization;
-const isBorrower = borrower === session.organization;
-const isUndecided = dispute?.status === "pending" || dispute?.status === "barred";
-const enforcementTime = (dispute ? dispute_end : terms.grace_end) ?? terms.maturity;
-return [
- isBank && !isUndecided && dispute?.status !== "released" && hasPassed(enforcementTime) && operations.createAction("enforce_loan", key, "Enforce"),
- isBorrower && !hasDisputes(operations) && operations.createAction("tender_repayment", key, "Tender"),
- isBorrower && !dispute && dispute_end && !hasPassed(dispute_end) && operations.createAction("dispute_loan", key, "Dispute"),
- isUndecided && operations.createAction("decide_dispute", key, "Decide"),
- (isBank || isBorrower) && terms.unprotected && operations.createAction("protect_loan", key, "Protect"),
-]; }
+  const { bank, borrower, loan, dispute, dispute_end } = terms;
+  const key = { bank, borrower, loan };
+  const isBank = bank === session.organization;
+  const isBorrower = borrower === session.organization;
+  const isUndecided = dispute?.status === "pending" || dispute?.status === "barred";
+  const enforcementTime = (dispute ? dispute_end : terms.grace_end) ?? terms.maturity;
+  return [
+    isBank &&
+      !isUndecided &&
+      dispute?.status !== "released" &&
+      hasPassed(enforcementTime) &&
+      operations.createAction("enforce_loan", key, "Enforce"),
+    isBorrower &&
+      !hasDisputes(operations) &&
+      operations.createAction("tender_repayment", key, "Tender"),
+    isBorrower &&
+      !dispute &&
+      dispute_end &&
+      !hasPassed(dispute_end) &&
+      operations.createAction("dispute_loan", key, "Dispute"),
+    isUndecided && operations.createAction("decide_dispute", key, "Decide"),
+    (isBank || isBorrower) &&
+      terms.unprotected &&
+      operations.createAction("protect_loan", key, "Protect"),
+  ];
+}
 
 /** @param {PageContext} context @param {Schemas["Loan"]} terms */
 function createLoanActions(context, terms) {
-const { session, operations } = context;
-const { bank, borrower, loan, status, receipts, amendment } = terms;
-const key = { bank, borrower, loan };
-const isBank = bank === session.organization;
-const isBorrower = borrower === session.organization;
-return createActions(
+  const { session, operations } = context;
+  const { bank, borrower, loan, status, receipts, amendment } = terms;
+  const key = { bank, borrower, loan };
+  const isBank = bank === session.organization;
+  const isBorrower = borrower === session.organization;
+  return createActions(
     isBank && status === "requested" && operations.createAction("open_loan", key, "Open"),
     isBank &&
       status === "open" &&
@@ -190,13 +249,17 @@ return createActions(
         { ...key, amendment: amendment.number },
         "Approve change",
       ),
-    
+
     isBorrower &&
       status === "requested" &&
       operations.createAction("withdraw_loan_request", key, "Withdraw"),
     isBorrower && status === "open" && operations.createAction("repay_loan", key, "Repay"),
-    isBorrower && status === "open" && receipts.length > 1 && receipts[0]?.share && operations.createAction("repay_loan", { ...key, release: "1" }, "Free a receipt"),
-...(status === "open" ? createDisputeActions(context, terms) : []),
+    isBorrower &&
+      status === "open" &&
+      receipts.length > 1 &&
+      receipts[0]?.share &&
+      operations.createAction("repay_loan", { ...key, release: "1" }, "Free a receipt"),
+    ...(status === "open" ? createDisputeActions(context, terms) : []),
     isBorrower &&
       status === "open" &&
       operations.createAction(
