@@ -60,15 +60,17 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Proposes {@code change}, has the members approve it, and waits until all nodes have it. */
-public void updateConfiguration(String change, Path proposalFile, List<String> approvers) throws IOException, InterruptedException {
-String file = proposalFile.toString();
-runCommand("config propose " + change + " --as " + approvers.getFirst() + " --out", file).assertSuccess();
-approvers.forEach(name -> runCommand("config sign --as " + name, file).assertSuccess());
-runCommand("config submit --as " + approvers.getFirst(), file).assertSuccess();
-getProcesses().waitUntilCaughtUp(directory.listNodeNames(), TIMEOUT);
-}
+  public void updateConfiguration(String change, Path proposalFile, List<String> approvers)
+      throws IOException, InterruptedException {
+    String file = proposalFile.toString();
+    runCommand("config propose " + change + " --as " + approvers.getFirst() + " --out", file)
+        .assertSuccess();
+    approvers.forEach(name -> runCommand("config sign --as " + name, file).assertSuccess());
+    runCommand("config submit --as " + approvers.getFirst(), file).assertSuccess();
+    getProcesses().waitUntilCaughtUp(directory.listNodeNames(), TIMEOUT);
+  }
 
-public String findLeader() throws IOException, InterruptedException {
+  public String findLeader() throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
       Optional<NodeReport> leader =

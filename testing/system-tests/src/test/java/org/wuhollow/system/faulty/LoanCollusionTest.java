@@ -1,40 +1,51 @@
 package org.wuhollow.system.faulty;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.wuhollow.system.CommandResult;
-import org.wuhollow.grain.model.Commodity;
-import java.util.concurrent.Executors;
-import org.wuhollow.grain.model.GrainKeys;
-import java.util.HashMap;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import org.wuhollow.core.transaction.KeyEntry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.wuhollow.grain.model.WeightUnit;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.wuhollow.system.TestCluster;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
+import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Site;
+import org.wuhollow.grain.model.WeightUnit;
+import org.wuhollow.system.CommandResult;
+import org.wuhollow.system.TestCluster;
 
 /** On 14 members, trader1 borrows from bank1. Each loan has one receipt of warehouse1. */
 class LoanCollusionTest {
-  private static final List<String> COLLUDERS = List.of("bank1", "warehouse1", "bank2", "warehouse2", "shipper1", "trader2", "trader3");
-  private static final List<String> VOTERS = List.of("shipper2", "shipper3", "trader4", "trader5", "bank3", "warehouse3", "trader2", "trader3");
+  private static final List<String> COLLUDERS =
+      List.of("bank1", "warehouse1", "bank2", "warehouse2", "shipper1", "trader2", "trader3");
+  private static final List<String> VOTERS =
+      List.of(
+          "shipper2",
+          "shipper3",
+          "trader4",
+          "trader5",
+          "bank3",
+          "warehouse3",
+          "trader2",
+          "trader3");
   private static final int DEFAULTED = 1;
   private static final int RELEASED = 2;
   private static final int ATTACKED = 3;
 
   private final Map<Integer, String> loanArguments = new HashMap<>();
-@TempDir private Path directory;
+  @TempDir private Path directory;
   private TestCluster cluster;
 
   @Test
@@ -62,21 +73,38 @@ class LoanCollusionTest {
     commitCall("bank1", "deposit_cash owner=bank1 account=main amount=300");
     long maturityMs = 0;
     for (int serial : List.of(DEFAULTED, RELEASED, ATTACKED)) {
-      commitCall("warehouse1", "issue_receipt site=ames owner=trader1 commodity=corn grade=2 gross=1 ticket=T" + serial + " serial=" + serial);
+      commitCall(
+          "warehouse1",
+          "issue_receipt site=ames owner=trader1 commodity=corn grade=2 gross=1 ticket=T"
+              + serial
+              + " serial="
+              + serial);
       maturityMs = Math.max(maturityMs, openLoan(serial));
     }
     long graceEndMs = maturityMs + 1_000;
     FaultyCluster.waitUntil("the grace periods end", () -> System.currentTimeMillis() > graceEndMs);
   }
 
-  /** Returns the maturity. A request lapses halfway to it, so a loaded machine needs a longer term. */
+  /**
+   * Returns the maturity. A request lapses halfway to it, so a loaded machine needs a longer term.
+   */
   private long openLoan(int serial) {
     for (long termMs = 8_000; ; termMs *= 2) {
       long maturityMs = System.currentTimeMillis() + termMs;
       loanArguments.put(serial, " loan=" + serial + "-" + termMs);
-      CommandResult result = cluster.invokeGrain("trader1", "request_loan bank=bank1 principal=100 account=main arbiter=shipper2 receipts=warehouse1/" + serial + " maturity=" + maturityMs + loanArguments.get(serial));
+      CommandResult result =
+          cluster.invokeGrain(
+              "trader1",
+              "request_loan bank=bank1 principal=100 account=main arbiter=shipper2 receipts=warehouse1/"
+                  + serial
+                  + " maturity="
+                  + maturityMs
+                  + loanArguments.get(serial));
       if (result.exitCode() == 0) {
-        result = cluster.invokeGrain("bank1", "open_loan borrower=trader1 bank_account=main" + loanArguments.get(serial));
+        result =
+            cluster.invokeGrain(
+                "bank1",
+                "open_loan borrower=trader1 bank_account=main" + loanArguments.get(serial));
       }
       if (result.exitCode() == 0 || System.currentTimeMillis() < maturityMs - termMs / 2) {
         result.assertSuccess();
@@ -94,7 +122,9 @@ class LoanCollusionTest {
 
   private void disputeWithoutTheColluders() throws Exception {
     updateConfiguration("suspend trader1");
-    cluster.invokeGrain("trader1", "repay_loan bank=bank1" + loanArguments.get(RELEASED)).assertInvalidRequest("suspended");
+    cluster
+        .invokeGrain("trader1", "repay_loan bank=bank1" + loanArguments.get(RELEASED))
+        .assertInvalidRequest("suspended");
     signalPeers(COLLUDERS, "STOP");
     commitCall("trader1", "dispute_loan bank=bank1" + loanArguments.get(RELEASED));
     decideDispute("shipper2", "bar");
@@ -117,16 +147,26 @@ class LoanCollusionTest {
     var isDone = new AtomicBoolean();
     try (Coalition coalition = createCoalition(List.of("bank1", "shipper1", "trader2"));
         var executor = Executors.newSingleThreadExecutor()) {
-      KeyEntry status = coalition.createWrite(
-          GrainKeys.buildLoanKey(coalition.getOrganizationId("bank1"), loanArguments.get(ATTACKED).split("=", -1)[1]),
-          new Loan(Loan.Status.OPEN, coalition.getOrganizationId("trader1"), "main").encode(), null);
-      var writer = executor.submit(() -> {
-            for (int count = 1; !isDone.get(); count++) {
-              coalition.submitResults(coalition.createResult(OrganizationSet.EMPTY, status, createMarker(coalition, Integer.toString(count))));
-              Thread.sleep(1);
-            }
-            return null;
-          });
+      KeyEntry status =
+          coalition.createWrite(
+              GrainKeys.buildLoanKey(
+                  coalition.getOrganizationId("bank1"),
+                  loanArguments.get(ATTACKED).split("=", -1)[1]),
+              new Loan(Loan.Status.OPEN, coalition.getOrganizationId("trader1"), "main").encode(),
+              null);
+      var writer =
+          executor.submit(
+              () -> {
+                for (int count = 1; !isDone.get(); count++) {
+                  coalition.submitResults(
+                      coalition.createResult(
+                          OrganizationSet.EMPTY,
+                          status,
+                          createMarker(coalition, Integer.toString(count))));
+                  Thread.sleep(1);
+                }
+                return null;
+              });
       try {
         waitForRewrite();
         commitCall("trader1", "dispute_loan bank=bank1" + loanArguments.get(ATTACKED));
@@ -154,16 +194,24 @@ class LoanCollusionTest {
     try (Coalition coalition = createCoalition(names)) {
       int bankId = coalition.getOrganizationId("bank1");
       OrganizationSet borrower = OrganizationSet.of(coalition.getOrganizationId("trader1"));
-      KeyEntry transfer = coalition.createWrite(
-          GrainKeys.buildReceiptKey(coalition.getOrganizationId("warehouse1"), ATTACKED),
-          Receipt.ofLot(new Goods("ames", Commodity.CORN, "2", WeightUnit.LB), 1_000, bankId, "T" + ATTACKED).encode(),
-          OrganizationSet.of(bankId));
+      KeyEntry transfer =
+          coalition.createWrite(
+              GrainKeys.buildReceiptKey(coalition.getOrganizationId("warehouse1"), ATTACKED),
+              Receipt.ofLot(
+                      new Goods("ames", Commodity.CORN, "2", WeightUnit.LB),
+                      1_000,
+                      bankId,
+                      "T" + ATTACKED)
+                  .encode(),
+              OrganizationSet.of(bankId));
       String marker = names.size() + " members";
       coalition.submitResults(
           coalition.createResult(OrganizationSet.EMPTY, transfer),
           coalition.createResult(borrower, transfer),
           coalition.createResult(OrganizationSet.of(NetworkConfiguration.MAJORITY_ID), transfer),
-          coalition.createResult(OrganizationSet.EMPTY, transfer).withOverridableOrganizations(borrower),
+          coalition
+              .createResult(OrganizationSet.EMPTY, transfer)
+              .withOverridableOrganizations(borrower),
           coalition.createResult(OrganizationSet.EMPTY, createMarker(coalition, marker)));
       FaultyCluster.waitUntil("the bundle commits", () -> readMarker().contains(marker));
     }
@@ -171,11 +219,19 @@ class LoanCollusionTest {
 
   /** Returns the write of a record of bank1, whose text shows that a forgery has committed. */
   private static KeyEntry createMarker(Coalition coalition, String text) {
-    return coalition.createWrite(GrainKeys.buildSiteKey(coalition.getOrganizationId("bank1"), "marker"), new Site(text, "none", WeightUnit.LB, true).encode(), null);
+    return coalition.createWrite(
+        GrainKeys.buildSiteKey(coalition.getOrganizationId("bank1"), "marker"),
+        new Site(text, "none", WeightUnit.LB, true).encode(),
+        null);
   }
 
   private String readMarker() throws IOException {
-    return cluster.queryGrain("bank1", "list_sites warehouse=bank1").assertSuccess().parseJson().findValuesAsText("location").toString();
+    return cluster
+        .queryGrain("bank1", "list_sites warehouse=bank1")
+        .assertSuccess()
+        .parseJson()
+        .findValuesAsText("location")
+        .toString();
   }
 
   private void waitForRewrite() throws Exception {
@@ -192,11 +248,19 @@ class LoanCollusionTest {
   }
 
   private void decideDispute(String member, String decision) {
-    commitCall(member, "decide_dispute bank=bank1 borrower=trader1 decision=" + decision + loanArguments.get(RELEASED));
+    commitCall(
+        member,
+        "decide_dispute bank=bank1 borrower=trader1 decision="
+            + decision
+            + loanArguments.get(RELEASED));
   }
 
   private String readHolding(String member, int serial) throws IOException {
-    JsonNode receipt = cluster.queryGrain(member, "get_receipt warehouse=warehouse1 serial=" + serial).assertSuccess().parseJson();
+    JsonNode receipt =
+        cluster
+            .queryGrain(member, "get_receipt warehouse=warehouse1 serial=" + serial)
+            .assertSuccess()
+            .parseJson();
     return receipt.findPath("holder").asText() + " " + receipt.findPath("status").asText();
   }
 

@@ -1,6 +1,5 @@
 package org.wuhollow.system.faulty;
 
-import java.util.TreeMap;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
@@ -9,28 +8,23 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
-import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.crypto.MerkleProof;
-import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
-import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
@@ -191,9 +185,11 @@ final class MemberClient implements AutoCloseable {
             ByteString.EMPTY);
     BundleEntry.Transaction entry =
         signEntry(encodeCall("admin", "identity", "enroll", ""), result.encode());
-    return ForgedBundles.endorseEntries(configuration.getNetworkId(), new TreeMap<>(Map.of(peerId, peerKey)), List.of(entry)); }
+    return ForgedBundles.endorseEntries(
+        configuration.getNetworkId(), new TreeMap<>(Map.of(peerId, peerKey)), List.of(entry));
+  }
 
-private Supplier<EndorseRequest> cacheRequest(IntFunction<ByteString> proposalFactory) {
+  private Supplier<EndorseRequest> cacheRequest(IntFunction<ByteString> proposalFactory) {
     return Suppliers.memoizeWithExpiration(
             () ->
                 EndorseRequest.newBuilder()
@@ -217,9 +213,10 @@ private Supplier<EndorseRequest> cacheRequest(IntFunction<ByteString> proposalFa
   }
 
   private BundleEntry.Transaction signEntry(ByteString proposal, ByteString result) {
-    return ForgedBundles.signEntry(configuration.getNetworkId(), adminKey, proposal, result); }
+    return ForgedBundles.signEntry(configuration.getNetworkId(), adminKey, proposal, result);
+  }
 
-private ByteString encodeCall(
+  private ByteString encodeCall(
       String identity, String contractName, String call, String reference) {
     List<String> words = List.of(call.split(" ", -1));
     Map<String, ByteString> arguments = new HashMap<>();

@@ -41,8 +41,11 @@ class GatewayScenarioTest {
     cluster
         .startCluster("--peers-per-org", "2", "--ordering", "raft", "--orderers", "1")
         .assertSuccess();
-    cluster.updateConfiguration("limits min_grace_period_seconds=1", directory.resolve("limits"), List.of("bank1", "trader1", "shipper1"));
-warehouse = new TestGateway(cluster, "warehouse1", maxHeight);
+    cluster.updateConfiguration(
+        "limits min_grace_period_seconds=1",
+        directory.resolve("limits"),
+        List.of("bank1", "trader1", "shipper1"));
+    warehouse = new TestGateway(cluster, "warehouse1", maxHeight);
     trader = new TestGateway(cluster, "trader1", maxHeight);
     bank = new TestGateway(cluster, "bank1", maxHeight);
     shipper = new TestGateway(cluster, "shipper1", maxHeight);
@@ -141,9 +144,14 @@ warehouse = new TestGateway(cluster, "warehouse1", maxHeight);
     List<String> borrowerPeers = List.of("trader1-peer1", "trader1-peer2");
     cluster.getProcesses().killNodes(borrowerPeers);
     try {
-      bank.submitCall("enforce_loan loan=long").join().assertProblem(422, "rejected", "grace period");
+      bank.submitCall("enforce_loan loan=long")
+          .join()
+          .assertProblem(422, "rejected", "grace period");
       Thread.sleep(
-          Math.max(0, Duration.between(Instant.now(), maturity.orElseThrow().plusSeconds(1)).toMillis() + 1));
+          Math.max(
+              0,
+              Duration.between(Instant.now(), maturity.orElseThrow().plusSeconds(1)).toMillis()
+                  + 1));
       bank.commitCall("enforce_loan " + shortLoan);
       assertReceipt(20, "trader1", "pledged");
       assertReceipt(21, "bank1", "live");
