@@ -180,7 +180,17 @@ final class GrainReports {
       json.putText("function", origin.function());
       json.putText("organization", state.getName(origin.organizationId()));
       json.putText("identity", origin.identity());
-      json.putObject("arguments", item -> origin.arguments().forEach(item::putText));
+      json.putObject(
+          "arguments",
+          item ->
+              origin
+                  .arguments()
+                  .forEach(
+                      (name, text) ->
+                          Optional.ofNullable(text)
+                              .ifPresentOrElse(
+                                  present -> item.putText(name, present),
+                                  () -> item.putNull(name))));
     }
   }
 

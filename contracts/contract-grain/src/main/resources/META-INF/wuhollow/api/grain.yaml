@@ -651,7 +651,7 @@ schemas:
       function: {type: string}
       organization: {type: string}
       identity: {type: string}
-      arguments: {type: object, additionalProperties: {type: string}}
+      arguments: {type: object, additionalProperties: {type: [string, "null"]}}
   ProvenanceRecord:
     type: object
     allOf:

@@ -41,6 +41,7 @@ import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.peer.report.AccessPolicy;
 import org.wuhollow.peer.report.InspectionService;
+import org.wuhollow.peer.report.ReportSecrets;
 import org.wuhollow.peer.report.SecretService;
 import org.wuhollow.peer.run.IndexFactory;
 import org.wuhollow.peer.session.SessionService;
@@ -227,6 +228,9 @@ public final class PeerNode implements AutoCloseable {
             ledger,
             blocks,
             references,
+            new ReportSecrets(
+                context.getKeyring(self.getOrganizationId()),
+                openedIndexes.getBalances()::openSumsAt),
             ServiceLoader.load(Contract.class));
     resources.push(inspection);
     hotKeys = sessions::describeHotKeys;

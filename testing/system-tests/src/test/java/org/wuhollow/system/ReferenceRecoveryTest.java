@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -65,7 +64,7 @@ class ReferenceRecoveryTest {
 
     processes.killNodes(List.of(PEER));
     for (String name : LocalFileSystem.INSTANCE.listNames(index)) {
-      Files.write(index.resolve(name), new byte[8], StandardOpenOption.WRITE);
+      Files.write(index.resolve(name), new byte[8]);
     }
     startAndAssertReferenceUsed();
 

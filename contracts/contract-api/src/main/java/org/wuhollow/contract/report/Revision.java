@@ -10,7 +10,11 @@ import org.wuhollow.contract.StateEntry;
  * @param origin null for a value of the initial state
  */
 public record Revision(StateEntry entry, @Nullable Origin origin) {
-  /** The transaction that wrote a value. {@code transactionId} is hexadecimal. */
+  /**
+   * The transaction that wrote a value. {@code transactionId} is hexadecimal.
+   *
+   * @param arguments has null for a secret one that the caller's member may not read
+   */
   public record Origin(
       long height,
       int index,
@@ -19,5 +23,5 @@ public record Revision(StateEntry entry, @Nullable Origin origin) {
       int organizationId,
       String identity,
       String function,
-      Map<String, String> arguments) {}
+      Map<String, @Nullable String> arguments) {}
 }

@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.wuhollow.contract.SecretReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -26,7 +27,19 @@ public record MemberSecrets(Keyring keyring, PaymentSums sums) {
 
   /** The reader throws {@link MissingKeyException}, or {@link RequestFailure} for a balance. */
   SecretReader createReader(LedgerSnapshot snapshot, int contractId) {
-    NetworkConfiguration configuration = snapshot.getConfiguration();
+    return createReader(
+        keyring,
+        snapshot.getConfiguration(),
+        contractId,
+        stateKey -> findBalance(snapshot, stateKey));
+  }
+
+  /** {@code balances} is asked only for state keys that the member guards. */
+  public static SecretReader createReader(
+      Keyring keyring,
+      NetworkConfiguration configuration,
+      int contractId,
+      Function<ByteString, Optional<BigInteger>> balances) {
     return new SecretReader() {
       @Override
       public OptionalLong findUnits(byte[] encrypted) {
@@ -48,7 +61,7 @@ public record MemberSecrets(Keyring keyring, PaymentSums sums) {
         ByteString stateKey = StateKeys.create(contractId, accountKey);
         OrganizationSet guards = configuration.getGuardRules(contractId).deriveGuards(stateKey);
         return guards != null && guards.contains(keyring.getOrganizationId())
-            ? MemberSecrets.this.findBalance(snapshot, stateKey)
+            ? balances.apply(stateKey)
             : Optional.empty();
       }
     };
@@ -64,12 +77,14 @@ public record MemberSecrets(Keyring keyring, PaymentSums sums) {
         sums.findSum(snapshot, stateKey)
             .orElseThrow(
                 () ->
-                    new RequestFailure(
-                        Failure.Code.UNAVAILABLE,
-                        "the peer cannot tell the balance of "
-                            + StateKeys.getContractKey(stateKey).toStringUtf8()
-                            + "; its /status names the cause"));
+                    new RequestFailure(Failure.Code.UNAVAILABLE, describeUnknownBalance(stateKey)));
     return Optional.of(sum.add(BigInteger.valueOf(IntegerValues.decode(entry.value()))));
+  }
+
+  public static String describeUnknownBalance(ByteString stateKey) {
+    return "the peer cannot tell the balance of "
+        + StateKeys.getContractKey(stateKey).toStringUtf8()
+        + "; its /status names the cause";
   }
 
   /** A record's guards can store any bytes in it. */

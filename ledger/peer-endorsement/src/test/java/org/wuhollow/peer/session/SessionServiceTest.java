@@ -29,6 +29,7 @@ import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
@@ -122,7 +123,7 @@ class SessionServiceTest {
                   Uninterruptibles.sleepUninterruptibly(callDuration);
                   return proposal.reference().equals(TAKEN_REFERENCE) ? HOLDER : null;
                 },
-                MemberSecrets.createEmpty(1)));
+                new MemberSecrets(context.getKeyring(1), (_, _) -> Optional.empty())));
     context.startServer(List.of(service));
     OrganizationDirectory organization =
         cluster.loadOrganization(configuration.getOrganizationName(1));
@@ -333,7 +334,15 @@ class SessionServiceTest {
     TransactionResult result =
         TransactionResult.decode(proposal, response.getOutcomes(0).getResult());
     assertThat(result.kind()).isEqualTo(ResultKind.REJECTION);
-    assertThat(result.returnValue().toStringUtf8()).contains("admin");
+    assertThat(result.returnValue().toStringUtf8()).doesNotContain("admin");
+    assertThat(
+            context
+                .getKeyring(1)
+                .openValue(configuration, SecretValue.decode(result.returnValue()))
+                .orElseThrow()
+                .text()
+                .toStringUtf8())
+        .contains("admin");
     assertThat(response.hasRootSignature()).isTrue();
   }
 

@@ -23,7 +23,6 @@ import org.wuhollow.peer.run.IndexFactory;
 import org.wuhollow.peer.run.IndexKind;
 import org.wuhollow.peer.run.RunDirectory;
 import org.wuhollow.peer.run.RunIndex;
-import org.wuhollow.peer.run.RunKey;
 
 /**
  * Follows a peer's ledger on a thread of its own, so that no commit waits for a decryption. A
@@ -34,6 +33,9 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
 
   /** Commits wait while the index is this far behind. */
   private static final int MAX_PENDING_BLOCKS = 32;
+
+  /** An account's sum over all blocks up to {@code height}. */
+  record LatestSum(AccountSum sum, long height) {}
 
   private final PaymentDecoder decoder;
   private final BlockSums blockSums;
@@ -67,12 +69,11 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
 
   @Override
   public Optional<BigInteger> findSum(LedgerSnapshot snapshot, ByteString accountKey) {
-    AccountSum sum = AccountSum.createZero(accountKey);
-    RunIndex.Lookup<AccountSum> latest = findLatestSum(sum.key(), snapshot.getHeight());
+    LatestSum latest = findLatestSum(accountKey, snapshot.getHeight());
     if (latest == null) {
       return Optional.empty();
     }
-    sum = latest.entry() == null ? sum : sum.combineWith(latest.entry());
+    AccountSum sum = latest.sum();
     for (long height = latest.height(); height > snapshot.getHeight(); height--) {
       EntryTable<AccountSum> laterSums = blockSums.findSums(height).orElse(null);
       if (laterSums == null) {
@@ -83,6 +84,11 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
     return sum.findUnits();
   }
 
+  /** {@code height} must be published. */
+  public SumsAtHeight openSumsAt(long height) {
+    return new SumsAtHeight(this, blockSums, height);
+  }
+
   /** The next start reads the pending blocks from the log. */
   @Override
   public void close() throws IOException {
@@ -90,9 +96,13 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
     index.close();
   }
 
-  private RunIndex.@Nullable Lookup<AccountSum> findLatestSum(RunKey key, long minHeight) {
+  /** Returns null if the index is incomplete. */
+  @Nullable LatestSum findLatestSum(ByteString accountKey, long minHeight) {
+    AccountSum zero = AccountSum.createZero(accountKey);
     try {
-      return index.findEntry(key, minHeight);
+      RunIndex.Lookup<AccountSum> lookup = index.findEntry(zero.key(), minHeight);
+      AccountSum sum = lookup.entry();
+      return new LatestSum(sum == null ? zero : zero.combineWith(sum), lookup.height());
     } catch (RunIndex.IncompleteException _) {
       return null;
     } catch (InterruptedException _) {

@@ -46,7 +46,7 @@ final class BlockSums {
   /** Returns nothing if the block is needed and offline. The caller must not change the table. */
   Optional<EntryTable<AccountSum>> findSums(long height) {
     EntryTable<AccountSum> retained = retainedTables.get(height);
-    if (retained != null) {
+    if (retained != null && !decoder.canDecryptMore(retained.getMissingInputs())) {
       return Optional.of(retained);
     }
     EntryTable<AccountSum> sums = createTable();

@@ -49,6 +49,11 @@ final class PaymentDecoder {
         .reduce(AccountSum.INVALID_BIT, (left, right) -> left | right);
   }
 
+  /** Returns whether one of the keys that {@code missingInputs} names has arrived since. */
+  boolean canDecryptMore(long missingInputs) {
+    return missingInputs != 0 && (missingInputs & ~getMissingInputs()) != 0;
+  }
+
   void sumPayments(CommittedBlock block, EntryTable<AccountSum> sums) {
     var view = new ResultView();
     for (CommittedTransaction transaction : block.transactions()) {

@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,10 +26,12 @@ import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Revision;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
@@ -55,12 +58,14 @@ final class HistoricalState implements StateReader {
    *
    * @param previousVersion {@link KeyEntry#NOT_READ} if that is unknown
    * @param guards null if the write kept the stored guards
+   * @param secretArguments by name; the origin of {@code revision} has only their commitments
    */
   record LinkedRevision(
       Revision revision,
       long previousVersion,
       @Nullable List<Integer> guards,
-      List<String> changedKeys) {}
+      List<String> changedKeys,
+      Map<String, SecretValue> secretArguments) {}
 
   private static final int MAX_BLOCK_READS = 2_000;
   private static final long MAX_ROLLBACK_NANOS = Duration.ofMillis(500).toNanos();
@@ -74,6 +79,9 @@ final class HistoricalState implements StateReader {
   private final ReportProgress progress;
   private final long startNanos = System.nanoTime();
   private int blockReadCount;
+
+  /** A scan undoes the later blocks once for all its rows, and a read would do so for each. */
+  private final Map<ByteString, Row> scannedRows = new HashMap<>();
 
   /** {@code indexes} is null for an attestation. */
   HistoricalState(
@@ -225,6 +233,10 @@ final class HistoricalState implements StateReader {
     if (current != null && !hasChanged(current)) {
       return current;
     }
+    Row scanned = scannedRows.get(ByteString.copyFrom(key));
+    if (scanned != null) {
+      return scanned;
+    }
     Row row = current == null ? null : searchHistory(key, current.version(), current);
     if (row != null) {
       return row;
@@ -348,6 +360,9 @@ final class HistoricalState implements StateReader {
             "reading the state at height " + height + ": at " + new String(scan.nextKey, UTF_8));
       }
     }
+    scan.rows.stream()
+        .filter(IntegerRollback::isInteger)
+        .forEach(row -> scannedRows.put(ByteString.copyFrom(row.key()), row));
     return List.copyOf(scan.rows);
   }
 
@@ -436,7 +451,8 @@ final class HistoricalState implements StateReader {
           new Revision(toEntry(key, record.value()), null),
           Versions.ABSENT,
           record.storedGuards().toList(),
-          List.of());
+          List.of(),
+          Map.of());
     }
     blockReadCount++;
     long writeHeight = Versions.getHeight(version);
@@ -466,11 +482,23 @@ final class HistoricalState implements StateReader {
               new Revision(toEntry(key, write.value()), origin),
               entry.readVersion(),
               write.guards() == null ? null : write.guards().toList(),
-              EffectsVerifier.listChangedKeys(result));
+              EffectsVerifier.listChangedKeys(result),
+              listSecretArguments(function, result));
         }
       }
     }
     return null;
+  }
+
+  private static Map<String, SecretValue> listSecretArguments(
+      FunctionDefinition function, TransactionResult result) {
+    Map<String, SecretValue> arguments = new HashMap<>();
+    for (ResultSecrets.Value value : result.secrets().values()) {
+      if (value.argumentIndex() >= 0 && value.argumentIndex() < function.getParameterNamesCount()) {
+        arguments.putIfAbsent(function.getParameterNames(value.argumentIndex()), value.secret());
+      }
+    }
+    return arguments;
   }
 
   private static ContractRejection rejectVersion(byte[] key, long version) {

@@ -18,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.core.secret.MissingKeyException;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.LedgerEnvironment;
@@ -81,6 +82,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
       LedgerView ledger,
       BlockSource blocks,
       ReferenceChecker references,
+      ReportSecrets secrets,
       Iterable<Contract> contracts) {
     this.organizationId = organizationId;
     this.ledger = ledger;
@@ -109,7 +111,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
             ledger.getConfiguration().getGenesis().getInitialStateHash(),
             builder,
             () -> isClosed);
-    runner = new ReportRunner(environment, initialValues, contracts, context.getClock());
+    runner = new ReportRunner(environment, initialValues, contracts, secrets, context.getClock());
     attester = new Attester(blocks, runner, initialValues, context.getSigningKey());
     backgroundJobs =
         List.of(
@@ -292,7 +294,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
       sendError(responses, Status.FAILED_PRECONDITION, e.getMessage());
     } catch (IndexNotReadyException e) {
       sendError(responses, Status.ABORTED, e.getMessage());
-    } catch (HistoryUnavailableException e) {
+    } catch (HistoryUnavailableException | MissingKeyException e) {
       sendError(responses, Status.UNAVAILABLE, e.getMessage());
     } catch (RuntimeException e) {
       LOG.warn("A report or an attestation failed", e);

@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.report.Revision;
 import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.index.ContractIndexes;
@@ -63,6 +65,7 @@ final class PageSource implements ReportSource {
   private @Nullable Reduction reduction;
   private boolean isReductionTimedOut;
   private long valueBytes;
+  private Function<SecretValue, Optional<String>> decrypter = _ -> Optional.empty();
   private @Nullable PageCursor nextCursor;
 
   /** {@code indexes} is null for an attestation, which any member may ask for. */
@@ -72,6 +75,11 @@ final class PageSource implements ReportSource {
     this.indexes = indexes;
     this.cursor = cursor;
     this.rowLimit = rowLimit;
+  }
+
+  /** Without this call, every secret argument of a revision is null. */
+  void setDecrypter(Function<SecretValue, Optional<String>> memberDecrypter) {
+    decrypter = memberDecrypter;
   }
 
   @Nullable Reduction getReduction() {
@@ -406,12 +414,34 @@ final class PageSource implements ReportSource {
         break;
       }
       HistoricalState.LinkedRevision linked = state.readRevision(keyBytes, version);
-      revisions.add(linked.revision());
+      revisions.add(revealArguments(linked));
       rowCursors.add(cursor.withNumber(version));
       valueBytes += linked.revision().entry().value().length;
       version = HistoricalState.getPreviousVersion(keyBytes, linked);
     }
     return revisions;
+  }
+
+  private Revision revealArguments(HistoricalState.LinkedRevision linked) {
+    Revision.Origin origin = linked.revision().origin();
+    if (origin == null) {
+      return linked.revision();
+    }
+    Map<String, @Nullable String> arguments = new LinkedHashMap<>(origin.arguments());
+    linked
+        .secretArguments()
+        .forEach((name, value) -> arguments.put(name, decrypter.apply(value).orElse(null)));
+    return new Revision(
+        linked.revision().entry(),
+        new Revision.Origin(
+            origin.height(),
+            origin.index(),
+            origin.transactionId(),
+            origin.blockTimeMs(),
+            origin.organizationId(),
+            origin.identity(),
+            origin.function(),
+            arguments));
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.peer.balance.SumsAtHeight;
 import org.wuhollow.peer.index.DeletedKeys;
 
 /**
@@ -26,6 +27,8 @@ final class ReportProgress {
   private final Map<TotalsTarget, TotalsRollback> totals = new HashMap<>();
   private final Map<HistoryCache.InvariantTarget, InvariantRollback> invariantChanges =
       new HashMap<>();
+  private @Nullable SumsAtHeight paymentSums;
+
   PageSource.@Nullable Reduction reduction;
 
   ReportProgress(HistoryCache cache) {
@@ -72,6 +75,11 @@ final class ReportProgress {
         target, _ -> cache.getInvariantChanges(target, factory));
   }
 
+  SumsAtHeight getPaymentSums(Supplier<SumsAtHeight> factory) {
+    paymentSums = paymentSums == null ? factory.get() : paymentSums;
+    return paymentSums;
+  }
+
   long estimateBytes() {
     return searches.asMap().entrySet().stream()
             .mapToLong(entry -> HistoryCache.estimateBytes(entry.getKey(), entry.getValue()))
@@ -80,6 +88,7 @@ final class ReportProgress {
         + Stream.concat(keyRollbacks.values().stream(), totals.values().stream())
             .mapToLong(BlockRollback::estimateBytes)
             .sum()
+        + (paymentSums == null ? 0 : paymentSums.estimateBytes())
         + (reduction == null ? 0 : reduction.sizeBytes());
   }
 }

@@ -26,11 +26,13 @@ import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.report.Report;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.SecretVault;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -63,6 +65,7 @@ final class ReportRunner implements AutoCloseable {
 
   private final IndexEnvironment environment;
   private final InitialValues initialValues;
+  private final ReportSecrets secrets;
   private final InstantSource clock;
   private final Cache<Long, OrganizationDirectory> directoriesByConfigurationNumber =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_DIRECTORY_COUNT).build();
@@ -87,9 +90,11 @@ final class ReportRunner implements AutoCloseable {
       IndexEnvironment environment,
       InitialValues initialValues,
       Iterable<Contract> contracts,
+      ReportSecrets secrets,
       InstantSource clock) {
     this.environment = environment;
     this.initialValues = initialValues;
+    this.secrets = secrets;
     this.clock = clock;
     var historyCache = new HistoryCache(environment.summary(), environment.directory());
     interruptedReports = new InterruptedReports(historyCache);
@@ -142,6 +147,7 @@ final class ReportRunner implements AutoCloseable {
             initialValues,
             progress);
     var source = new PageSource(state, indexes, cursor, request.getRowLimit());
+    source.setDecrypter(secret -> secrets.findText(snapshot.getConfiguration(), secret));
     source.resumeReduction(progress.reduction);
     ByteString value;
     boolean canContinue = false;
@@ -154,7 +160,8 @@ final class ReportRunner implements AutoCloseable {
               new Caller(caller, "", Set.of()),
               cursor.timeMs(),
               state,
-              source);
+              source,
+              secrets.createReader(snapshot.getConfiguration(), state, progress));
     } catch (IndexNotReadyException e) {
       progress.reduction = source.getReduction();
       boolean keepsHeight = interruptedCursor.isPresent() || source.isReductionTimedOut();
@@ -270,7 +277,8 @@ final class ReportRunner implements AutoCloseable {
               Invocation.NO_CALLER,
               context.blockTimeMs(),
               state,
-              source);
+              source,
+              SecretReader.NONE);
     } catch (IndexNotReadyException e) {
       progress.reduction = source.getReduction();
       canContinue = true;
@@ -309,7 +317,8 @@ final class ReportRunner implements AutoCloseable {
       Caller caller,
       long timeMs,
       StateReader state,
-      ReportSource source) {
+      ReportSource source,
+      SecretReader reader) {
     var function =
         new ContractFunction(
             report.name(),
@@ -323,7 +332,8 @@ final class ReportRunner implements AutoCloseable {
             timeMs,
             new byte[Hash.BYTES],
             organizations,
-            MAX_SCAN_ROWS);
+            MAX_SCAN_ROWS,
+            SecretVault.forReading(reader));
     return UnsafeByteOperations.unsafeWrap(
         Simulation.run(function, invocation, state).returnValue());
   }

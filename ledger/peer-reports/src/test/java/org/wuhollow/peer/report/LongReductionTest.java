@@ -108,6 +108,7 @@ class LongReductionTest {
                     () -> false),
                 initialValues,
                 List.of(contract),
+                TestSecrets.NONE,
                 () -> Instant.EPOCH)) {
       ledger.commit(new TestTransaction(1, 5).addWrite("open/a", 1).addWrite("open/b", 1));
       assertThatThrownBy(() -> runReport(ledger, runner, 1))

@@ -237,6 +237,7 @@ class ReplacedIntegersTest {
                 () -> false),
             initialValues,
             List.of(new StockContract()),
+            TestSecrets.NONE,
             () -> Instant.EPOCH);
   }
 

@@ -132,6 +132,7 @@ class ReportHeightTest {
                 () -> false),
             initialValues,
             List.of(new ReportingContract()),
+            TestSecrets.NONE,
             clock);
     attester = new Attester(blocks, runner, initialValues, TestChain.getKey(1));
   }

@@ -123,6 +123,7 @@ class ReportProgressTest {
                 () -> false),
             initialValues,
             List.of(new ListingContract()),
+            TestSecrets.NONE,
             () -> Instant.EPOCH);
   }
 
