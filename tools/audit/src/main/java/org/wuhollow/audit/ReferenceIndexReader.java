@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Digest;
-import org.wuhollow.audit.index.RunFile;
 import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.log.RunFile;
 import org.wuhollow.audit.state.StateValue;
 
 /** Verifies the checksums of a peer's reference index, and sums its holders between two heights. */

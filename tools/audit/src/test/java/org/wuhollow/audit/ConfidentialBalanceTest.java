@@ -9,16 +9,18 @@ import static org.wuhollow.audit.TestNetwork.ELEVATOR;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.audit.format.Digest;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.FunctionDefinition;
 
-/** Overdrafts, checkpoints and configuration updates of a network whose buyer has 500.00. */
+/** Balances and configuration updates of a network whose buyer has 500.00. */
 class ConfidentialBalanceTest extends AuditTestBase {
   private static final String WITHDRAW = "withdraw_cash bank=bank account=main amount=";
 
@@ -57,6 +59,54 @@ class ConfidentialBalanceTest extends AuditTestBase {
     assertThat(report.warnings()).singleElement().asString().contains("not all amounts of buyer");
   }
 
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "-2, 1"})
+  void comparesABalanceIndexOnlyWithItsMembersKey(long lastSum, int failureCount)
+      throws IOException {
+    network.commit(BUYER, WITHDRAW + "0.01");
+    Path index = storePeer("only").resolveSibling("balance-index");
+    writeBalanceRun(index, 1, 6, BUYER, 50_000);
+    writeBalanceRun(index, 7, 7, BANK, 50_025);
+    writeBalanceRun(index, 8, 8, BUYER, lastSum);
+    assertThat(runAudit().failures()).isEmpty();
+
+    network.secrets.storePrivateKey(cluster, BANK);
+    assertThat(runAudit().failures())
+        .hasSize(failureCount)
+        .allMatch(
+            failure ->
+                failure.toString().startsWith("peer only: block 8: its balance index differs"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50026, 0", "50025, 1"})
+  void comparesARunThatBeginsBelowTheCheckpoint(long lastSum, int failureCount) throws IOException {
+    assertThat(auditWithCheckpoint(BANK).failures()).isEmpty();
+    network.commit(BANK, "deposit_cash owner=bank account=main amount=0.01");
+    Path index = storePeer("only").resolveSibling("balance-index");
+    writeBalanceRun(index, 1, 6, BUYER, 50_000);
+    writeBalanceRun(index, 7, 8, BANK, lastSum);
+    network.secrets.storePrivateKey(cluster, BANK);
+
+    assertThat(
+            Auditor.audit(
+                    AuditOptions.of(cluster).withCheckpointDirectory(cluster.resolve("checkpoint")))
+                .failures())
+        .hasSize(failureCount);
+  }
+
+  @Test
+  void summaryDependsOnNoBalanceButRecordsDamage() throws IOException {
+    Path index = storePeer("only").resolveSibling("balance-index");
+    network.secrets.storePrivateKey(cluster, BANK);
+    String withoutIndex = writeSummary();
+    Path run = writeBalanceRun(index, 1, 6, BUYER, 50_000);
+    assertThat(writeSummary()).isEqualTo(withoutIndex);
+
+    Files.write(run, new byte[RunFiles.PAGE_BYTES]);
+    assertThat(writeSummary()).contains("page 0 fails its checksum");
+  }
+
   @Test
   void refusesAnUpdateThatReplacesAKey() {
     assertRefused(
@@ -82,6 +132,28 @@ class ConfidentialBalanceTest extends AuditTestBase {
                 .getFunctionsBuilderList()
                 .forEach(FunctionDefinition.Builder::clearSecretParameters),
         "makes a secret parameter of deposit_cash public");
+  }
+
+  private String writeSummary() throws IOException {
+    Auditor.writeSummary(cluster, cluster.resolve("summary.json"));
+    return Files.readString(cluster.resolve("summary.json"));
+  }
+
+  private static Path writeBalanceRun(
+      Path index, long firstHeight, long lastHeight, int ownerId, long sum) throws IOException {
+    ByteString hash =
+        Digest.compute(
+            Digest.ACCOUNT, ByteString.copyFromUtf8("\1account/4/" + ownerId + "/USD/main"));
+    ByteBuffer entry = ByteBuffer.allocate(48);
+    entry.put(hash.toByteArray(), 0, 24).putLong(sum >> 63).putLong(sum);
+    return RunFiles.writeRun(
+        Files.createDirectories(index),
+        "WHBL",
+        firstHeight,
+        lastHeight,
+        1,
+        word -> 1L << ((entry.getLong(8) >>> (6 * word)) & 63),
+        entry.array());
   }
 
   private void assertRefused(Consumer<Configuration.Builder> change, String expectedMessage) {

@@ -1,6 +1,5 @@
 package org.wuhollow.audit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,10 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,7 +20,6 @@ import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.LocalFileSystem;
 
 class ReferenceIndexAuditTest extends AuditTestBase {
-  private static final int PAGE_BYTES = 4_096;
 
   enum RequestHash {
     CORRECT,
@@ -165,7 +161,7 @@ class ReferenceIndexAuditTest extends AuditTestBase {
     Path file =
         writeRun(Files.createDirectory(storePeer("only").resolveSibling("reference-index")), 0);
     byte[] bytes = Files.readAllBytes(file);
-    bytes[PAGE_BYTES] ^= 1;
+    bytes[RunFiles.PAGE_BYTES] ^= 1;
     Files.write(file, bytes);
 
     assertThat(runAudit().failures())
@@ -200,27 +196,6 @@ class ReferenceIndexAuditTest extends AuditTestBase {
       IntToLongFunction filterWords,
       byte[] holder)
       throws IOException {
-    int pageCount = holderCount == 0 ? 2 : 3;
-    ByteBuffer run = ByteBuffer.allocate(pageCount * PAGE_BYTES);
-    run.put("WHRF".getBytes(UTF_8))
-        .putInt(1)
-        .putLong(holderCount)
-        .putLong(1)
-        .put(new byte[32])
-        .putInt(TestNetwork.BANK);
-    run.put(PAGE_BYTES, holder);
-    for (int index = 0; index < 8; index++) {
-      run.putLong(
-          (pageCount - 1) * PAGE_BYTES + index * Long.BYTES, filterWords.applyAsLong(index));
-    }
-    for (int page = 0; page < pageCount; page++) {
-      var checksum = new CRC32C();
-      checksum.update(ByteBuffer.allocate(24).putLong(1).putLong(lastHeight).putLong(page).flip());
-      checksum.update(run.array(), page * PAGE_BYTES, PAGE_BYTES - 4);
-      run.putInt((page + 1) * PAGE_BYTES - 4, (int) checksum.getValue());
-    }
-    return Files.write(
-        directory.resolve(String.format(Locale.ROOT, "%020d-%020d.run", 1, lastHeight)),
-        run.array());
+    return RunFiles.writeRun(directory, "WHRF", 1, lastHeight, holderCount, filterWords, holder);
   }
 }

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.wuhollow.audit.check.Findings;
-import org.wuhollow.audit.index.RunFile;
 import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.log.RunFile;
 
 /** The total of the sums that a peer's balance index holds for a span of blocks. */
 record BalanceRun(int organizationId, long firstHeight, long lastHeight, PaymentTotal total) {

@@ -1,4 +1,4 @@
-package org.wuhollow.audit.index;
+package org.wuhollow.audit.log;
 
 import static org.wuhollow.audit.format.BadDataException.require;
 
@@ -22,7 +22,6 @@ import java.util.zip.CRC32C;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
-import org.wuhollow.audit.log.PeerLedger;
 
 /** A file of a peer's reference or balance index, which covers a span of blocks. */
 public record RunFile(Format format, Path path, long firstHeight, long lastHeight) {

@@ -1,4 +1,4 @@
-package org.wuhollow.audit.index;
+package org.wuhollow.audit.log;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
