@@ -1,5 +1,5 @@
 import { downloadFile } from "./dom.js";
-import { DECIMAL_FIELD_NAMES, TIME_FIELD_NAMES } from "./format.js";
+import { CONFIDENTIAL, DECIMAL_FIELD_NAMES, TIME_FIELD_NAMES } from "./format.js";
 
 /** Text that a spreadsheet keeps: a short integer, or a word that is no date or boolean. */
 const INERT_TEXT =
@@ -12,7 +12,7 @@ const INERT_TEXT =
 export function downloadCsv(report, height, rows, names) {
   const lines = [
     names,
-    ...rows.map((row) => names.map((name) => formatCell(name, row[name] ?? ""))),
+    ...rows.map((row) => names.map((name) => formatCell(name, row[name] === null ? CONFIDENTIAL : (row[name] ?? "")))),
   ];
   downloadFile(
     `${report}-at-block-${height}.csv`,

@@ -1,5 +1,6 @@
 package org.wuhollow.csv;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -48,6 +49,11 @@ final class ReportWriterTest {
   }
 
   @Test
+void marksAnUnreadableAmount() throws IOException {
+ assertThat(writeRow("accounts", DecimalSeparator.COMMA, Collections.singletonMap("balance", null))).endsWith(";confidential\r\n");
+}
+
+@Test
   void writesNegativeNumbersAsNumbers() throws IOException {
     assertThat(writeRow("daily_position", DecimalSeparator.COMMA, Map.of("redeemed", "-1200.500")))
         .startsWith("\uFEFFstart;end;")

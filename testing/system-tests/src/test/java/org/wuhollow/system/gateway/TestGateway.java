@@ -71,6 +71,12 @@ final class TestGateway implements AutoCloseable {
 
   /** {@code call} is a function name and {@code name=value} pairs, separated by spaces. */
   CompletableFuture<Answer> submitCall(String call, String... headerNamesAndValues) {
+ return postCall("transactions/", call, headerNamesAndValues);
+}
+
+Answer previewCall(String call) { return postCall("previews/", call).join(); }
+
+private CompletableFuture<Answer> postCall(String kind, String call, String... headerNamesAndValues) {
     String[] words = call.split(" ", -1);
     ObjectNode body = Json.createObject();
     Arrays.stream(words)
@@ -78,7 +84,7 @@ final class TestGateway implements AutoCloseable {
         .map(word -> word.split("=", 2))
         .forEach(pair -> body.put(pair[0], pair[1]));
     HttpRequest.Builder request =
-        createRequest(GRAIN_PATH + "transactions/" + words[0])
+        createRequest(GRAIN_PATH + kind + words[0])
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
     for (int i = 0; i < headerNamesAndValues.length; i += 2) {
@@ -106,8 +112,9 @@ final class TestGateway implements AutoCloseable {
   }
 
   JsonNode readPath(String path) {
-    return sendRequest(createRequest(path)).join().assertSuccess();
-  }
+    return requestPath(path).assertSuccess(); }
+
+Answer requestPath(String path) { return sendRequest(createRequest(path)).join(); }
 
   @Override
   public void close() {

@@ -1,0 +1,106 @@
+package org.wuhollow.system.gateway;
+
+import com.google.common.primitives.Longs;
+import java.util.Map;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.List;
+import java.math.BigDecimal;
+import org.wuhollow.core.codec.ByteWriter;
+import java.nio.charset.StandardCharsets;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Base64;
+import java.nio.channels.FileChannel;
+import java.util.Locale;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.TreeSet;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.Arrays;
+import java.nio.file.Path;
+/** Finds amounts of money in bytes, as text or as integers, also within Base64 and hexadecimal. */
+final class AmountScanner {
+  private static final int PREFIX_BYTES = 3;
+  private static final int PREFIX_MASK = (1 << (Byte.SIZE * PREFIX_BYTES)) - 1;
+
+  private record Encoding(String amount, ByteBuffer bytes) {}
+
+  private final BitSet prefixes = new BitSet();
+  private final Map<Integer, List<Encoding>> encodingsByPrefix = new HashMap<>();
+
+  /** Each amount needs about 17 digits, so that none of its encodings occurs by chance. */
+  AmountScanner(List<String> amounts) {
+    for (String amount : amounts) {
+      for (byte[] bytes : encodeAmount(amount)) {
+        addEncoding(amount, bytes);
+        addEncoding(amount, HexFormat.of().formatHex(bytes).getBytes(UTF_8));
+        for (int offset = 0; offset < 3; offset++) {
+          byte[] shifted = ByteBuffer.allocate(offset + bytes.length).put(offset, bytes).array();
+          byte[] base64 = Base64.getEncoder().withoutPadding().encode(shifted);
+          // The outer characters also depend on the neighbouring bytes.
+          addEncoding(amount, Arrays.copyOfRange(base64, Math.ceilDiv(8 * offset, 6), 8 * shifted.length / 6));
+        }
+      }
+    }
+  }
+
+  Set<String> scanText(String text) {
+    return scanBytes(ByteBuffer.wrap(text.getBytes(UTF_8)));
+  }
+
+  Set<String> scanFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return scanBytes(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size()));
+    }
+  }
+
+  private Set<String> scanBytes(ByteBuffer bytes) {
+    Set<String> amounts = new TreeSet<>();
+    int prefix = 0;
+    for (int index = 0; index < bytes.limit(); index++) {
+      prefix = appendByte(prefix, bytes.get(index));
+      int start = index + 1 - PREFIX_BYTES;
+      if (start >= 0 && prefixes.get(prefix)) {
+        for (Encoding encoding : encodingsByPrefix.get(prefix)) {
+          int length = encoding.bytes().limit();
+          if (length <= bytes.limit() - start && bytes.slice(start, length).equals(encoding.bytes())) {
+            amounts.add(encoding.amount());
+          }
+        }
+      }
+    }
+    return amounts;
+  }
+
+  private static List<byte[]> encodeAmount(String amount) {
+    long cents = new BigDecimal(amount).movePointRight(2).longValueExact();
+    return List.of(
+        amount.getBytes(UTF_8),
+        amount.getBytes(StandardCharsets.UTF_16LE),
+        String.format(Locale.ROOT, "%,d", cents / 100).getBytes(UTF_8),
+        Long.toString(cents).getBytes(UTF_8),
+        new ByteWriter().writeUvarint(cents).toByteArray(),
+        // Zigzag, of a credit and of a debit.
+        new ByteWriter().writeUvarint(2 * cents).toByteArray(),
+        new ByteWriter().writeUvarint(2 * cents - 1).toByteArray(),
+        Longs.toByteArray(cents),
+        Longs.toByteArray(-cents),
+        Longs.toByteArray(Long.reverseBytes(cents)),
+        Longs.toByteArray(Long.reverseBytes(-cents)));
+  }
+
+  private void addEncoding(String amount, byte[] bytes) {
+    int prefix = 0;
+    for (int index = 0; index < PREFIX_BYTES; index++) {
+      prefix = appendByte(prefix, bytes[index]);
+    }
+    prefixes.set(prefix);
+    encodingsByPrefix.computeIfAbsent(prefix, _ -> new ArrayList<>()).add(new Encoding(amount, ByteBuffer.wrap(bytes)));
+  }
+
+  private static int appendByte(int prefix, byte value) {
+    return ((prefix << Byte.SIZE) | Byte.toUnsignedInt(value)) & PREFIX_MASK;
+  }
+}
