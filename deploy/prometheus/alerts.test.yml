@@ -23,6 +23,8 @@ tests:
       - {series: 'wuhollow_commit_hash_mismatches{job="wuhollow",instance="faulty"}', values: 1x60}
       - {series: 'wuhollow_peer_halted{job="wuhollow",instance="faulty"}', values: 1x60}
       - {series: 'wuhollow_recovery_blocked{job="wuhollow",instance="faulty"}', values: 1x60}
+      - {series: 'wuhollow_encryption_missing_keys{job="wuhollow",instance="healthy"}', values: 0x60}
+      - {series: 'wuhollow_encryption_missing_keys{job="wuhollow",instance="faulty"}', values: 1x60}
       - {series: 'wuhollow_transactions_total{job="wuhollow",instance="healthy",flag="VALID"}', values: 0+6000x60}
       - {series: 'wuhollow_transactions_total{job="wuhollow",instance="faulty",flag="VALID"}', values: 0+6000x60}
       - {series: 'wuhollow_transactions_total{job="wuhollow",instance="healthy",flag="READ_CONFLICT"}', values: 0+120x60}
@@ -56,6 +58,7 @@ tests:
           - {labels: '{alertname="WuhollowCommitHashMismatch",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowPeerHalted",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowRecoveryBlocked",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowEncryptionKeyMissing",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowManyInvalidTransactions",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowDiskFilling",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowDiskFull",instance="faulty"}', value: 1}

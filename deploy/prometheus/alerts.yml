@@ -104,6 +104,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot repair, backfill or archive blocks"
           description: "recovery_failure in its /status has the cause."
+      - alert: WuhollowEncryptionKeyMissing
+        expr: >-
+          wuhollow_encryption_missing_keys{job="wuhollow"} > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} lacks a private encryption key of its member"
+          description: "Copy keys/encryption from the member's directory or key backup."
       - alert: WuhollowManyInvalidTransactions
         expr: >-
           sum by (instance) (rate(wuhollow_transactions_total{job="wuhollow",flag!~"VALID|DUPLICATE"}[5m])) > 1 + 0.1 * sum by (instance) (rate(wuhollow_transactions_total{job="wuhollow"}[5m]))

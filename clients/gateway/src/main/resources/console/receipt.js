@@ -89,6 +89,7 @@ function describeReceipt(receipt) {
       ["Loan", receipt.loan],
       ["Credit", receipt.credit],
       ["Offer", offer && formatOffer(offer)],
+      ["Requested correction", receipt.correction],
       ["Memo", receipt.memo],
       ["Memo of an unknown author", receipt.legacy_memo],
       ["Last note", receipt.note],
