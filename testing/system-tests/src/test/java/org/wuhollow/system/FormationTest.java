@@ -67,7 +67,7 @@ class FormationTest {
       List<Path> keyFiles =
           files.filter(file -> file.toString().matches(".*[.](key|pem)")).toList();
       assertThat(keyFiles)
-          .hasSize(8)
+          .hasSize(10)
           .allSatisfy(
               file ->
                   assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
