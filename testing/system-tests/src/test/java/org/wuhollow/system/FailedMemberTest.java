@@ -27,14 +27,17 @@ class FailedMemberTest {
           .runPropose("cedar", "move-node cedar-peer1 grain_node_1:7051", "bad-host")
           .assertInvalidRequest("host 'grain_node_1' must be");
       consortium.applyChange("successor birch", "cedar", "alder");
-      consortium.applyChange("suspend cedar", "alder", "dogwood");
+      String keyBackup = root.resolve("cedar-keys").toString();
+consortium.getMember("cedar").runCommand("member backup-keys --to", keyBackup).assertSuccess();
+long depositHeight = consortium.getMember("alder").invokeGrain("alder", "deposit_cash owner=cedar account=main amount=1").assertSuccess().parseJson().path("height").asLong();
+consortium.applyChange("suspend cedar", "alder", "dogwood");
       consortium
           .getMember("cedar")
-          .invokeGrain("cedar", WITHDRAWAL, "--min-height", "2")
+          .invokeGrain("cedar", WITHDRAWAL, "--min-height", Long.toString(depositHeight + 1))
           .assertInvalidRequest("cedar is suspended");
       consortium.getMember("cedar").runCommand("cluster down").assertSuccess();
 
-      replaceKeysOfCedar(consortium);
+      replaceKeysOfCedar(consortium, keyBackup);
       String transactionId =
           consortium
               .getMember("cedar")
@@ -80,7 +83,7 @@ class FailedMemberTest {
     }
   }
 
-  private static void replaceKeysOfCedar(Consortium consortium) throws Exception {
+  private static void replaceKeysOfCedar(Consortium consortium, String keyBackup) throws Exception {
     consortium.createMember("cedar", "cedar-peer2");
     consortium.sendFiles("cedar", "birch", "cedar.member.json");
     String change =
@@ -98,6 +101,7 @@ class FailedMemberTest {
     consortium.collectSignatures("birch", change, "birch");
     consortium.submitProposal("birch", change).assertSuccess();
     consortium.joinRunningNetwork("cedar", "birch");
+consortium.getMember("cedar").runCommand("member restore-keys --from", keyBackup).assertSuccess();
     consortium.startMembers("cedar");
   }
 }

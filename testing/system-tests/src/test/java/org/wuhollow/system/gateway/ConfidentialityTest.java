@@ -178,7 +178,7 @@ class ConfidentialityTest {
     commitCall("shipper1", "deposit_cash owner=trader2 account=main amount=" + OTHER_DEPOSIT);
     commitCall("shipper1", "set_correspondent bank=bank1 account=main bank_account=main limit=9000000000000000");
     commitAfterPreview("trader1", formatOffer(2, "price_per_bushel=" + BUSHEL_PRICE));
-    String settlement = formatSettlement(2, TOTAL_PRICE) + " bank=shipper1";
+    String settlement = formatSettlement(2, TOTAL_PRICE).replace("bank1", "shipper1");
     gateways.get("trader2").submitCall(settlement, "Idempotency-Key", "sale").join().assertProblem(503, "funds_unavailable", "does not cover");
     commitCall("bank1", "deposit_cash owner=shipper1 account=main amount=" + CORRESPONDENT_DEPOSIT);
     gateways.get("trader2").submitCall(settlement, "Idempotency-Key", "sale").join().assertSuccess();
@@ -346,6 +346,6 @@ assertThat(scanDirectory(nodeDirectory.path())).as("files of %s", node.name()).c
   }
 
   private static String formatSettlement(int serial, String price) {
-    return "settle_trade warehouse=warehouse1 account=main quantity=168 site=ames commodity=corn grade=2 unit=lb serial=%s price=%s memo=%s".formatted(serial, price, PUBLIC_MARKER);
+    return "settle_trade warehouse=warehouse1 bank=bank1 account=main quantity=168 site=ames commodity=corn grade=2 unit=lb serial=%s price=%s memo=%s".formatted(serial, price, PUBLIC_MARKER);
   }
 }
