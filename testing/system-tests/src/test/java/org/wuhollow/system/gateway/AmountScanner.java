@@ -75,20 +75,20 @@ final class AmountScanner {
   }
 
   private static List<byte[]> encodeAmount(String amount) {
-    long cents = new BigDecimal(amount).movePointRight(2).longValueExact();
+    long units = new BigDecimal(amount).unscaledValue().longValueExact();
     return List.of(
         amount.getBytes(UTF_8),
         amount.getBytes(StandardCharsets.UTF_16LE),
-        String.format(Locale.ROOT, "%,d", cents / 100).getBytes(UTF_8),
-        Long.toString(cents).getBytes(UTF_8),
-        new ByteWriter().writeUvarint(cents).toByteArray(),
+        String.format(Locale.ROOT, "%,d", new BigDecimal(amount).longValue()).getBytes(UTF_8),
+        Long.toString(units).getBytes(UTF_8),
+        new ByteWriter().writeUvarint(units).toByteArray(),
         // Zigzag, of a credit and of a debit.
-        new ByteWriter().writeUvarint(2 * cents).toByteArray(),
-        new ByteWriter().writeUvarint(2 * cents - 1).toByteArray(),
-        Longs.toByteArray(cents),
-        Longs.toByteArray(-cents),
-        Longs.toByteArray(Long.reverseBytes(cents)),
-        Longs.toByteArray(Long.reverseBytes(-cents)));
+        new ByteWriter().writeUvarint(2 * units).toByteArray(),
+        new ByteWriter().writeUvarint(2 * units - 1).toByteArray(),
+        Longs.toByteArray(units),
+        Longs.toByteArray(-units),
+        Longs.toByteArray(Long.reverseBytes(units)),
+        Longs.toByteArray(Long.reverseBytes(-units)));
   }
 
   private void addEncoding(String amount, byte[] bytes) {

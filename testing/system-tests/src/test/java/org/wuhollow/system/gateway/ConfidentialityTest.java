@@ -66,7 +66,7 @@ class ConfidentialityTest {
   private static final String BALANCE = "5124916050155576.21";
   private static final String PRICE = "2937465018273645.49";
   private static final String WRONG_PRICE = "2846193750462819.37";
-  private static final String BUSHEL_PRICE = "531275820353127.57";
+  private static final String BUSHEL_PRICE = "1593827461059.382713";
   private static final String TOTAL_PRICE = "1593827461059382.71";
   private static final String OTHER_DEPOSIT = "4471958203647195.83";
   private static final String CORRESPONDENT_DEPOSIT = "3659182740365918.29";
@@ -112,7 +112,7 @@ class ConfidentialityTest {
   private void openAccountsAndIssueReceipts() {
     commitCall(RIVAL, "register_site site=ames location=Ames license=IA-1");
     for (int serial = 1; serial <= 3; serial++) {
-      commitCall(RIVAL, "issue_receipt site=ames ticket=T%1$s serial=%1$s owner=trader1 commodity=corn grade=2 gross=168".formatted(serial));
+      commitCall(RIVAL, "issue_receipt site=ames ticket=T%1$s serial=%1$s owner=trader1 commodity=corn grade=2 gross=56000".formatted(serial));
     }
     for (String owner : List.of("trader1", "trader2", "shipper1")) {
       commitCall("bank1", "open_account account=main owner=" + owner);
@@ -346,6 +346,6 @@ assertThat(scanDirectory(nodeDirectory.path())).as("files of %s", node.name()).c
   }
 
   private static String formatSettlement(int serial, String price) {
-    return "settle_trade warehouse=warehouse1 bank=bank1 account=main quantity=168 site=ames commodity=corn grade=2 unit=lb serial=%s price=%s memo=%s".formatted(serial, price, PUBLIC_MARKER);
+    return "settle_trade warehouse=warehouse1 bank=bank1 account=main quantity=56000 site=ames commodity=corn grade=2 unit=lb serial=%s price=%s memo=%s".formatted(serial, price, PUBLIC_MARKER);
   }
 }
