@@ -254,7 +254,7 @@ class ConfidentialityTest {
     ReaderCredential credential = rival.signAdminCredential(configuration.getNetworkId());
     int rivalId = rival.getOrganizationId(configuration);
     try (Transport transport = rival.openTransport(() -> configuration)) {
-      List<SecretValue> secrets = readSecrets(credential.attachTo(transport.getChannel(configuration.getPeers(rivalId).getFirst().getId())));
+      List<SecretValue> secrets = readForeignSecrets(rivalId,credential.attachTo(transport.getChannel(configuration.getPeers(rivalId).getFirst().getId())));
       var keyring = new Keyring(rivalId, EncryptionKeyFiles.readKeys(rival.getPath()));
       assertThat(secrets).hasSizeGreaterThan(10).allMatch(secret -> keyring.openValue(configuration, secret).isEmpty());
       RevealRequest request = RevealRequest.newBuilder().addAllSecrets(Lists.transform(secrets, SecretValue::encode)).build();
@@ -279,10 +279,10 @@ class ConfidentialityTest {
     assertThatThrownBy(() -> SecretServiceGrpc.newBlockingStub(channel).revealSecrets(request)).hasMessageStartingWith("PERMISSION_DENIED");
   }
 
-  private List<SecretValue> readSecrets(Channel channel) {
+  private List<SecretValue> readForeignSecrets(int rivalId, Channel channel) {
     DeliverRequest request = DeliverRequest.newBuilder().setStartHeight(1).setEndHeight(maxHeight.get()).build();
     return Lists.newArrayList(DeliveryServiceGrpc.newBlockingStub(channel).deliverCommitted(request)).stream()
-        .flatMap(block -> StoredTransaction.decodeAll(block).stream()).map(StoredTransaction::entry).filter(entry -> !entry.isCancellation())
+        .flatMap(block -> StoredTransaction.decodeAll(block).stream()).map(StoredTransaction::entry).filter(entry -> !entry.isCancellation() && Proposal.decode(entry.proposal()).organizationId() != rivalId)
         .flatMap(entry -> TransactionResult.decode(Proposal.decode(entry.proposal()), entry.result()).secrets().values().stream())
         .map(ResultSecrets.Value::secret).toList();
   }
