@@ -1,4 +1,5 @@
 import {
+  CONFIDENTIAL,
   DECIMAL_FIELD_NAMES,
   formatLabel,
   formatMoney,
@@ -64,7 +65,11 @@ function describeChange(
   if (!value) {
     return [
       key,
-      { write: "Written", delete: "Deleted", add: `${amount} of the smallest unit added` }[kind],
+      {
+        write: "Written",
+        delete: "Deleted",
+        add: amount === null ? "A confidential payment" : `${amount} of the smallest unit added`,
+      }[kind],
     ];
   }
   const fields = /** @type {Fields} */ (value);
@@ -112,6 +117,9 @@ function describeDelta(fields, unit) {
   const { delta = "", bank, owner, account, currency } = fields;
   if (currency === undefined) {
     return [`Stock of ${formatStockName(fields)}`, describeStockDelta(delta, unit)];
+  }
+  if (delta === null) {
+    return ["Cash", `A confidential payment changes account ${account} of ${owner} at ${bank}`];
   }
   const isDecrease = delta.startsWith("-");
   const money = formatMoney(removeSign(delta), currency);
@@ -184,7 +192,10 @@ function describeFields(value, fieldName = "") {
   if (Array.isArray(value)) {
     return value.map((item) => `(${describeFields(item)})`).join(", ") || "none";
   }
-  if (typeof value === "object" && value !== null) {
+  if (value === null) {
+    return CONFIDENTIAL;
+  }
+  if (typeof value === "object") {
     // An empty list of discrepancies does not mean that the bank will find none.
     return Object.entries(value)
       .filter(([name, field]) => name !== "kind" && (name !== "discrepancies" || field.length > 0))

@@ -12,7 +12,9 @@ const INERT_TEXT =
 export function downloadCsv(report, height, rows, names) {
   const lines = [
     names,
-    ...rows.map((row) => names.map((name) => formatCell(name, row[name] === null ? CONFIDENTIAL : (row[name] ?? "")))),
+    ...rows.map((row) =>
+      names.map((name) => formatCell(name, row[name] === null ? CONFIDENTIAL : (row[name] ?? ""))),
+    ),
   ];
   downloadFile(
     `${report}-at-block-${height}.csv`,

@@ -2,7 +2,7 @@
 export const DECIMAL_FIELD_NAMES = new Set(
   `quantity bushels gross tare moisture tolerance outturn loss opening issued delivered redeemed
   shipped adjusted corrected closing receipted shortfall site_shortfall price balance amount limit
-  principal repayment repaid outstanding`.split(/\s+/),
+  remainder principal repayment repaid outstanding`.split(/\s+/),
 );
 /** Stands for an amount that the organization may not read, which the API gives as null. */
 export const CONFIDENTIAL = "confidential";

@@ -108,7 +108,7 @@ export function listReceiptActions({ session, operations }, receipt) {
           grade,
           site,
           bank: offer.bank,
-          price: offer.price,
+          price: offer.price ?? undefined,
           currency: offer.currency,
         },
         "Buy",
@@ -179,6 +179,7 @@ export async function renderOffers(context) {
     ["Bushels", ({ bushels }) => formatNumber(bushels), "number"],
     ["Seller", ({ holder }) => holder],
     ["Buyer", ({ offer }) => offer?.buyer],
+    ["Requested correction", (receipt) => receipt.correction, "wrap"],
     [
       "Price",
       ({ offer }) =>

@@ -135,9 +135,18 @@ final class DemoCommand implements Callable<Integer> {
             + " quantity=50897.52 unit=lb commodity=corn grade=2 site=ames");
     queryGrain("shipper1", "get_account bank=bank1 owner=shipper1 account=demo");
 
-printHeading("warehouse1 endorsed that sale, but can read neither its price nor the balance");
-runCommand("events", "--as", "warehouse1", "--after", "start", "--function", "settle_trade", "--count", "1");
-queryGrain("warehouse1", "get_account bank=bank1 owner=shipper1 account=demo");
+    printHeading("warehouse1 endorsed that sale, but can read neither its price nor the balance");
+    runCommand(
+        "events",
+        "--as",
+        "warehouse1",
+        "--after",
+        "start",
+        "--function",
+        "settle_trade",
+        "--count",
+        "1");
+    queryGrain("warehouse1", "get_account bank=bank1 owner=shipper1 account=demo");
     printHeading("shipper1 pledges the receipt, and cannot load out until the bank releases it");
     invokeGrain("shipper1", "pledge_receipt " + RECEIPT + " bank=bank1");
     if (executeCommand("invoke", createCall("shipper1", "redeem_receipt " + RECEIPT))

@@ -152,10 +152,10 @@ public final class ReportWriter {
   }
 
   private String formatCell(String fieldName, JsonNode value) {
-if (value.isNull()) {
- // The member may not read this amount. A spreadsheet would show an empty cell's value as 0.
- return "confidential";
-}
+    if (value.isNull()) {
+      // The member may not read this amount. A spreadsheet would show an empty cell's value as 0.
+      return "confidential";
+    }
     String text = value.isContainerNode() ? value.toString() : value.asText();
     if (NUMBER_FIELDS.contains(fieldName)) {
       return separator == DecimalSeparator.COMMA ? text.replace('.', ',') : text;

@@ -1,10 +1,10 @@
 package org.wuhollow.csv;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.csv.CSVFormat;
@@ -49,11 +49,13 @@ final class ReportWriterTest {
   }
 
   @Test
-void marksAnUnreadableAmount() throws IOException {
- assertThat(writeRow("accounts", DecimalSeparator.COMMA, Collections.singletonMap("balance", null))).endsWith(";confidential\r\n");
-}
+  void marksAnUnreadableAmount() throws IOException {
+    assertThat(
+            writeRow("accounts", DecimalSeparator.COMMA, Collections.singletonMap("balance", null)))
+        .endsWith(";confidential\r\n");
+  }
 
-@Test
+  @Test
   void writesNegativeNumbersAsNumbers() throws IOException {
     assertThat(writeRow("daily_position", DecimalSeparator.COMMA, Map.of("redeemed", "-1200.500")))
         .startsWith("\uFEFFstart;end;")

@@ -1,6 +1,5 @@
 package org.wuhollow.governance;
 
-import org.wuhollow.transport.EncryptionKeyFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +39,7 @@ import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.transport.CertificateAuthority;
+import org.wuhollow.transport.EncryptionKeyFiles;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.SigningKeyFiles;
 import org.wuhollow.transport.TlsCredential;
@@ -71,41 +71,49 @@ final class MemberFilesTest {
   }
 
   @Test
-void newEncryptionKeyIsDurableAtThePeersButNotAtTheOrderer() throws Throwable {
- assertThat(recordSyncedPaths(() -> new KeyRotation(member).prepareEncryptionKey())).contains("alder/keys/encryption", "alder/nodes/p1/keys/encryption", "alder/nodes/p2/keys/encryption");
- assertThat(EncryptionKeyFiles.readKeys(getFile("nodes/p2"))).hasSize(2);
- assertThat(EncryptionKeyFiles.readKeys(getFile("nodes/o1"))).isEmpty();
-}
+  void newEncryptionKeyIsDurableAtThePeersButNotAtTheOrderer() throws Throwable {
+    assertThat(recordSyncedPaths(() -> new KeyRotation(member).prepareEncryptionKey()))
+        .contains(
+            "alder/keys/encryption",
+            "alder/nodes/p1/keys/encryption",
+            "alder/nodes/p2/keys/encryption");
+    assertThat(EncryptionKeyFiles.readKeys(getFile("nodes/p2"))).hasSize(2);
+    assertThat(EncryptionKeyFiles.readKeys(getFile("nodes/o1"))).isEmpty();
+  }
 
-@Test
-void olderKeyBackupRepairsADamagedKeyAndRemovesNone() throws IOException {
- Path backup = directory.resolve("backup");
- new EncryptionKeys(member).backUpKeys(backup);
- Path firstFile = EncryptionKeyFiles.listFiles(member.getPath()).getFirst();
- new KeyRotation(member).prepareEncryptionKey();
- Files.writeString(firstFile, "damaged");
+  @Test
+  void olderKeyBackupRepairsADamagedKeyAndRemovesNone() throws IOException {
+    Path backup = directory.resolve("backup");
+    new EncryptionKeys(member).backUpKeys(backup);
+    Path firstFile = EncryptionKeyFiles.listFiles(member.getPath()).getFirst();
+    new KeyRotation(member).prepareEncryptionKey();
+    Files.writeString(firstFile, "damaged");
 
- new EncryptionKeys(member).restoreKeys(backup);
+    new EncryptionKeys(member).restoreKeys(backup);
 
- assertThat(EncryptionKeyFiles.readKeys(member.getPath())).hasSize(2);
- assertThat(EncryptionKeyFiles.listMissingKeyNumbers(member.getPath(), configuration, 1)).isEmpty();
-}
+    assertThat(EncryptionKeyFiles.readKeys(member.getPath())).hasSize(2);
+    assertThat(EncryptionKeyFiles.listMissingKeyNumbers(member.getPath(), configuration, 1))
+        .isEmpty();
+  }
 
-@Test
-void keyBackupWithoutAListedKeyFails() throws IOException {
- Files.delete(EncryptionKeyFiles.listFiles(member.getPath()).getFirst());
- new KeyRotation(member).prepareEncryptionKey();
- assertThatThrownBy(() -> new EncryptionKeys(member).backUpKeys(directory.resolve("backup"))).hasMessageContainingAll("incomplete", "keys [0]");
-}
+  @Test
+  void keyBackupWithoutAListedKeyFails() throws IOException {
+    Files.delete(EncryptionKeyFiles.listFiles(member.getPath()).getFirst());
+    new KeyRotation(member).prepareEncryptionKey();
+    assertThatThrownBy(() -> new EncryptionKeys(member).backUpKeys(directory.resolve("backup")))
+        .hasMessageContainingAll("incomplete", "keys [0]");
+  }
 
-@Test
-void bundleOfFormatVersion1HasNoEncryptionKey() throws IOException {
- Path file = publicDirectory.resolve("alder.member.json");
- Files.writeString(file, Files.readString(file).replaceAll(".*encryption_key.*", "").replace(": 2,", ": 1,"));
- assertThat(MemberBundle.read(file).toOrganization(1)).isEqualTo(configuration.findOrganization(1).toBuilder().clearEncryptionKeys().build());
-}
+  @Test
+  void bundleOfFormatVersion1HasNoEncryptionKey() throws IOException {
+    Path file = publicDirectory.resolve("alder.member.json");
+    Files.writeString(
+        file, Files.readString(file).replaceAll(".*encryption_key.*", "").replace(": 2,", ": 1,"));
+    assertThat(MemberBundle.read(file).toOrganization(1))
+        .isEqualTo(configuration.findOrganization(1).toBuilder().clearEncryptionKeys().build());
+  }
 
-@Test
+  @Test
   void waitingKeyIsDurableWithItsNewDirectories() throws Throwable {
     assertThat(recordSyncedPaths(() -> new KeyRotation(member).prepareAdminKey()))
         .containsSubsequence("alder", "alder/next", "alder/next/keys/.tmp", "alder/next/keys");

@@ -28,7 +28,8 @@ public final class EncryptionKeyFiles {
   /** Stores a new key, and returns its public key. */
   public static ByteString generateKey(Path directory) throws IOException {
     EncryptionKey key = EncryptionKey.generate();
-    PemFiles.writeSections(getKeyFile(directory, key), false, new PemObject(PemFiles.PRIVATE_KEY, key.toPkcs8()));
+    PemFiles.writeSections(
+        getKeyFile(directory, key), false, new PemObject(PemFiles.PRIVATE_KEY, key.toPkcs8()));
     return key.getPublicKey();
   }
 
@@ -41,18 +42,18 @@ public final class EncryptionKeyFiles {
     return keys;
   }
 
-/** Adds the keys of {@code source} to {@code target}, and returns the new or repaired files. */
-public static List<Path> copyKeys(Path source, Path target) throws IOException {
- List<Path> files = new ArrayList<>();
- for (Path sourceFile : listFiles(source)) {
-  Path file = getKeyFile(target, readKey(sourceFile));
-  if (Files.notExists(file) || Files.mismatch(sourceFile, file) >= 0) {
-   PemFiles.copyFile(sourceFile, file);
-   files.add(file);
+  /** Adds the keys of {@code source} to {@code target}, and returns the new or repaired files. */
+  public static List<Path> copyKeys(Path source, Path target) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path sourceFile : listFiles(source)) {
+      Path file = getKeyFile(target, readKey(sourceFile));
+      if (Files.notExists(file) || Files.mismatch(sourceFile, file) >= 0) {
+        PemFiles.copyFile(sourceFile, file);
+        files.add(file);
+      }
+    }
+    return files;
   }
- }
- return files;
-}
 
   /** Returns the numbers of the organization's listed keys that {@code directory} lacks. */
   public static List<Integer> listMissingKeyNumbers(
@@ -79,6 +80,9 @@ public static List<Path> copyKeys(Path source, Path target) throws IOException {
     }
   }
 
-private static Path getKeyFile(Path directory, EncryptionKey key) {
- return directory.resolve(SUBDIRECTORY).resolve(HexFormat.of().formatHex(key.getPublicKey().toByteArray()) + SUFFIX);
-}}
+  private static Path getKeyFile(Path directory, EncryptionKey key) {
+    return directory
+        .resolve(SUBDIRECTORY)
+        .resolve(HexFormat.of().formatHex(key.getPublicKey().toByteArray()) + SUFFIX);
+  }
+}

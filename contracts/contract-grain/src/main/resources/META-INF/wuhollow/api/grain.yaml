@@ -95,6 +95,7 @@ functions:
       bank: {description: "The buyer's bank. Default: the offer's."}
       unit: {description: "The receipt's unit as the buyer read it."}
       grade: {description: "Required unless the receipt has no grade."}
+      despite_correction: {description: "Name of a requested correction of the receipt, to buy it all the same."}
   transfer_receipt:
     summary: Transfer a receipt
     role: owner
@@ -438,7 +439,7 @@ schemas:
     required: [buyer, price, currency, bank, account, expires]
     properties:
       buyer: {type: string}
-      price: {type: [string, "null"]}
+      price: {type: [string, "null"], description: Null unless your organization may read it.}
       currency: {type: string}
       bank: {type: string}
       account: {type: string}
@@ -453,6 +454,7 @@ schemas:
       serial: {type: string}
       partly_redeemed: {type: boolean}
       offer: {$ref: "#/components/schemas/Offer"}
+      correction: {type: string, description: Name of a correction that the warehouse has requested.}
       ticket: {type: string}
       parents: {type: array, items: {type: string}}
       memo: {type: string}
@@ -509,7 +511,7 @@ schemas:
     properties:
       account: {type: string}
       currency: {type: string}
-      balance: {type: [string, "null"]}
+      balance: {type: [string, "null"], description: Null unless your organization may read it.}
       bank: {type: string}
       owner: {type: string}
   Collateral:
@@ -740,7 +742,7 @@ schemas:
       owner: {type: string}
       reversal: {type: string}
       account: {type: string}
-      amount: {type: [string, "null"]}
+      amount: {type: [string, "null"], description: Null unless your organization may read it.}
       currency: {type: string}
       status: {type: string}
       reason: {type: string}

@@ -28,9 +28,19 @@ class FailedMemberTest {
           .assertInvalidRequest("host 'grain_node_1' must be");
       consortium.applyChange("successor birch", "cedar", "alder");
       String keyBackup = root.resolve("cedar-keys").toString();
-consortium.getMember("cedar").runCommand("member backup-keys --to", keyBackup).assertSuccess();
-long depositHeight = consortium.getMember("alder").invokeGrain("alder", "deposit_cash owner=cedar account=main amount=1").assertSuccess().parseJson().path("height").asLong();
-consortium.applyChange("suspend cedar", "alder", "dogwood");
+      consortium
+          .getMember("cedar")
+          .runCommand("member backup-keys --to", keyBackup)
+          .assertSuccess();
+      long depositHeight =
+          consortium
+              .getMember("alder")
+              .invokeGrain("alder", "deposit_cash owner=cedar account=main amount=1")
+              .assertSuccess()
+              .parseJson()
+              .path("height")
+              .asLong();
+      consortium.applyChange("suspend cedar", "alder", "dogwood");
       consortium
           .getMember("cedar")
           .invokeGrain("cedar", WITHDRAWAL, "--min-height", Long.toString(depositHeight + 1))
@@ -101,7 +111,10 @@ consortium.applyChange("suspend cedar", "alder", "dogwood");
     consortium.collectSignatures("birch", change, "birch");
     consortium.submitProposal("birch", change).assertSuccess();
     consortium.joinRunningNetwork("cedar", "birch");
-consortium.getMember("cedar").runCommand("member restore-keys --from", keyBackup).assertSuccess();
+    consortium
+        .getMember("cedar")
+        .runCommand("member restore-keys --from", keyBackup)
+        .assertSuccess();
     consortium.startMembers("cedar");
   }
 }

@@ -1,25 +1,27 @@
 package org.wuhollow.system.gateway;
 
-import com.google.common.primitives.Longs;
-import java.util.Map;
-import java.util.HexFormat;
-import java.util.Set;
-import java.util.List;
-import java.math.BigDecimal;
-import org.wuhollow.core.codec.ByteWriter;
-import java.nio.charset.StandardCharsets;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Base64;
-import java.nio.channels.FileChannel;
-import java.util.Locale;
-import java.util.ArrayList;
+
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.util.TreeSet;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.io.IOException;
-import java.util.Arrays;
-import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.wuhollow.core.codec.ByteWriter;
+
 /** Finds amounts of money in bytes, as text or as integers, also within Base64 and hexadecimal. */
 final class AmountScanner {
   private static final int PREFIX_BYTES = 3;
@@ -40,7 +42,9 @@ final class AmountScanner {
           byte[] shifted = ByteBuffer.allocate(offset + bytes.length).put(offset, bytes).array();
           byte[] base64 = Base64.getEncoder().withoutPadding().encode(shifted);
           // The outer characters also depend on the neighbouring bytes.
-          addEncoding(amount, Arrays.copyOfRange(base64, Math.ceilDiv(8 * offset, 6), 8 * shifted.length / 6));
+          addEncoding(
+              amount,
+              Arrays.copyOfRange(base64, Math.ceilDiv(8 * offset, 6), 8 * shifted.length / 6));
         }
       }
     }
@@ -65,7 +69,8 @@ final class AmountScanner {
       if (start >= 0 && prefixes.get(prefix)) {
         for (Encoding encoding : encodingsByPrefix.get(prefix)) {
           int length = encoding.bytes().limit();
-          if (length <= bytes.limit() - start && bytes.slice(start, length).equals(encoding.bytes())) {
+          if (length <= bytes.limit() - start
+              && bytes.slice(start, length).equals(encoding.bytes())) {
             amounts.add(encoding.amount());
           }
         }
@@ -97,7 +102,9 @@ final class AmountScanner {
       prefix = appendByte(prefix, bytes[index]);
     }
     prefixes.set(prefix);
-    encodingsByPrefix.computeIfAbsent(prefix, _ -> new ArrayList<>()).add(new Encoding(amount, ByteBuffer.wrap(bytes)));
+    encodingsByPrefix
+        .computeIfAbsent(prefix, _ -> new ArrayList<>())
+        .add(new Encoding(amount, ByteBuffer.wrap(bytes)));
   }
 
   private static int appendByte(int prefix, byte value) {

@@ -213,7 +213,7 @@ class GatewayScenarioTest {
 
   @Test
   void killedConsumerResumesOnAnotherPeer() throws IOException, InterruptedException {
-    openAccount(bank, "warehouse1", "events", "");
+    openAccount(bank, "shipper1", "events", "");
     String startCursor = maxHeight + ":0";
     List<JsonNode> commits = new ArrayList<>(commitDeposits(60));
     cluster.getProcesses().killNodes(List.of("shipper1-peer2"));
@@ -373,7 +373,7 @@ class GatewayScenarioTest {
   private List<JsonNode> commitDeposits(int count) {
     List<CompletableFuture<TestGateway.Answer>> answers =
         Stream.generate(
-                () -> bank.submitCall("deposit_cash owner=warehouse1 account=events amount=1"))
+                () -> bank.submitCall("deposit_cash owner=shipper1 account=events amount=1"))
             .limit(count)
             .toList();
     return answers.stream().map(answer -> answer.join().assertSuccess()).toList();
@@ -421,7 +421,8 @@ class GatewayScenarioTest {
   }
 
   private String getBalance(String bankName, String owner, String account) {
-    return bank.readGrain(
+    return (bankName.equals("shipper1") ? shipper : bank)
+        .readGrain(
             "queries/get_account?bank=%s&owner=%s&account=%s".formatted(bankName, owner, account))
         .at("/result/balance")
         .asText();

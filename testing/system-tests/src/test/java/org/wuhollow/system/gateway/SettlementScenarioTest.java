@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,8 +95,7 @@ class SettlementScenarioTest {
     assertRejected("warehouse1", settlement, "set_correspondent");
     commitCall(
         "shipper1", "set_correspondent bank=bank1 account=main bank_account=main limit=4000");
-    assertRejected(
-        "warehouse1", settlement, "insufficient funds in account main (USD) of shipper1");
+    assertFundsUnavailable("warehouse1", settlement, "account/3/4/USD/main");
     assertBalance("shipper1", "warehouse1", "5000.00");
 
     commitCall("bank1", "deposit_cash owner=shipper1 account=main amount=4500");
@@ -243,7 +244,9 @@ class SettlementScenarioTest {
     Path file = directory.resolve("report.csv");
     cluster
         .runCommand(
-            "export " + call + " --as bank1 --height " + height, "--output", file.toString())
+            "export " + call + " --as " + selectReader(call) + " --height " + height,
+            "--output",
+            file.toString())
         .assertSuccess();
     return Files.readAllLines(file).stream().skip(1).toList();
   }
@@ -281,6 +284,18 @@ class SettlementScenarioTest {
     }
   }
 
+  private void assertFundsUnavailable(String member, String call, String accountKey) {
+    if (gateways.isEmpty()) {
+      invokeGrain(member, call).assertUnsettled("does not cover", accountKey);
+    } else {
+      gateways
+          .get(member)
+          .submitCall(call)
+          .join()
+          .assertProblem(503, "funds_unavailable", accountKey);
+    }
+  }
+
   private CommandResult invokeGrain(String member, String call) {
     return cluster.invokeGrain(member, call, "--min-height", maxHeight.toString());
   }
@@ -306,13 +321,26 @@ class SettlementScenarioTest {
   private JsonNode readValue(String command, String call) throws IOException {
     if (gateways.isEmpty()) {
       return cluster
-          .runCommand(command + " --json --as bank1 --min-height " + maxHeight + " grain " + call)
+          .runCommand(
+              command
+                  + " --json --as "
+                  + selectReader(call)
+                  + " --min-height "
+                  + maxHeight
+                  + " grain "
+                  + call)
           .assertSuccess()
           .parseJson();
     }
     String collection = command.equals("query") ? "queries/" : "reports/";
     return gateways
-        .get("bank1")
+        .get(selectReader(call))
         .readGrain(collection + call.replaceFirst(" ", "?").replace(' ', '&'));
+  }
+
+  /** Returns a member that may read the amounts that {@code call} selects. */
+  private static String selectReader(String call) {
+    Matcher member = Pattern.compile(" (?:party|bank)=(\\w+)").matcher(call);
+    return member.find() ? member.group(1) : "bank1";
   }
 }

@@ -71,12 +71,15 @@ final class TestGateway implements AutoCloseable {
 
   /** {@code call} is a function name and {@code name=value} pairs, separated by spaces. */
   CompletableFuture<Answer> submitCall(String call, String... headerNamesAndValues) {
- return postCall("transactions/", call, headerNamesAndValues);
-}
+    return postCall("transactions/", call, headerNamesAndValues);
+  }
 
-Answer previewCall(String call) { return postCall("previews/", call).join(); }
+  Answer previewCall(String call) {
+    return postCall("previews/", call).join();
+  }
 
-private CompletableFuture<Answer> postCall(String kind, String call, String... headerNamesAndValues) {
+  private CompletableFuture<Answer> postCall(
+      String kind, String call, String... headerNamesAndValues) {
     String[] words = call.split(" ", -1);
     ObjectNode body = Json.createObject();
     Arrays.stream(words)
@@ -112,9 +115,12 @@ private CompletableFuture<Answer> postCall(String kind, String call, String... h
   }
 
   JsonNode readPath(String path) {
-    return requestPath(path).assertSuccess(); }
+    return requestPath(path).assertSuccess();
+  }
 
-Answer requestPath(String path) { return sendRequest(createRequest(path)).join(); }
+  Answer requestPath(String path) {
+    return sendRequest(createRequest(path)).join();
+  }
 
   @Override
   public void close() {
