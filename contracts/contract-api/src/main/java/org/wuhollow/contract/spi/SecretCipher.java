@@ -3,6 +3,7 @@ package org.wuhollow.contract.spi;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.OptionalLong;
+import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.SecretReader;
 
 /**
