@@ -14,7 +14,7 @@ import org.wuhollow.audit.state.StateValue;
 final class GrainIndexEntries implements IndexModel {
 
   /** Of the contract's indexer that this class implements a second time. */
-  private static final int INDEXER_VERSION = 4;
+  private static final int INDEXER_VERSION = 5;
 
   private static final String BALANCE_PREFIX = "balance/";
   private static final String RECEIPT_PREFIX = "receipt/";
@@ -108,6 +108,8 @@ final class GrainIndexEntries implements IndexModel {
     }
     if (title.offer() != null) {
       terms.add("offer/" + title.offer().buyerId() + "/");
+      terms.add("offer-party/" + title.offer().buyerId() + "/");
+      terms.add("offer-party/" + title.holderId() + "/");
     }
     return List.copyOf(terms);
   }
