@@ -202,7 +202,7 @@ used `-Dfuzz.scale=30 -Dtest.heap=256m`. Every finding is fixed.
 | bft write-ahead log and decisions | `ReplicaFuzzTest` | An exception without a file name. |
 | Raft vote file and log base | `VoteFileTest`, `LogBaseTest` | A negative base was accepted, which reading the code showed. |
 | A replay's stripes; a snapshot source's responses on a connection (scale 10) | `RecoveryFuzzTest`, `SnapshotDownloadTest` | |
-| The backup's read of the configuration history (scale 10) | `RecoveryFuzzTest` | An exception that named no directory and no remedy. |
+| The backup's read of the configuration history (scale 10) | Removed in 0.4.0 with that reader | An exception that named no directory and no remedy. |
 | The gateway's bodies, queries and token files (scale 10) | `RequestParsingTest`, `AuthenticatorTest` | A damaged expiry threw an exception without a file name. |
 | Grain records, from 10,000 random values each | `RecordFuzzTest` | |
 | Blocks as the audit reads them | `FileFuzzTest` | |

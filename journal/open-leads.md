@@ -21,12 +21,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - The snapshot check makes [one call per pending height](bugs/paused-sibling-stalls-snapshot-check.md), with the ledger closed. Its duration with many heads is not measured.
 - `absent_blocks` may show falsely at a lagging peer whose delegate and probe targets lag too, which needs more than 64 peers. Without a
   delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
-- By reading: `backup` refuses a ready peer that lacks references, for example while it rebuilds a damaged run, and calls it "not ready".
-- Seen: a deleted archive is not fetched again, since it looks like an offline one. A start with an empty `data/` fetched all blocks.
-- Seen once: a flipped version bit in a backup's last segment, or a damaged `backup-complete-1`, fails `backup` and `restore` without a usable remedy.
-- By reading: the audit calls the intact `genesis.approval` of a later member's backup damaged if that has no `updates.bin`.
-- Seen: a failed restore of a damaged old backup leaves an `updates.bin` with only the earlier updates, which the next restore keeps. The peer still became ready.
-- By reading: `restore` fails on a file system without locks, and a ready own peer that is cut off gives `doctor` an outdated configuration.
+- By reading: a ready own peer that is cut off gives `doctor` an outdated configuration.
 - Seen once in four rounds, and its log is lost: a peer whose snapshot contradicted a head was neither ready nor halted after 120 s, and then gave no status.
   A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.

@@ -11,4 +11,4 @@ the missing blocks for damage, and then tried to displace later segments that we
 
 **Cost.** A start reads both copies of such a segment.
 
-**Test.** `ArchiveOverlapsTest`.
+**Test.** `BlockManifestTest.restoredSegmentDoesNotHideALongerArchivedOneOfItsName`. The [manifest](../block-manifest.md) has since replaced this fix.

@@ -28,6 +28,7 @@ import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.DescribeLedgerRequest;
+import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
@@ -334,6 +335,33 @@ class BackupVerificationTest extends PeerNetworkTestBase {
     flipBit(original, 5_000);
     createBackup();
     assertThat(copy).doesNotExist();
+  }
+
+  /**
+   * The index cannot be rebuilt, since the peer's first blocks are offline and nobody serves them.
+   */
+  @Test
+  void peerThatLacksReferencesStillUpdatesItsBackup() throws Exception {
+    createBackup();
+    stopPeer(leaf);
+    refusedPeerMethods.add("SummarizeBlocks");
+    Files.delete(listSegments(getArchiveDirectory(leaf)).getFirst());
+    LocalFileSystem.INSTANCE.deleteRecursively(peer.getDataDirectory().resolve("reference-index"));
+    startPeer(leaf);
+    chain.appendEmptyBlocks(1);
+    orderer.deliverBlocks();
+    var foreignCaller = connectAs(chain.getGenesis().getPeers(2).getFirst()).withWaitForReady();
+    waitUntil(
+        "the peer is current",
+        () -> {
+          LedgerDescription ledger =
+              foreignCaller.describeLedger(DescribeLedgerRequest.getDefaultInstance());
+          return ledger.getIsReady() && ledger.getHeight() == 61;
+        });
+
+    assertThat(PeerBackup.createBackup(peer, backup.path())).isEqualTo(61);
+
+    assertThat(getDetail(leaf, "missing_reference_heights")).isNotEqualTo(List.of());
   }
 
   @Test

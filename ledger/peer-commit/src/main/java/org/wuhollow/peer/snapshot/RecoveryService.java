@@ -14,8 +14,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
@@ -66,7 +66,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
 
   private final int nodeId;
   private final Ledger ledger;
-  private final IntPredicate isSourceFor;
+  private final Predicate<CallerIdentity> isSourceFor;
   private final LongSupplier stateBytes;
   private final Throttle processorThrottle;
   private final Throttle byteThrottle = new Throttle(1, MAX_BYTES_PER_SECOND);
@@ -88,9 +88,13 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
     nodeId = self.getId();
     int organizationId = self.getOrganizationId();
     // Peers of the same organization take their reference index from their snapshot's source.
+    // A backup may lack runs, and must not wait for them while new blocks have no copy.
     isSourceFor =
-        callerId ->
-            ledger.isReady() && (callerId != organizationId || hasAllReferences.getAsBoolean());
+        caller ->
+            ledger.isReady()
+                && (caller.organizationId() != organizationId
+                    || caller.nodeId() == nodeId
+                    || hasAllReferences.getAsBoolean());
     this.ledger = ledger;
     this.stateBytes = stateBytes;
     // A quarter of a small machine, and at most one core.
@@ -117,7 +121,7 @@ public final class RecoveryService extends RecoveryServiceGrpc.RecoveryServiceIm
     var description = LedgerDescription.newBuilder();
     if (!caller.isRemovedNode()) {
       description
-          .setIsReady(isSourceFor.test(caller.organizationId()))
+          .setIsReady(isSourceFor.test(caller))
           .setHeight(ledger.getHeight())
           .setFirstHeight(ledger.getFirstHeight())
           .setStateBytes(stateBytes.getAsLong())

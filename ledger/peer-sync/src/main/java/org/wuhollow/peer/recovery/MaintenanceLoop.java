@@ -72,6 +72,8 @@ final class MaintenanceLoop {
       if (snapshots.isBackfillDue()) {
         steps.add(
             () -> keeper.archiveOrBackfillSegment(neededHeight) || initialStateStep.runStep());
+      } else {
+        steps.add(keeper::archiveSegment);
       }
     } else {
       learnConfigurationIfStalled(knownHeight);
