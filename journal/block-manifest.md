@@ -29,7 +29,7 @@ listing of a peer's directories, but that service is limited to 40 MiB/s and a s
 
 ## What the simulation found
 
-All of these were in the new code.
+All but the last were in the new code.
 
 | Seeds | Finding | Fix |
 |---|---|---|
@@ -62,7 +62,7 @@ git ls-tree -r --name-only COMMIT | grep '/src/main/.*/peer/recovery/' | sed 's/
 That is 7% more. I expected the alignment cases to outweigh the manifest, but they were about 250 lines. The manifest needs an encoding,
 and cannot replace the measuring of files while operators and 0.3.0 change them. The interfaces cost the rest. Most of the total is snapshot
 download, source selection and delivery, which no manifest touches. A fifth would need features to go, such as the speculative store, chunk prefetching
-or striped replay, each of which has a [measured gain](catch-up-time.md). `Recovery` has 117 lines now, and the largest of its parts about 250.
+or striped replay, which exist to [shorten the catch-up](catch-up-time.md). `Recovery` has 117 lines now, and the largest of its parts about 250.
 
 ## Costs
 

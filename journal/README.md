@@ -1,0 +1,121 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. An entry describes
+the code of its time; the [manual](../docs/README.md) describes today's.
+
+[bugs/](bugs/) has one record for each bug. [known-bugs-status](known-bugs-status.md) lists the settled cases, and
+[open-leads](open-leads.md) the unsettled ones.
+
+## Ordering
+
+- [Which Byzantine protocol](bft-protocol.md)
+- [Running Ratis under the rejoin rule](ratis-integration.md)
+- [Are Ratis's acknowledged votes and entries durable?](raft-durability.md)
+- [Lanes, assembly and backpressure in the orderer](ordering-lanes-and-assembly.md)
+- [Envelopes, windows, pipelining and lanes in the orderer](orderer-envelopes.md)
+- [Batch availability and early batches](batch-availability.md)
+- [Replacing a leader, and keeping one](leader-replacement.md)
+- [Block time under pauses, partitions and suspensions](block-time.md)
+- [One finality verifier, and explicit orderer states](finality-and-orderer-states.md)
+- [What a faulty orderer can cost](faulty-orderers.md)
+- [Orderers that withhold data from a minority](withholding-orderers.md)
+- [Limiting a flooding lane](flooding-lanes.md)
+- [The rejoin rule](rejoin-rule.md)
+- [Markers at other organizations' peers](foreign-markers.md)
+- [Restarts without an operator or a new leader](unattended-restart.md)
+
+## Validation and storage
+
+- [The peer's pipeline and its first state store](peer-pipeline.md)
+- [Validation without values](validation-without-values.md)
+- [A hash table of versions, and stage 2 on reused memory](version-cache.md)
+- [The state store and the cost of validation](state-store.md)
+- [Keys apart from values](keys-apart-from-values.md)
+- [Telling a torn tail from damage](segmented-log.md)
+- [The window of IDs and references](duplicate-index.md)
+- [The permanent reference index](reference-index.md)
+- [Indexes for reports](report-indexes.md)
+- [The read budget](read-budget.md)
+- [Growth of the ledger](ledger-growth.md)
+
+## Delivery and recovery
+
+- [Delivery tree and failover](delivery-tree.md)
+- [Delivery along chains, and one score for sources](delivery-chains.md)
+- [Relays with one core](one-core-peers.md)
+- [Who is at the other end, and is it still there](connections.md)
+- [Snapshots on demand](snapshots.md)
+- [Incremental snapshots and backups](incremental-snapshots.md)
+- [A manifest of the block log, and a simulation of recovery](block-manifest.md)
+- [Shortening the catch-up](catch-up-time.md)
+- [Members without peers count in `TrustRule`](members-without-peers.md)
+- [Every peer keeps all block hashes](block-hashes.md)
+
+## Endorsement and clients
+
+- [What bundles and endorser Merkle roots gain](batching-windows.md)
+- [The cost of an endorsement, and the rate of roots](endorsement-cost.md)
+- [Endorsement latency in large networks](endorsement-latency.md)
+- [Many signers](many-signers.md)
+- [Hot keys: turns for exact reads](hot-keys.md)
+- [Keeping abandoned transactions unsubmittable](salted-transactions.md)
+- [SDK: when a session key signs](sdk-session-keys.md)
+- [SDK: when to resubmit, whom to ask, and how much to admit](sdk-failover-and-admission.md)
+- [SDK: one limit per organization, and one node score](sdk-load-control.md)
+- [Overload: how much a client may have in flight](overload-control.md)
+- [Routing around busy endorsers, and the operating point under overload](routing-under-load.md)
+- [Tail latency of small clients behind one slow peer](one-slow-peer.md)
+- [A thousand cold clients, and a member whose peer lags](cold-clients-and-lagging-members.md)
+- [The gateway](gateway.md)
+- [A gateway without a thread or a connection per transaction](gateway-http2.md)
+- [Submissions in the console](console-submissions.md)
+- [CSV import: duplicates and ambiguous numbers](csv-import.md)
+- [Encryption keys and secrets at the clients](confidential-clients.md)
+
+## Contracts and members
+
+- [Records of the grain contract](grain-records.md)
+- [Consent in version 2 of the grain contract](grain-consent.md)
+- [Installed contracts](installed-contracts.md)
+- [Confidential amounts](confidential-amounts.md)
+- [Review of the confidential formats](confidentiality-review.md)
+- [Formation and governance between rivals](governance.md)
+- [Budgets per member](member-budgets.md)
+- [What one member can still take from the others](one-member-and-the-others.md)
+- [Overridable guards, and disputes instead of tenders](overridable-guards-and-loans.md)
+
+## Runtime
+
+- [A peer's JVM options](peer-jvm.md)
+- [The CPU cost of endorsement and stage 1](peer-cpu.md)
+- [Warm-up](warm-up.md)
+- [Library review, disk errors and fuzzing](library-review.md)
+
+## Audit and testing
+
+- [Audits of an old ledger](audit-checkpoints.md)
+- [The speed of the audit](audit-speed.md)
+- [Judging a history per reference, in bounded memory](history-audit.md)
+- [The deterministic simulator](simulator.md)
+- [Fault injection and the promise check](chaos-and-promise-check.md)
+- [How the load generator knows which receipts it may act on](load-generator.md)
+- [Checks that had been loosened](loosened-checks.md)
+
+## Measurements and release checks
+
+- [The baseline](baseline.md)
+- [Performance of release 0.1.0](performance-0.1.md)
+- [The block timeout, the commit p99 and the ratio to the baseline](single-machine-measurements.md)
+- [Where the ordering path waits](ordering-path.md)
+- [Tuning the path of a transaction on 63 two-core machines](tuning-the-reference-setup.md)
+- [Runs of rules version 2 on separate machines](reference-runs.md)
+- [What each mechanism of rules version 2 gains by itself](gains-by-mechanism.md)
+- [Many clients and many organizations](scaling.md)
+- [Failures at peak load, on separate machines](failures-at-peak.md)
+- [Twenty minutes at peak, and catch-up under load](twenty-minutes-at-peak.md)
+- [Routine jobs on ten times the state](ten-times-the-state.md)
+- [Command timings](command-timings.md)
+- [What the fixes after 0.2.0 cost](cost-of-the-fixes.md)
+- [The promise check before the release](release-check.md)
+- [The promise check before release 0.2.0](release-check-0.2.md)
+- [Checks of the fixes after 0.2.0 on real processes](checks-after-0.2.md)
