@@ -67,4 +67,4 @@ next status rewrites the same record.
 ## A wrong test setup
 
 `LoanCollusionTest` first ran with one orderer. With seven of 14 peers paused, ordering stalled for the call's 120 s: a single orderer needs half of its marker peers.
-It now has the default four.
+It now has the default four. With the read of the bank's record restored in `dispute_loan`, it fails: 100 attempts conflict.

@@ -60,6 +60,10 @@ record OpenBusiness(TestCluster cluster) {
         "warehouse1",
         "settle_trade price=250 account=open quantity=5600 unit=lb commodity=corn grade=2 site=open"
             + OFFERED);
+    commitCall("trader1", "protect_loan bank=bank1 borrower=trader1 loan=open");
+    // The tender counts as a dispute.
+    commitCall("warehouse1", "decide_dispute bank=bank1 borrower=trader1 loan=open decision=bar");
+    commitCall("trader1", "repay_loan bank=bank1 loan=open amount=40");
     commitCall("trader1", "repay_loan bank=bank1 loan=open");
     assertField(
         "warehouse1", "get_account bank=bank1 owner=warehouse1 account=open", "balance", "450.00");
