@@ -7,8 +7,23 @@ import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.ReadReferencePagesRequest;
 import org.wuhollow.protocol.ReferencePages;
 
-/** Reaches the reference services of the other peers of this peer's organization. */
+/** Reaches the {@link RunService} of the other peers of this peer's organization. */
 public interface OrganizationPeers {
+OrganizationPeers NONE = new OrganizationPeers() {
+@Override
+public List<NodeDefinition> listPeers() {
+return List.of();
+}
+
+@Override
+public boolean readPages(NodeDefinition peer, int requestCount, IntFunction<ReadReferencePagesRequest> requests, ResponseConsumer consumer) {
+return false;
+}
+
+@Override
+public void closeConnections() {}
+};
+
   /** Receives each response on the caller's thread, in the order of the requests. */
   @FunctionalInterface
   interface ResponseConsumer {

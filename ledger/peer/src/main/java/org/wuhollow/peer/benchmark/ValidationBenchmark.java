@@ -14,14 +14,22 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeSettings;
 import org.wuhollow.peer.StateStores;
+import org.wuhollow.peer.balance.BalanceIndex;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.LedgerSettings;
+import org.wuhollow.peer.run.IndexFactory;
+import org.wuhollow.peer.run.OrganizationPeers;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.LogReader;
+import org.wuhollow.transport.EncryptionKeyFiles;
 
 /** Validates and commits a peer's stored blocks again, into a scratch ledger with fsync on. */
 public final class ValidationBenchmark {
@@ -77,7 +85,7 @@ public final class ValidationBenchmark {
     long liveHeapBytes;
     TimedPart timed;
     BlockFeeder feeder;
-    try (Ledger ledger = Ledger.open(environment)) {
+    try (Ledger ledger = Ledger.open(environment); var _ = openBalanceIndex(environment, ledger)) {
       loadSeconds = (System.nanoTime() - startNanos) / 1e9;
       waitUntilIdle(environment.meters());
       feeder = new BlockFeeder(source, ledger);
@@ -115,7 +123,18 @@ public final class ValidationBenchmark {
     }
   }
 
-  /** The store fills its caches in the background, once after each start. */
+  /** Returns null for a peer that the genesis lacks, whose member the first blocks do not name. */
+private @Nullable BalanceIndex openBalanceIndex(LedgerEnvironment environment, Ledger ledger) throws IOException {
+NetworkConfiguration genesis = environment.genesisConfiguration();
+NodeDefinition self = genesis.findPeer(settings.nodeId());
+if (self == null) {
+return null;
+}
+var factory = new IndexFactory(environment.fileSystem(), environment.dataDirectory(), genesis.getNetworkId(), self.getOrganizationId(), settings.getMemoryBudgetBytes(), () -> OrganizationPeers.NONE, environment.onFatalError());
+return new BalanceIndex(factory, ledger, new Keyring(self.getOrganizationId(), EncryptionKeyFiles.readKeys(peer.path())));
+}
+
+/** The store fills its caches in the background, once after each start. */
   private void waitUntilIdle(MeterRegistry meters) throws InterruptedException {
     progress.accept("Filling the state's caches");
     UsageSample usage;
