@@ -20,9 +20,11 @@ tests:
       - {series: 'wuhollow_commit_hash_mismatches{job="wuhollow",instance="healthy"}', values: 0x60}
       - {series: 'wuhollow_peer_halted{job="wuhollow",instance="healthy"}', values: 0x60}
       - {series: 'wuhollow_recovery_blocked{job="wuhollow",instance="healthy"}', values: 0x60}
+      - {series: 'wuhollow_payments_undecrypted{job="wuhollow",instance="healthy"}', values: 0x60}
       - {series: 'wuhollow_commit_hash_mismatches{job="wuhollow",instance="faulty"}', values: 1x60}
       - {series: 'wuhollow_peer_halted{job="wuhollow",instance="faulty"}', values: 1x60}
       - {series: 'wuhollow_recovery_blocked{job="wuhollow",instance="faulty"}', values: 1x60}
+      - {series: 'wuhollow_payments_undecrypted{job="wuhollow",instance="faulty"}', values: 1x60}
       - {series: 'wuhollow_encryption_missing_keys{job="wuhollow",instance="healthy"}', values: 0x60}
       - {series: 'wuhollow_encryption_missing_keys{job="wuhollow",instance="faulty"}', values: 1x60}
       - {series: 'wuhollow_transactions_total{job="wuhollow",instance="healthy",flag="VALID"}', values: 0+6000x60}
@@ -58,6 +60,7 @@ tests:
           - {labels: '{alertname="WuhollowCommitHashMismatch",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowPeerHalted",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowRecoveryBlocked",instance="faulty"}', value: 1}
+          - {labels: '{alertname="WuhollowPaymentUndecrypted",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowEncryptionKeyMissing",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowManyInvalidTransactions",instance="faulty"}', value: 1}
           - {labels: '{alertname="WuhollowDiskFilling",instance="faulty"}', value: 1}

@@ -95,6 +95,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is halted, because its ledger contradicts another"
           description: "halt in its /status has the reason and the remedy."
+      - alert: WuhollowPaymentUndecrypted
+        expr: >-
+          wuhollow_payments_undecrypted{job="wuhollow"} > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} cannot decrypt a payment, so an account is unavailable"
+          description: "Restore the keys that missing_encryption_keys in its /status names. Otherwise audit the ledger."
       - alert: WuhollowRecoveryBlocked
         expr: >-
           wuhollow_recovery_blocked{job="wuhollow"} > 0

@@ -13,9 +13,11 @@ and is retried, until other runs cover its span.
 
 **Rejected.** Adding the rebuilt parts beside the run: a run whose span another contains counts as redundant, and is deleted.
 
-**Remaining.** A damaged header, or a wrong size, still makes the span a gap, since the header says which pages are holders. Two peers do not combine the
-intact pages of their damaged copies. `runWithADamagedHeaderAnswersWhileItsBlocksAreOffline` confirms the gap, and is expected to fail. No fix was built:
-only the header names the run's owner and its holder count, and a wrong guess of either could report a used reference as unused.
+**A damaged header** at first still made the span a gap: only the header names the run's owner and its holder count, and a wrong guess of either could report a
+used reference as unused. A run now ends in a copy of its header. The copy is shorter than a page, which release 0.3.0 ignores, so the format keeps its version.
+`runWithADamagedHeaderAnswersWhileItsBlocksAreOffline` failed before that. The tests that need an unusable run now damage both copies, or truncate the file.
+
+**Remaining.** A truncated run is a gap. Two peers do not combine the intact pages of their damaged copies.
 
 **Cost.** A repair needs free space of twice the run's size, and writes at the rate of a merge. Runs below a damaged one are not merged meanwhile.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -210,6 +211,7 @@ class ReportEventProofTest {
             "holding_totals site=past");
     issueReceipts("past", 900, 901);
     Map<String, JsonNode> expectedByCall = new LinkedHashMap<>();
+    Map<String, JsonNode> bankPagesByCall = new HashMap<>();
     for (String step :
         List.of(
             "bank1 open_account owner=trader1 account=past",
@@ -225,15 +227,34 @@ class ReportEventProofTest {
       commit(parts[0], parts[1]);
       for (String call : calls) {
         JsonNode page = runReport(WAREHOUSE, call);
-        expectedByCall.put(call + " --height " + page.get("height").asText(), page);
+        String repeatedCall = call + " --height " + page.get("height").asText();
+        expectedByCall.put(repeatedCall, page);
+        if (call.startsWith("accounts")) {
+          JsonNode bankPage = runReport(BANK, call);
+          assertThat(removeBalances(bankPage)).isEqualTo(removeBalances(page));
+          bankPagesByCall.put(
+              repeatedCall, ((ObjectNode) bankPage).set("height", page.get("height")));
+        }
       }
     }
 
     for (Map.Entry<String, JsonNode> expected : expectedByCall.entrySet()) {
       assertThat(runReport(WAREHOUSE, expected.getKey())).isEqualTo(expected.getValue());
       assertThat(runReport(BANK, expected.getKey().replace("site=", "warehouse=warehouse1 site=")))
-          .isEqualTo(expected.getValue());
+          .isEqualTo(bankPagesByCall.getOrDefault(expected.getKey(), expected.getValue()));
     }
+    assertThat(
+            bankPagesByCall.values().stream()
+                .flatMap(page -> page.findValuesAsText("balance").stream())
+                .distinct())
+        .contains("70.00", "100.00");
+  }
+
+  /** Each member reads the balances of other accounts. */
+  private static JsonNode removeBalances(JsonNode page) {
+    JsonNode rows = page.at("/value/rows").deepCopy();
+    rows.forEach(row -> ((ObjectNode) row).remove("balance"));
+    return rows;
   }
 
   @Test

@@ -9,7 +9,8 @@ import java.util.Optional;
 import java.util.SequencedSet;
 
 /**
- * One account, its validator and its bank's peers, without the product's code, so that each rule can be weakened. {@link ReservationsTest} runs similar schedules against that code.
+ * One account, its validator and its bank's peers, without the product's code, so that each rule
+ * can be weakened. {@link ReservationsTest} runs similar schedules against that code.
  */
 final class AccountModel {
   /** The stateless counter admits this many concurrent small debits. */
@@ -17,7 +18,11 @@ final class AccountModel {
 
   private static final long NO_TABLE = 0;
 
-  enum Scheme { RESERVATIONS, EXCLUSIVE_DEBITS, STATELESS_COUNTER }
+  enum Scheme {
+    RESERVATIONS,
+    EXCLUSIVE_DEBITS,
+    STATELESS_COUNTER
+  }
 
   enum Weakening {
     NONE,
@@ -78,14 +83,17 @@ final class AccountModel {
     }
     BlockState snapshot = blocks.get(endorsement.height());
     int counterStep = debit.units() * 4 * COUNTER_WINDOW <= snapshot.balance() ? 1 : COUNTER_WINDOW;
-    boolean isValid = scheme == Scheme.STATELESS_COUNTER
-        ? counter + counterStep <= snapshot.counter() + COUNTER_WINDOW
-        : endorsement.height() >= lastDebitHeight || (endorsement.tableId() != NO_TABLE && endorsement.tableId() == lastTableId);
+    boolean isValid =
+        scheme == Scheme.STATELESS_COUNTER
+            ? counter + counterStep <= snapshot.counter() + COUNTER_WINDOW
+            : endorsement.height() >= lastDebitHeight
+                || (endorsement.tableId() != NO_TABLE && endorsement.tableId() == lastTableId);
     if (isValid) {
       balance -= debit.units();
       counter += counterStep;
       lastDebitHeight = height;
-      if (endorsement.tableId() != NO_TABLE || weakening != Weakening.EXCLUSIVE_DEBIT_KEEPS_LAST_TABLE_ID) {
+      if (endorsement.tableId() != NO_TABLE
+          || weakening != Weakening.EXCLUSIVE_DEBIT_KEEPS_LAST_TABLE_ID) {
         lastTableId = endorsement.tableId();
       }
     }
@@ -93,7 +101,8 @@ final class AccountModel {
   }
 
   Optional<Endorsement> endorseWithoutTable(Debit debit, int height) {
-    return Optional.of(new Endorsement(debit, NO_TABLE, height)).filter(_ -> debit.units() <= blocks.get(height).balance());
+    return Optional.of(new Endorsement(debit, NO_TABLE, height))
+        .filter(_ -> debit.units() <= blocks.get(height).balance());
   }
 
   /** The account's table at one peer. Its ID is the peer's base ID plus its generation. */
@@ -110,13 +119,21 @@ final class AccountModel {
       if (debit.units() == 0 && weakening == Weakening.ZERO_DEBIT_BYPASSES_TABLE) {
         return endorsement;
       }
-      tableHeight = weakening == Weakening.TABLE_HEIGHT_FALLS ? height : Math.max(tableHeight, height);
-      int releaseHeight = weakening == Weakening.VERDICT_ABOVE_TABLE_HEIGHT_RELEASES ? getHeight() : tableHeight;
-      reservedDebits.removeIf(other -> verdictHeights.getOrDefault(other, other.expiryHeight()) <= releaseHeight);
-      if (reservedDebits.contains(debit) && weakening == Weakening.REPEATED_ENDORSEMENT_IS_NOT_CHECKED) {
+      tableHeight =
+          weakening == Weakening.TABLE_HEIGHT_FALLS ? height : Math.max(tableHeight, height);
+      int releaseHeight =
+          weakening == Weakening.VERDICT_ABOVE_TABLE_HEIGHT_RELEASES ? getHeight() : tableHeight;
+      reservedDebits.removeIf(
+          other -> verdictHeights.getOrDefault(other, other.expiryHeight()) <= releaseHeight);
+      if (reservedDebits.contains(debit)
+          && weakening == Weakening.REPEATED_ENDORSEMENT_IS_NOT_CHECKED) {
         return endorsement;
       }
-      long reservedUnits = reservedDebits.stream().filter(other -> !other.equals(debit)).mapToLong(Debit::units).sum();
+      long reservedUnits =
+          reservedDebits.stream()
+              .filter(other -> !other.equals(debit))
+              .mapToLong(Debit::units)
+              .sum();
       if (reservedUnits + debit.units() > blocks.get(tableHeight).balance()) {
         return Optional.empty();
       }

@@ -9,20 +9,25 @@ import org.wuhollow.protocol.ReferencePages;
 
 /** Reaches the {@link RunService} of the other peers of this peer's organization. */
 public interface OrganizationPeers {
-OrganizationPeers NONE = new OrganizationPeers() {
-@Override
-public List<NodeDefinition> listPeers() {
-return List.of();
-}
+  OrganizationPeers NONE =
+      new OrganizationPeers() {
+        @Override
+        public List<NodeDefinition> listPeers() {
+          return List.of();
+        }
 
-@Override
-public boolean readPages(NodeDefinition peer, int requestCount, IntFunction<ReadReferencePagesRequest> requests, ResponseConsumer consumer) {
-return false;
-}
+        @Override
+        public boolean readPages(
+            NodeDefinition peer,
+            int requestCount,
+            IntFunction<ReadReferencePagesRequest> requests,
+            ResponseConsumer consumer) {
+          return false;
+        }
 
-@Override
-public void closeConnections() {}
-};
+        @Override
+        public void closeConnections() {}
+      };
 
   /** Receives each response on the caller's thread, in the order of the requests. */
   @FunctionalInterface

@@ -85,7 +85,8 @@ public final class ValidationBenchmark {
     long liveHeapBytes;
     TimedPart timed;
     BlockFeeder feeder;
-    try (Ledger ledger = Ledger.open(environment); var _ = openBalanceIndex(environment, ledger)) {
+    try (Ledger ledger = Ledger.open(environment);
+        var _ = openBalanceIndex(environment, ledger)) {
       loadSeconds = (System.nanoTime() - startNanos) / 1e9;
       waitUntilIdle(environment.meters());
       feeder = new BlockFeeder(source, ledger);
@@ -124,17 +125,29 @@ public final class ValidationBenchmark {
   }
 
   /** Returns null for a peer that the genesis lacks, whose member the first blocks do not name. */
-private @Nullable BalanceIndex openBalanceIndex(LedgerEnvironment environment, Ledger ledger) throws IOException {
-NetworkConfiguration genesis = environment.genesisConfiguration();
-NodeDefinition self = genesis.findPeer(settings.nodeId());
-if (self == null) {
-return null;
-}
-var factory = new IndexFactory(environment.fileSystem(), environment.dataDirectory(), genesis.getNetworkId(), self.getOrganizationId(), settings.getMemoryBudgetBytes(), () -> OrganizationPeers.NONE, environment.onFatalError());
-return new BalanceIndex(factory, ledger, new Keyring(self.getOrganizationId(), EncryptionKeyFiles.readKeys(peer.path())));
-}
+  private @Nullable BalanceIndex openBalanceIndex(LedgerEnvironment environment, Ledger ledger)
+      throws IOException {
+    NetworkConfiguration genesis = environment.genesisConfiguration();
+    NodeDefinition self = genesis.findPeer(settings.nodeId());
+    if (self == null) {
+      return null;
+    }
+    var factory =
+        new IndexFactory(
+            environment.fileSystem(),
+            environment.dataDirectory(),
+            genesis.getNetworkId(),
+            self.getOrganizationId(),
+            settings.getMemoryBudgetBytes(),
+            () -> OrganizationPeers.NONE,
+            environment.onFatalError());
+    return new BalanceIndex(
+        factory,
+        ledger,
+        new Keyring(self.getOrganizationId(), EncryptionKeyFiles.readKeys(peer.path())));
+  }
 
-/** The store fills its caches in the background, once after each start. */
+  /** The store fills its caches in the background, once after each start. */
   private void waitUntilIdle(MeterRegistry meters) throws InterruptedException {
     progress.accept("Filling the state's caches");
     UsageSample usage;

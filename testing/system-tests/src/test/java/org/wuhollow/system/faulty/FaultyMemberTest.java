@@ -37,6 +37,11 @@ class FaultyMemberTest {
       try {
         long endNanos = System.nanoTime() + FAULT_DURATION.toNanos() / 3;
         List<Duration> latencies = measureDeposits(cluster, () -> System.nanoTime() - endNanos < 0);
+        while (!Files.readString(log).contains(MemberClient.ENDORSED_MESSAGE)) {
+          assertThat(member.waitFor(Duration.ofMillis(100)))
+              .as("the member has ended without claiming the offer")
+              .isFalse();
+        }
         cluster.invokeGrain("shipper1", "cancel_offer " + RECEIPT).assertSuccess();
         assertThat(member.isAlive()).as("the offer is cancelled during the fault").isTrue();
         latencies.addAll(measureDeposits(cluster, member::isAlive));

@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -21,6 +23,7 @@ import java.util.stream.IntStream;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.secret.Opening;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
@@ -30,14 +33,17 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.protocol.ArgumentOpening;
 import org.wuhollow.protocol.ClientRecord;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.OrderingServiceGrpc;
+import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.QueryRequest;
 import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.SessionServiceGrpc;
 import org.wuhollow.protocol.SignedProposal;
 import org.wuhollow.protocol.SignedQuery;
@@ -48,9 +54,16 @@ import org.wuhollow.transport.Transport;
 
 /** Builds and sends, with one member's keys, messages that the SDK never sends. Thread-safe. */
 final class MemberClient implements AutoCloseable {
+  static final String ENDORSED_MESSAGE = "Another member has endorsed a proposal";
+
   private static final int ITEMS_PER_REQUEST = 200;
   private static final int LARGE_RECORD_ROLE_COUNT = 31_000;
   private static final Duration SIGNING_INTERVAL = Duration.ofSeconds(2);
+
+  private static final ByteString VALUE_KEY =
+      ByteString.copyFrom(new byte[Opening.VALUE_KEY_BYTES]);
+
+  private record EncodedCall(ByteString proposal, List<ArgumentOpening> openings) {}
 
   private final NetworkConfiguration configuration;
   private final int organizationId;
@@ -62,6 +75,7 @@ final class MemberClient implements AutoCloseable {
   private final Supplier<EndorseRequest> proposals;
   private final Supplier<EndorseRequest> largeIdentityProposals;
   private final AtomicInteger largeIdentityCount = new AtomicInteger();
+  private final AtomicBoolean hasEndorsement = new AtomicBoolean();
   private volatile long height;
 
   /** An empty {@code call} stands for the enrollment of an identity. */
@@ -119,7 +133,11 @@ final class MemberClient implements AutoCloseable {
         var _ = session.write(message);
       }
       for (int index = 0; index < count && session.hasNext(); index++) {
-        height = Math.max(height, session.read().getHeight());
+        SessionResponse response = session.read();
+        height = Math.max(height, response.getHeight());
+        if (response.getEndorse().hasRootSignature() && !hasEndorsement.getAndSet(true)) {
+          System.out.println(ENDORSED_MESSAGE);
+        }
       }
     } finally {
       session.cancel("the round has ended", null);
@@ -128,7 +146,8 @@ final class MemberClient implements AutoCloseable {
 
   QueryRequest signQueries() {
     ByteString query =
-        encodeCall("admin", "grain", "list_receipts warehouse=warehouse1 limit=1000", "");
+        encodeCall("admin", "grain", "list_receipts warehouse=warehouse1 limit=1000", "")
+            .proposal();
     SignedQuery signed =
         SignedQuery.newBuilder()
             .setQuery(query)
@@ -184,30 +203,58 @@ final class MemberClient implements AutoCloseable {
             List.of(),
             ByteString.EMPTY);
     BundleEntry.Transaction entry =
-        signEntry(encodeCall("admin", "identity", "enroll", ""), result.encode());
+        signEntry(encodeCall("admin", "identity", "enroll", "").proposal(), result.encode());
     return ForgedBundles.endorseEntries(
         configuration.getNetworkId(), new TreeMap<>(Map.of(peerId, peerKey)), List.of(entry));
   }
 
-  private Supplier<EndorseRequest> cacheRequest(IntFunction<ByteString> proposalFactory) {
+  private Supplier<EndorseRequest> cacheRequest(IntFunction<EncodedCall> proposalFactory) {
     return Suppliers.memoizeWithExpiration(
             () ->
-                EndorseRequest.newBuilder()
-                    .addAllProposals(
-                        IntStream.range(0, ITEMS_PER_REQUEST)
-                            .mapToObj(proposalFactory)
-                            .map(this::signProposal)
-                            .toList())
-                    .build(),
+                encryptArguments(
+                    IntStream.range(0, ITEMS_PER_REQUEST)
+                        .mapToObj(proposalFactory)
+                        .map(this::signProposal)
+                        .toList()),
             SIGNING_INTERVAL)
         ::get;
   }
 
-  private SignedProposal signProposal(ByteString proposal) {
+  /**
+   * Other members execute a call with secret arguments only with the values of the creator's peer.
+   */
+  private EndorseRequest encryptArguments(List<SignedProposal> signedProposals) {
+    EndorseRequest.Builder request = EndorseRequest.newBuilder().addAllProposals(signedProposals);
+    if (signedProposals.getFirst().getOpeningsCount() == 0) {
+      return request.build();
+    }
+    var session =
+        SessionServiceGrpc.newBlockingV2Stub(clientTransport.getChannel(peerId)).openSession();
+    try {
+      var _ =
+          session.write(SessionRequest.newBuilder().setRequestId(1).setEndorse(request).build());
+      List<ProposalOutcome> outcomes = session.read().getEndorse().getOutcomesList();
+      for (int index = 0; index < outcomes.size(); index++) {
+        request.getProposalsBuilder(index).setSecrets(outcomes.get(index).getSecrets());
+      }
+    } catch (StatusException e) {
+      System.out.println("The member's own peer encrypted no argument: " + e.getStatus());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      session.cancel("the arguments are encrypted", null);
+    }
+    request.getProposalsBuilderList().forEach(SignedProposal.Builder::clearOpenings);
+    return request.build();
+  }
+
+  private SignedProposal signProposal(EncodedCall call) {
+    ByteString proposal = call.proposal();
     BundleEntry.Transaction entry = signEntry(proposal, ByteString.EMPTY);
     return SignedProposal.newBuilder()
         .setNonce(Proposal.computeNonce(entry.salt()).toByteString())
         .setProposal(proposal)
+        .addAllOpenings(call.openings())
         .setSignature(((Authorization.Direct) entry.authorization()).signature())
         .build();
   }
@@ -216,7 +263,7 @@ final class MemberClient implements AutoCloseable {
     return ForgedBundles.signEntry(configuration.getNetworkId(), adminKey, proposal, result);
   }
 
-  private ByteString encodeCall(
+  private EncodedCall encodeCall(
       String identity, String contractName, String call, String reference) {
     List<String> words = List.of(call.split(" ", -1));
     Map<String, ByteString> arguments = new HashMap<>();
@@ -230,8 +277,19 @@ final class MemberClient implements AutoCloseable {
             .map(FunctionDefinition::getName)
             .toList()
             .indexOf(words.getFirst());
+    FunctionDefinition function = contract.getFunctions(functionId);
+    List<ArgumentOpening> openings = new ArrayList<>();
+    for (int index : function.getSecretParametersList()) {
+      ByteString text = arguments.get(function.getParameterNames(index));
+      if (text != null) {
+        var opening = new Opening(VALUE_KEY, text);
+        arguments.put(function.getParameterNames(index), opening.encodeArgument());
+        openings.add(opening.toMessage());
+      }
+    }
     long knownHeight = height;
-    return new Proposal(
+    var proposal =
+        new Proposal(
             organizationId,
             identity,
             contract.getId(),
@@ -242,7 +300,7 @@ final class MemberClient implements AutoCloseable {
             ByteString.copyFromUtf8(reference),
             System.currentTimeMillis(),
             knownHeight + configuration.getLimits().getExpiryWindowBlocks() / 2,
-            reference.isEmpty() ? Proposal.UNCHECKED : knownHeight)
-        .encode();
+            reference.isEmpty() ? Proposal.UNCHECKED : knownHeight);
+    return new EncodedCall(proposal.encode(), openings);
   }
 }
