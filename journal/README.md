@@ -83,6 +83,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Budgets per member](member-budgets.md)
 - [What one member can still take from the others](one-member-and-the-others.md)
 - [Overridable guards, and disputes instead of tenders](overridable-guards-and-loans.md)
+- [The overdraft rule in a model](overdraft-model.md)
 
 ## Runtime
 

@@ -73,3 +73,9 @@ The first start of 0.4.0 reads the last block of every segment that has an offse
 Two cases of `HistoryRecoveryTest` waited for the old mechanism's traces: each hidden file's name, and a last segment that grows. They now wait until the
 mounted disk holds every block through the last hidden one, without a gap. `ArchiveOverlapsTest` became a case of `BlockManifestTest`.
 The fuzz test of the backup's reader of `configurations/` went with that reader.
+
+## Checks on real processes
+
+23 reproductions of earlier bugs in archives, backups, repairs and report indexes each passed once at de18e86d. In a network of 0.3.0, one archiving peer went to 0.4.0,
+back to 0.3.0 with a snapshot, and forward again, while both releases updated one backup in turn. Each release then restored that backup beside the archive.
+Every audit passed. With read locks refused through `LD_PRELOAD`, the restore of 0.3.0 failed and that of 0.4.0 succeeded.
