@@ -1,5 +1,6 @@
 package org.wuhollow.cli.cluster;
 
+import org.wuhollow.cli.logging.LogRotation;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,8 +36,10 @@ public final class NodeLauncher {
     List<String> arguments =
         List.of(MAIN_CLASS, role, "--warm-up-s=0", "--dir", directory.path().toString());
     File logFile = NodeProcess.getLogFile(directory).toFile();
+    List<String> jvmOptions = new ArrayList<>(extraJvmOptions);
+    jvmOptions.add("-D" + LogRotation.FILE_PROPERTY + "=" + logFile.getAbsolutePath());
     ProcessBuilder builder =
-        createProcessBuilder(directory, extraJvmOptions, arguments)
+        createProcessBuilder(directory, jvmOptions, arguments)
             .redirectInput(new File("/dev/null"))
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile));
     long logOffset = logFile.length();

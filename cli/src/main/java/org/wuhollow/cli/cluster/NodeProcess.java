@@ -44,7 +44,9 @@ public record NodeProcess(NodeDirectory directory, Process process, long logOffs
     Path file = getLogFile(directory);
     String text;
     try (InputStream log = Files.newInputStream(file)) {
-      log.skipNBytes(Math.max(logOffset, Files.size(file) - MAX_TAIL_BYTES));
+      long sizeBytes = Files.size(file);
+      boolean isRotated = sizeBytes < logOffset;
+      log.skipNBytes(Math.max(isRotated ? 0 : logOffset, sizeBytes - MAX_TAIL_BYTES));
       text = new String(log.readAllBytes(), UTF_8);
     }
     int completeLength = text.lastIndexOf('\n') + 1;

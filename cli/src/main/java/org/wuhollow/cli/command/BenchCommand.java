@@ -138,7 +138,6 @@ final class BenchCommand implements Callable<Integer> {
     var benchmark = new Benchmark(options, output::printProgress);
     if (warmUpSeconds > 0) {
       output.printProgress("warming up the generator on a scratch network");
-      LoggingConfigurator.redirectGrpcLogs();
       WarmUp.warmClient(
           route == Route.GATEWAY ? WarmUpPlan.HTTP_GENERATOR : WarmUpPlan.SDK_GENERATOR,
           () -> 0,

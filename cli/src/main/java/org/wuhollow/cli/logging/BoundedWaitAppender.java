@@ -1,5 +1,8 @@
 package org.wuhollow.cli.logging;
 
+import ch.qos.logback.classic.spi.ThrowableProxy;
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
@@ -26,19 +29,41 @@ final class BoundedWaitAppender extends UnsynchronizedAppenderBase<ILoggingEvent
 
   private final Encoder<ILoggingEvent> encoder;
   private final PrintStream output;
+  private final @Nullable LogRotation rotation;
+  private final RepetitionLimiter limiter = new RepetitionLimiter(System::nanoTime);
   private final Executor writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-writer").daemon().factory());
   private long backlogBytes;
   private long backlogStartNanos;
   private long droppedCount;
 
-  BoundedWaitAppender(Encoder<ILoggingEvent> encoder, PrintStream output) {
+  BoundedWaitAppender(Encoder<ILoggingEvent> encoder, PrintStream output, @Nullable LogRotation rotation) {
+    this.rotation = rotation;
     this.encoder = encoder;
     this.output = output;
   }
 
   @Override
   protected void append(ILoggingEvent event) {
+    if (!event.getLevel().isGreaterOrEqual(Level.WARN)) {
+      writeEvent(event);
+      return;
+    }
+    String message = String.valueOf(event.getFormattedMessage());
+    limiter
+        .admitMessage(event.getLoggerName(), message)
+        .ifPresent(admitted -> writeEvent(admitted.equals(message) ? event : replaceMessage(event, admitted)));
+  }
+
+  private ILoggingEvent replaceMessage(ILoggingEvent event, String message) {
+    var logger = ((LoggerContext) getContext()).getLogger(event.getLoggerName());
+    Throwable cause = event.getThrowableProxy() instanceof ThrowableProxy proxy ? proxy.getThrowable() : null;
+    var replacement = new LoggingEvent(logger.getName(), logger, event.getLevel(), message, cause, null);
+    replacement.setKeyValuePairs(event.getKeyValuePairs());
+    return replacement;
+  }
+
+  private void writeEvent(ILoggingEvent event) {
     byte[] record = encoder.encode(event);
     Duration timeout =
         event.getLevel().isGreaterOrEqual(Level.ERROR) ? ERROR_WRITE_TIMEOUT : WRITE_TIMEOUT;
@@ -65,12 +90,23 @@ final class BoundedWaitAppender extends UnsynchronizedAppenderBase<ILoggingEvent
     var completion = new CountDownLatch(1);
     writer.execute(
         () -> {
+          rotateFile();
           output.writeBytes(record);
           output.flush();
           releaseBytes(record.length);
           completion.countDown();
         });
     return completion;
+  }
+
+  private void rotateFile() {
+    try {
+      if (rotation != null) {
+        rotation.rotateIfFull();
+      }
+    } catch (IOException e) {
+      output.println("warning: cannot rotate the log: " + e);
+    }
   }
 
   private synchronized void releaseBytes(int byteCount) {

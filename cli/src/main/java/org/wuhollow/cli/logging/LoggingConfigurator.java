@@ -1,5 +1,6 @@
 package org.wuhollow.cli.logging;
 
+import java.nio.file.Path;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -22,6 +23,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     PatternLayoutEncoder encoder = new PatternLayoutEncoder();
     encoder.setPattern("%d{HH:mm:ss.SSS} %level %logger{0}: %msg%n");
     installEncoder(context, encoder, Level.WARN);
+    redirectGrpcLogs();
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
@@ -35,11 +37,10 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     encoder.setWithNanoseconds(false);
     encoder.setWithSequenceNumber(false);
     installEncoder((LoggerContext) LoggerFactory.getILoggerFactory(), encoder, Level.INFO);
-    redirectGrpcLogs();
   }
 
   /** gRPC logs through java.util.logging. */
-  public static void redirectGrpcLogs() {
+  private static void redirectGrpcLogs() {
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
   }
@@ -48,7 +49,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
       LoggerContext context, Encoder<ILoggingEvent> encoder, Level defaultLevel) {
     encoder.setContext(context);
     encoder.start();
-    var appender = new BoundedWaitAppender(encoder, System.err);
+    String logFile = System.getProperty(LogRotation.FILE_PROPERTY);
+    var appender = new BoundedWaitAppender(encoder, System.err, logFile == null ? null : new LogRotation(Path.of(logFile)));
     appender.setContext(context);
     appender.start();
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);

@@ -42,7 +42,8 @@ final class BlockedLogTest {
   private static void logRecords() {
     String padding = "x".repeat(2 * BoundedWaitAppender.MAX_BACKLOG_BYTES / RECORD_COUNT);
     for (int index = 0; index < RECORD_COUNT; index++) {
-      LoggerFactory.getLogger(BlockedLogTest.class).warn("record {} {}", index, padding);
+      // Records that differed only in a separate number would be omitted as repetitions.
+      LoggerFactory.getLogger(BlockedLogTest.class).warn("record {} x{}{}", index, index, padding);
     }
   }
 }
