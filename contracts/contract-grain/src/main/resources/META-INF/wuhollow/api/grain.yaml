@@ -495,8 +495,9 @@ schemas:
       shipment: {type: string}
   Title:
     anyOf:
-      - $ref: "#/components/schemas/Receipt"
+      # Generated clients take the first schema that matches, and a shipment has a receipt's fields.
       - $ref: "#/components/schemas/Shipment"
+      - $ref: "#/components/schemas/Receipt"
   Site:
     type: object
     required: [site, location, license, unit]

@@ -109,7 +109,7 @@ public final class MessageWriter {
     output.flush();
   }
 
-  void sendText(MessageKind kind, String text) throws IOException {
+  public void sendText(MessageKind kind, String text) throws IOException {
     output.writeByte(kind.ordinal());
     writeText(text);
     output.flush();

@@ -168,8 +168,6 @@ public final class ContractProcess implements AutoCloseable {
                 "it exhausted its heap of " + HEAP_MIB + " MiB (exit code 3)";
             case ContractHost.INTERRUPTED_READ_EXIT_CODE ->
                 "an error, such as a StackOverflowError, interrupted a read of the state";
-            case SandboxLauncher.UNAVAILABLE_EXIT_CODE ->
-                "its sandbox needs Linux 5.13 or later on x86-64 or AArch64, with Landlock and seccomp enabled";
             default -> "its process exited with code " + process.exitValue();
           };
     }
@@ -206,7 +204,7 @@ public final class ContractProcess implements AutoCloseable {
             "-cp",
             findLocation(SandboxLauncher.class)
                 + File.pathSeparator
-                + findLocation(NativeFunction.class),
+                + findLocation(NativeFunction.class) + File.pathSeparator + findLocation(MessageWriter.class),
             SandboxLauncher.class.getName(),
             java,
             "-Xms16m",

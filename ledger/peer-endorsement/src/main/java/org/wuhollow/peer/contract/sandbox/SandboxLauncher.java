@@ -1,5 +1,7 @@
 package org.wuhollow.peer.contract.sandbox;
 
+import org.wuhollow.contract.host.MessageWriter;
+import org.wuhollow.contract.host.MessageKind;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -22,9 +24,6 @@ import org.wuhollow.storage.NativeFunction;
  * thread and its descendants, so a JVM cannot confine the threads that it already has.
  */
 public final class SandboxLauncher {
-  /** The kernel refused a restriction, and the command was not run. */
-  public static final int UNAVAILABLE_EXIT_CODE = 114;
-
   private static final int PR_SET_SECCOMP = 22;
   private static final int PR_SET_NO_NEW_PRIVS = 38;
   private static final long SECCOMP_MODE_FILTER = 2;
@@ -49,13 +48,11 @@ public final class SandboxLauncher {
   private SandboxLauncher() {}
 
   /** {@code command} starts a JVM, which can then read only the JDK and its {@code -cp} entries. */
-  @SuppressWarnings("CatchAndPrintStackTrace") // The class path has no logger.
-  public static void main(String[] command) {
+  public static void main(String[] command) throws IOException {
     try {
       new SandboxLauncher().executeCommand(List.of(command));
     } catch (IOException | RuntimeException e) {
-      e.printStackTrace();
-      System.exit(UNAVAILABLE_EXIT_CODE);
+      new MessageWriter(System.out).sendText(MessageKind.FATAL_FAILURE, "its sandbox did not start: " + e);
     }
   }
 
@@ -69,10 +66,11 @@ public final class SandboxLauncher {
     checkResult(prctl.invoke(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L));
     checkResult(syscall.invoke(LANDLOCK_RESTRICT_SELF, ruleset, 0L, 0L, 0L));
     checkResult(prctl.invoke(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, filter.address(), 0L, 0L));
-    checkResult(execv.invoke(arguments.get(ADDRESS, 0), arguments));
+    var _ = execv.invoke(arguments.get(ADDRESS, 0), arguments);
+    throw new IOException("cannot execute " + command.getFirst());
   }
 
-  private long createRuleset(Set<Path> readablePaths) {
+  private long createRuleset(Set<Path> readablePaths) throws IOException {
     MemorySegment attributes = arena.allocateFrom(JAVA_LONG, ALL_ACCESS_OF_ABI_1);
     long ruleset =
         checkResult(
@@ -84,7 +82,10 @@ public final class SandboxLauncher {
               | LANDLOCK_ACCESS_FS_READ_FILE
               | (Files.isDirectory(path) ? LANDLOCK_ACCESS_FS_READ_DIR : 0);
       // It stays open: /proc would otherwise replace the inode to which the rule is attached.
-      long descriptor = checkResult(open.invoke(arena.allocateFrom(path.toString()), O_PATH));
+      long descriptor = open.invoke(arena.allocateFrom(path.toString()), O_PATH);
+      if (descriptor < 0) {
+        throw new IOException("cannot open " + path);
+      }
       MemorySegment rule = arena.allocateFrom(JAVA_LONG, access, descriptor);
       checkResult(
           syscall.invoke(
@@ -98,6 +99,8 @@ public final class SandboxLauncher {
     Arrays.stream(classPath.split(File.pathSeparator, -1)).map(Path::of).forEach(paths::add);
     Stream.of(
             "/etc/ld.so.cache",
+            // Some of Red Hat's JDKs read this file without an include directive.
+            "/etc/crypto-policies/back-ends/java.config",
             "/usr/lib/locale",
             "/dev/random",
             "/dev/urandom",
@@ -112,12 +115,7 @@ public final class SandboxLauncher {
         .ifPresent(parent -> paths.add(Path.of("/proc/" + parent.pid() + "/stat")));
     Path javaHome = Path.of(System.getProperty("java.home"));
     paths.add(javaHome);
-    // A distribution links the JDK's configuration files to /etc.
-    try (Stream<Path> files = Files.walk(javaHome)) {
-      files
-          .filter(file -> Files.isSymbolicLink(file) && Files.isRegularFile(file))
-          .forEach(paths::add);
-    }
+    paths.addAll(JdkFiles.listExternalFiles(javaHome));
     // The next JVM needs the same shared libraries as this one.
     for (String mapping : Files.readAllLines(Path.of("/proc/self/maps"))) {
       if (mapping.matches(".* /.*\\.so[.0-9]*")) {
@@ -130,7 +128,7 @@ public final class SandboxLauncher {
 
   private static int checkResult(int result) {
     if (result < 0) {
-      throw new IllegalStateException("the kernel refused a system call of the sandbox");
+      throw new IllegalStateException("the kernel refused a restriction; the sandbox needs Linux 5.13 or later, with Landlock and seccomp enabled");
     }
     return result;
   }
