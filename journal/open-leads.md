@@ -27,6 +27,5 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
-- Seen twice, without a control: with one own peer paused, a query of an installed contract with a timeout of 3 s ended as 503. The SDK waits about that long before it asks the other peer.
+- By reading: with one own peer paused, a transaction of an installed contract still waits 3 s before it moves to the other peer. [Queries wait 1 s](bugs/client-faults-of-0.3.md).
 - By reading: after two calls of `requireBlockTime`, a rejection can quote another deadline than the one that fails first at its block time.
-- Seen: an import whose look-ups time out exits with 1, as docs/csv.md states, although docs/cli.md lists timeouts under 3.

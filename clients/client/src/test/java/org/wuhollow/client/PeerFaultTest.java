@@ -1,5 +1,7 @@
 package org.wuhollow.client;
 
+import java.util.Map;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 
@@ -37,6 +39,22 @@ class PeerFaultTest extends SimulatedClientTest {
         .hasSize(1)
         .doesNotContainAnyElementsOf(network.getPeer(11).executedNonces);
     assertThat(ledger.verdicts).hasSize(1);
+  }
+
+  @Test
+  void queryOfInstalledContractLeavesAPausedPeerWithinAShortTimeout() {
+    network.changeConfiguration(
+        next -> next.addContracts(next.getContracts(1).toBuilder().setId(2).setName("installed").setCodeHash(ByteString.copyFrom(new byte[32]))));
+    Query query = Query.of(FakeNetwork.IDENTITY, "installed", "get", Map.of("key", "a")).withTimeout(Duration.ofSeconds(2));
+    runExpecting(Outcome.Committed.class, createIncrement("a"));
+    loop.await(client.evaluate(query));
+    network.getPeer(11).latencyMs = 60_000;
+    network.getPeer(12).queryCount = 0;
+
+    for (int index = 0; index < 4; index++) {
+      loop.await(client.evaluate(query));
+    }
+    assertThat(network.getPeer(12).queryCount).isEqualTo(4);
   }
 
   @Test

@@ -23,6 +23,9 @@ public final class PeerCall {
   // The connection's request timeout bounds that wait.
   private static final long PING_INTERVAL_MS = 1_000;
   private static final long MAX_SILENCE_MS = 2_500;
+  // A second copy of a query is cheap, and its timeout is often only a few seconds.
+  private static final long QUERY_PING_INTERVAL_MS = 250;
+  private static final long MAX_QUERY_SILENCE_MS = 1_000;
 
   /** Gets one call of onSuccess or onFailure, unless the call is cancelled. */
   public interface Listener {
@@ -136,7 +139,7 @@ public final class PeerCall {
     Consumer<SessionResponse> handler = response -> onResponse(peer, sendTimeMs, response);
     if (route.callsInstalledContract()) {
       peer.getConnection().send(request, handler);
-      scheduleHedge(PING_INTERVAL_MS);
+      schedulePing();
       return;
     }
     peer.sendMeasured(request, handler);
@@ -156,6 +159,10 @@ public final class PeerCall {
     scheduleHedge(Math.min(intervalMs, hedgeTimeMs - loop.getTimeMs()));
   }
 
+  private void schedulePing() {
+    scheduleHedge(request.hasQuery() ? QUERY_PING_INTERVAL_MS : PING_INTERVAL_MS);
+  }
+
   private void scheduleHedge(long delayMs) {
     hedgeTimer.cancel();
     hedgeTimer = loop.schedule(delayMs, this::onHedgeDelay);
@@ -165,9 +172,10 @@ public final class PeerCall {
     Peer slowPeer = awaitedPeers.getLast();
     long nowMs = loop.getTimeMs();
     if (route.callsInstalledContract()) {
-      if (nowMs - Math.max(lastSendTimeMs, slowPeer.getLastMessageTimeMs()) < MAX_SILENCE_MS) {
+      long maxSilenceMs = request.hasQuery() ? MAX_QUERY_SILENCE_MS : MAX_SILENCE_MS;
+      if (nowMs - Math.max(lastSendTimeMs, slowPeer.getLastMessageTimeMs()) < maxSilenceMs) {
         slowPeer.requestHeight(0, Long.MAX_VALUE);
-        scheduleHedge(PING_INTERVAL_MS);
+        schedulePing();
         return;
       }
       slowPeer.recordFailure();
