@@ -1,6 +1,5 @@
 package org.wuhollow.cli.cluster;
 
-import org.wuhollow.cli.logging.LogRotation;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.wuhollow.cli.logging.LogRotation;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeSettings;
 

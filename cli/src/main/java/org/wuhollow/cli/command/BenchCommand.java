@@ -20,7 +20,6 @@ import org.wuhollow.bench.workload.Workload;
 import org.wuhollow.bench.workload.WorkloadParser;
 import org.wuhollow.cli.cluster.ExitHooks;
 import org.wuhollow.cli.cluster.LocalGateways;
-import org.wuhollow.cli.logging.LoggingConfigurator;
 import org.wuhollow.cli.warmup.WarmUp;
 import org.wuhollow.cli.warmup.WarmUpPlan;
 import org.wuhollow.transport.OrganizationDirectory;

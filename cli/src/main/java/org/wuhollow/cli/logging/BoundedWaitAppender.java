@@ -1,21 +1,21 @@
 package org.wuhollow.cli.logging;
 
-import ch.qos.logback.classic.spi.ThrowableProxy;
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import ch.qos.logback.core.encoder.Encoder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes records on a thread of its own, so that a stuck reader of the log cannot stop the process.
@@ -37,7 +37,8 @@ final class BoundedWaitAppender extends UnsynchronizedAppenderBase<ILoggingEvent
   private long backlogStartNanos;
   private long droppedCount;
 
-  BoundedWaitAppender(Encoder<ILoggingEvent> encoder, PrintStream output, @Nullable LogRotation rotation) {
+  BoundedWaitAppender(
+      Encoder<ILoggingEvent> encoder, PrintStream output, @Nullable LogRotation rotation) {
     this.rotation = rotation;
     this.encoder = encoder;
     this.output = output;
@@ -52,13 +53,17 @@ final class BoundedWaitAppender extends UnsynchronizedAppenderBase<ILoggingEvent
     String message = String.valueOf(event.getFormattedMessage());
     limiter
         .admitMessage(event.getLoggerName(), message)
-        .ifPresent(admitted -> writeEvent(admitted.equals(message) ? event : replaceMessage(event, admitted)));
+        .ifPresent(
+            admitted ->
+                writeEvent(admitted.equals(message) ? event : replaceMessage(event, admitted)));
   }
 
   private ILoggingEvent replaceMessage(ILoggingEvent event, String message) {
     var logger = ((LoggerContext) getContext()).getLogger(event.getLoggerName());
-    Throwable cause = event.getThrowableProxy() instanceof ThrowableProxy proxy ? proxy.getThrowable() : null;
-    var replacement = new LoggingEvent(logger.getName(), logger, event.getLevel(), message, cause, null);
+    Throwable cause =
+        event.getThrowableProxy() instanceof ThrowableProxy proxy ? proxy.getThrowable() : null;
+    var replacement =
+        new LoggingEvent(logger.getName(), logger, event.getLevel(), message, cause, null);
     replacement.setKeyValuePairs(event.getKeyValuePairs());
     return replacement;
   }

@@ -1,6 +1,5 @@
 package org.wuhollow.cli.logging;
 
-import java.nio.file.Path;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -10,6 +9,7 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
@@ -50,7 +50,9 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     encoder.setContext(context);
     encoder.start();
     String logFile = System.getProperty(LogRotation.FILE_PROPERTY);
-    var appender = new BoundedWaitAppender(encoder, System.err, logFile == null ? null : new LogRotation(Path.of(logFile)));
+    var appender =
+        new BoundedWaitAppender(
+            encoder, System.err, logFile == null ? null : new LogRotation(Path.of(logFile)));
     appender.setContext(context);
     appender.start();
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);

@@ -46,9 +46,13 @@ final class RepetitionLimiter {
       return Optional.empty();
     }
     if (current.recordCount() == MAX_RECORDS_PER_WINDOW) {
-      return Optional.of(message + " (similar records are now omitted for up to " + WINDOW.toSeconds() + " s)");
+      return Optional.of(
+          message + " (similar records are now omitted for up to " + WINDOW.toSeconds() + " s)");
     }
     long omittedCount = previous.recordCount() - MAX_RECORDS_PER_WINDOW;
-    return Optional.of(omittedCount > 0 ? message + " (" + omittedCount + " similar records were omitted)" : message);
+    return Optional.of(
+        omittedCount > 0
+            ? message + " (" + omittedCount + " similar records were omitted)"
+            : message);
   }
 }

@@ -22,9 +22,11 @@ class LogVolumeTest {
       LoggingConfigurator.configureForNode();
       for (int index = 0; index < RECORD_COUNT; index++) {
         if (arguments[0].equals("warnings")) {
-          java.util.logging.Logger.getLogger("io.grpc").warning("[Channel<" + index + ">] Failed to resolve peer" + index % 2);
+          java.util.logging.Logger.getLogger("io.grpc")
+              .warning("[Channel<" + index + ">] Failed to resolve peer" + index % 2);
         } else {
-          LoggerFactory.getLogger(LoggingProcess.class).error("#{}#record{} {}", index, index, "x".repeat(LogRotation.MAX_FILE_BYTES / 16));
+          LoggerFactory.getLogger(LoggingProcess.class)
+              .error("#{}#record{} {}", index, index, "x".repeat(LogRotation.MAX_FILE_BYTES / 16));
         }
       }
     }
@@ -34,7 +36,9 @@ class LogVolumeTest {
   void limitsTheWarningsAboutEachHost(@TempDir Path directory) throws Exception {
     assertThat(Files.readAllLines(runProcess(directory, "warnings")))
         .hasSize(2 * RepetitionLimiter.MAX_RECORDS_PER_WINDOW)
-        .last().asString().contains("peer1 (similar records are now omitted");
+        .last()
+        .asString()
+        .contains("peer1 (similar records are now omitted");
   }
 
   @Test
@@ -45,7 +49,8 @@ class LogVolumeTest {
       var _ = limiter.admitMessage("logger", "failure");
     }
     clock.set(RepetitionLimiter.WINDOW.toNanos());
-    assertThat(limiter.admitMessage("logger", "failure")).contains("failure (7 similar records were omitted)");
+    assertThat(limiter.admitMessage("logger", "failure"))
+        .contains("failure (7 similar records were omitted)");
     assertThat(limiter.admitMessage("logger", "failure")).contains("failure");
   }
 

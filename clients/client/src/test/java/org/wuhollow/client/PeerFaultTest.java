@@ -1,12 +1,12 @@
 package org.wuhollow.client;
 
-import java.util.Map;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,8 +44,15 @@ class PeerFaultTest extends SimulatedClientTest {
   @Test
   void queryOfInstalledContractLeavesAPausedPeerWithinAShortTimeout() {
     network.changeConfiguration(
-        next -> next.addContracts(next.getContracts(1).toBuilder().setId(2).setName("installed").setCodeHash(ByteString.copyFrom(new byte[32]))));
-    Query query = Query.of(FakeNetwork.IDENTITY, "installed", "get", Map.of("key", "a")).withTimeout(Duration.ofSeconds(2));
+        next ->
+            next.addContracts(
+                next.getContracts(1).toBuilder()
+                    .setId(2)
+                    .setName("installed")
+                    .setCodeHash(ByteString.copyFrom(new byte[32]))));
+    Query query =
+        Query.of(FakeNetwork.IDENTITY, "installed", "get", Map.of("key", "a"))
+            .withTimeout(Duration.ofSeconds(2));
     runExpecting(Outcome.Committed.class, createIncrement("a"));
     loop.await(client.evaluate(query));
     network.getPeer(11).latencyMs = 60_000;

@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,6 +28,9 @@ import org.wuhollow.transport.OrganizationDirectory;
 /** A running gateway. All callers share one SDK client, and so its bundles and signatures. */
 public final class Gateway implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
+
+  /** Below the 30 s after which Kubernetes sends SIGKILL by default. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final URI uri;
@@ -62,7 +66,12 @@ public final class Gateway implements AutoCloseable {
               router,
               limits,
               metrics::recordResponse);
-      // The server closes after the SDK, so that open requests still get their outcomes.
+      closers.push(
+          () -> {
+            health.close();
+            server.drainRequests(DRAIN_TIMEOUT);
+          });
+      // The server closes after the SDK, so that requests which outlast the drain get an answer.
       closers.addLast(server::close);
       metrics.addGauge("ready", () -> health.findUnreadyReason().isEmpty() ? 1 : 0);
       metrics.addGauge("height", client::getHeight);

@@ -33,6 +33,7 @@ import org.wuhollow.peer.commit.MeterScope;
 import org.wuhollow.peer.concurrent.ThreadPriorities;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.contract.BundledContracts;
+import org.wuhollow.peer.contract.ContractStore;
 import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.marker.MarkerService;
@@ -44,6 +45,7 @@ import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.report.ReportSecrets;
 import org.wuhollow.peer.report.SecretService;
 import org.wuhollow.peer.run.IndexFactory;
+import org.wuhollow.peer.session.ContractService;
 import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.snapshot.RecoveryService;
 import org.wuhollow.peer.sync.ForkDetector;
@@ -257,6 +259,8 @@ public final class PeerNode implements AutoCloseable {
             synchronizer.getDeliveryService(),
             sessions,
             inspection,
+            new ContractService(
+                self.getOrganizationId(), new ContractStore(context.getDirectory())),
             secrets,
             recoveryService,
             openedIndexes.getService());

@@ -28,7 +28,10 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.ApiAnnotationsRequest;
 import org.wuhollow.protocol.AttestationRequest;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.ContractServiceGrpc;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadResponse;
@@ -188,6 +191,22 @@ public final class LedgerReader implements AutoCloseable {
         Base64.getUrlEncoder()
             .withoutPadding()
             .encodeToString(response.getNextCursor().toByteArray()));
+  }
+
+  /** Returns the YAML annotations in an installed contract's JAR, or "" if it has none. */
+  public String fetchApiAnnotations(ContractDefinition contract, Duration callTimeout) {
+    ApiAnnotationsRequest request =
+        ApiAnnotationsRequest.newBuilder()
+            .setContract(contract.getName())
+            .setCodeHash(contract.getCodeHash())
+            .build();
+    return caller.callOwnPeer(
+        callTimeout,
+        (unusedPeer, channel, timeout) ->
+            ContractServiceGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(timeout)
+                .getApiAnnotations(request)
+                .getYaml());
   }
 
   /** Looks up a reference of this organization, at {@code minHeight} or above. */

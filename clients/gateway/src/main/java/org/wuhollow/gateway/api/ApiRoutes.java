@@ -100,7 +100,7 @@ public final class ApiRoutes {
         new EventRoute(
             reader,
             authenticator,
-            this::checkAccess,
+            this::checkStreamAccess,
             identity ->
                 identity.selectSigningKey(client.getConfiguration(), client.getOrganizationId()));
     tokenRouter.addRoute(
@@ -146,7 +146,7 @@ public final class ApiRoutes {
   }
 
   private void addPublicRoutes() throws IOException {
-    OpenApiDocument openApi = new OpenApiDocument();
+    OpenApiDocument openApi = new OpenApiDocument(reader::fetchApiAnnotations);
     addPublicRead("/openapi.json", () -> openApi.getResponse(client.getConfiguration()));
     addPublicRead("/metrics", metrics::scrapeMetrics);
     Response liveness = Response.ofJson(Map.of("state", "live"));
@@ -215,6 +215,14 @@ public final class ApiRoutes {
     enrollments.checkEnrollment(
         caller.identity(), options.minHeight(), options.getTimeout(LedgerReader.DEFAULT_TIMEOUT));
     authenticator.checkToken(caller);
+  }
+
+  /** A stream has no end for which a stopping gateway could wait. */
+  private void checkStreamAccess(Caller caller) {
+    if (health.isStopping()) {
+      throw Problem.ofShutdown();
+    }
+    checkAccess(caller);
   }
 
   private void checkAccess(Caller caller) {

@@ -21,7 +21,13 @@ final class ContractOperations {
   }
 
   void addOperations(ObjectNode document) {
-    document.withObject("/components/schemas").setAll(annotations.withObjectProperty("schemas"));
+    ObjectNode schemas = document.withObject("/components/schemas");
+    for (var schema : annotations.withObjectProperty("schemas").properties()) {
+      if (schemas.putIfAbsent(schema.getKey(), schema.getValue()) != null) {
+        throw new IllegalArgumentException(
+            "the schema name " + schema.getKey() + " is already used");
+      }
+    }
     for (FunctionDefinition function : contract.getFunctionsList()) {
       JsonNode annotation = annotations.path("functions").path(function.getName());
       if (function.getIsQuery()) {

@@ -2,14 +2,19 @@ package org.wuhollow.gateway.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -21,13 +26,19 @@ import org.wuhollow.protocol.FunctionDefinition;
 
 /** The fixed operations of {@code openapi.yaml}, plus one for each function of each contract. */
 final class OpenApiDocument {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OpenApiDocument.class);
   private static final ObjectMapper YAML = new YAMLMapper();
 
+  private final InstalledAnnotations installedAnnotations;
   private long configurationNumber = -1;
   private Response response = Response.ofJson(Map.of());
 
+  OpenApiDocument(BiFunction<ContractDefinition, Duration, String> annotationFetcher) {
+    installedAnnotations = new InstalledAnnotations(annotationFetcher);
+  }
+
   synchronized Response getResponse(NetworkConfiguration configuration) {
-    if (configuration.getNumber() != configurationNumber) {
+    if (configuration.getNumber() != configurationNumber || installedAnnotations.isRetryDue()) {
       response =
           Response.ofJson(
               buildDocument(
@@ -49,16 +60,26 @@ final class OpenApiDocument {
     return builder.build();
   }
 
-  static ObjectNode buildDocument(List<ContractDefinition> contracts) {
+  ObjectNode buildDocument(List<ContractDefinition> contracts) {
+    installedAnnotations.setContracts(contracts);
     ObjectNode document =
         loadResource(OpenApiDocument.class, "/org/wuhollow/gateway/api/openapi.yaml");
     for (ContractDefinition contract : contracts) {
+      if (!contract.getCodeHash().isEmpty()) {
+        continue;
+      }
       ObjectNode annotations =
           loadResource(
               findAnnotationSource(contract),
               "/META-INF/wuhollow/api/" + contract.getName() + ".yaml");
       new ContractOperations(contract, annotations).addOperations(document);
     }
+    for (ContractDefinition contract : contracts) {
+      if (!contract.getCodeHash().isEmpty()) {
+        document = addInstalledContract(document, contract);
+      }
+    }
+    document.at("/components/schemas").forEach(OpenApiDocument::movePropertiesIntoAllOf);
     for (JsonNode path : document.path("paths")) {
       path.forEach(
           operation ->
@@ -68,6 +89,39 @@ final class OpenApiDocument {
                   .put("$ref", "#/components/responses/Problem"));
     }
     return document;
+  }
+
+  /** One contract's faulty annotations must not disable the document, which the console needs. */
+  private ObjectNode addInstalledContract(ObjectNode document, ContractDefinition contract) {
+    try {
+      JsonNode annotations = YAML.readTree(installedAnnotations.loadYaml(contract));
+      ObjectNode extended = document.deepCopy();
+      new ContractOperations(
+              contract, annotations.isMissingNode() ? Json.createObject() : annotations)
+          .addOperations(extended);
+      return extended;
+    } catch (IOException | RuntimeException e) {
+      String warning =
+          "The operations of contract "
+              + contract.getName()
+              + " lack their annotations: "
+              + e.getMessage();
+      LOGGER.warn("{}", warning);
+      document.withArrayProperty("x-warnings").add(warning);
+      new ContractOperations(contract, Json.createObject()).addOperations(document);
+      return document;
+    }
+  }
+
+  /** Both forms are equivalent, but openapi-generator loses the properties beside allOf. */
+  private static void movePropertiesIntoAllOf(JsonNode node) {
+    if (node instanceof ObjectNode schema
+        && schema.get("allOf") instanceof ArrayNode parts
+        && schema.has("properties")) {
+      List<String> keywords = List.of("type", "required", "properties");
+      parts.add(schema.deepCopy().retain(keywords));
+      schema.remove(keywords);
+    }
   }
 
   /** Returns a class whose loader has the annotations of the contract's version in force. */

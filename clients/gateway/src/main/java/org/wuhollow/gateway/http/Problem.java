@@ -38,6 +38,10 @@ public final class Problem extends RuntimeException {
     }
   }
 
+  public static Problem ofShutdown() {
+    return new Problem(ProblemCode.UNAVAILABLE, "the gateway is stopping");
+  }
+
   public static Problem ofInvalidRequest(String detail) {
     return new Problem(ProblemCode.INVALID_REQUEST, detail);
   }

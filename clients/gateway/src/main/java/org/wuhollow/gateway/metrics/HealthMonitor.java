@@ -53,9 +53,13 @@ public final class HealthMonitor implements AutoCloseable {
     return System.nanoTime() - answerNanos < MAX_ANSWER_AGE.toNanos();
   }
 
+  public boolean isStopping() {
+    return executor.isShutdown();
+  }
+
   /** Returns why the gateway is not ready, or empty if it is. */
   public Optional<String> findUnreadyReason() {
-    if (executor.isShutdown()) {
+    if (isStopping()) {
       return Optional.of("the gateway is stopping");
     }
     if (!hasCurrentPeer()) {

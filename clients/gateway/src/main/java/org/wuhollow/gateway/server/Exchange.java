@@ -83,6 +83,9 @@ final class Exchange implements Responder {
     isHead = request.isHead();
     try {
       Endpoint.Admission admitted = loop.getEndpoint().admitRequest(request);
+      if (loop.isStopping() && admitted.access() != Endpoint.Access.IMMEDIATE) {
+        throw Problem.ofShutdown();
+      }
       String declaredBytes = request.findHeader("content-length");
       if (declaredBytes != null) {
         checkSize(
@@ -178,7 +181,9 @@ final class Exchange implements Responder {
 
   @Override
   public void startStream(String contentType) {
-    loop.enqueueWrite(() -> writeHead(200, Response.createHeaders(contentType), -1));
+    // By default, nginx holds back a response until its buffer is full.
+    Response head = Response.ofText(contentType, "").withHeader("x-accel-buffering", "no");
+    loop.enqueueWrite(() -> writeHead(200, head.headers(), -1));
   }
 
   @Override

@@ -72,6 +72,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
       } else if (!isVersion10 && status != 304) {
         HttpUtil.setTransferEncodingChunked(head, true);
       }
+      isKeepAlive = isKeepAlive && !connection.getLoop().isStopping();
       HttpUtil.setKeepAlive(head, isKeepAlive);
       var _ = context.write(head);
     }

@@ -150,18 +150,25 @@ public final class HttpServer implements AutoCloseable {
     return connectionCount;
   }
 
+  /** Refuses new connections and requests, and waits until the admitted ones are answered. */
+  public void drainRequests(Duration timeout) {
+    listener.close().awaitUninterruptibly();
+    // After these tasks, every admitted request has reserved its memory.
+    loops.forEach((executor, loop) -> executor.submit(loop::stopAdmission).awaitUninterruptibly());
+    long startNanos = System.nanoTime();
+    while (limits.requestMemory().getUsedBytes() > 0
+        && System.nanoTime() - startNanos < timeout.toNanos()) {
+      LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
+    }
+  }
+
   /** Gives open requests up to {@link #DRAIN_TIMEOUT} to be answered. */
   @Override
   public void close() {
     if (group.isShuttingDown()) {
       return;
     }
-    listener.close().awaitUninterruptibly();
-    long startNanos = System.nanoTime();
-    while (limits.requestMemory().getUsedBytes() > 0
-        && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()) {
-      LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
-    }
+    drainRequests(DRAIN_TIMEOUT);
     group
         .shutdownGracefully(0, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .awaitUninterruptibly();

@@ -42,6 +42,7 @@ final class ServerLoop {
   private final Set<Connection> unflushedConnections = new LinkedHashSet<>();
   private final Map<AsciiString, AsciiString> encodedHeaders = new LinkedHashMap<>();
   private Map<String, String> lastHeaders = Map.of();
+  private boolean isStopping;
   private long unsentBytes;
   private int drainingStreamCount;
   private long dateSecond;
@@ -72,6 +73,14 @@ final class ServerLoop {
 
   Endpoint getEndpoint() {
     return endpoint;
+  }
+
+  void stopAdmission() {
+    isStopping = true;
+  }
+
+  boolean isStopping() {
+    return isStopping;
   }
 
   ServerLimits getLimits() {

@@ -133,8 +133,8 @@ paths:
             schema: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/BatchItem"}}
       responses:
         "200":
-          description: One JSON document a line.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/BatchResult"}}}
+          description: One BatchResult a line. OpenAPI 3.1 has no type for that, so a generated client returns the bytes.
+          content: {application/x-ndjson: {schema: {type: string, format: binary}}}
   /v1/references:
     get:
       operationId: get_reference
@@ -361,9 +361,10 @@ components:
         status: {type: integer, description: The status that a request of its own would have had.}
         body:
           anyOf:
+            # Generated clients take the first schema that matches.
+            - $ref: "#/components/schemas/Problem"
             - $ref: "#/components/schemas/Commit"
             - $ref: "#/components/schemas/QueryAnswer"
-            - $ref: "#/components/schemas/Problem"
     QueryAnswer:
       allOf:
         - $ref: "#/components/schemas/ReturnValue"

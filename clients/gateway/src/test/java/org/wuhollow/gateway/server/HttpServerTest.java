@@ -237,6 +237,36 @@ class HttpServerTest {
     }
   }
 
+  @Test
+  void drainAnswersAdmittedRequestsAndRefusesNewOnes() throws Exception {
+    String request = "GET /open HTTP/1.1\r\nHost: h\r\n\r\n";
+    try (Socket admitted = openSocket(request);
+        Socket idle = openSocket("")) {
+      Responder responder = openRequests.take();
+      waitUntil(() -> server.getConnectionCount() == 2);
+      server.drainRequests(Duration.ZERO);
+      Thread drain = Thread.startVirtualThread(() -> server.drainRequests(Duration.ofMinutes(1)));
+      idle.getOutputStream().write(request.getBytes(UTF_8));
+      assertThat(idle.getInputStream())
+          .asString(UTF_8)
+          .contains(" 503 ", "connection: close", "is stopping");
+      assertThat(drain.isAlive()).isTrue();
+      responder.sendResponse(Response.ofText("text/plain", "committed"));
+      assertThat(admitted.getInputStream()).asString(UTF_8).contains(" 200 ", "committed");
+      drain.join();
+    }
+  }
+
+  @Test
+  void streamDisablesTheBufferOfAProxy() throws Exception {
+    try (Socket socket = openSocket("GET /open HTTP/1.0\r\n\r\n")) {
+      Responder responder = openRequests.take();
+      responder.startStream("text/event-stream");
+      responder.endStream();
+      assertThat(socket.getInputStream()).asString(UTF_8).contains("x-accel-buffering: no");
+    }
+  }
+
   private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     for (int attempt = 0; !condition.getAsBoolean(); attempt++) {
       assertThat(attempt).as("attempts of 10 ms").isLessThan(6_000);

@@ -204,7 +204,9 @@ public final class ContractProcess implements AutoCloseable {
             "-cp",
             findLocation(SandboxLauncher.class)
                 + File.pathSeparator
-                + findLocation(NativeFunction.class) + File.pathSeparator + findLocation(MessageWriter.class),
+                + findLocation(NativeFunction.class)
+                + File.pathSeparator
+                + findLocation(MessageWriter.class),
             SandboxLauncher.class.getName(),
             java,
             "-Xms16m",

@@ -3,6 +3,7 @@ package org.wuhollow.peer.contract;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.core.crypto.Hash;
@@ -19,6 +21,7 @@ import org.wuhollow.transport.PublicFiles;
 /** The JARs that a peer's admin has installed, each named after its SHA-256. */
 public final class ContractStore {
   private static final long MAX_JAR_BYTES = 64 << 20;
+  private static final int MAX_ANNOTATION_BYTES = 256 << 10;
   private static final String SERVICE_ENTRY = "META-INF/services/" + Contract.class.getName();
 
   private final Path directory;
@@ -79,6 +82,22 @@ public final class ContractStore {
       }
     }
     return intactHashes;
+  }
+
+  /** Returns the JAR's YAML file for the gateway's OpenAPI document, or "" if it has none. */
+  public String readApiAnnotations(Hash hash, String contractName) throws IOException {
+    try (JarFile jar = new JarFile(verifyJar(hash).toFile())) {
+      ZipEntry entry = jar.getEntry("META-INF/wuhollow/api/" + contractName + ".yaml");
+      if (entry == null) {
+        return "";
+      }
+      byte[] content = jar.getInputStream(entry).readNBytes(MAX_ANNOTATION_BYTES + 1);
+      if (content.length > MAX_ANNOTATION_BYTES) {
+        throw new IOException(
+            entry.getName() + " exceeds the limit of " + MAX_ANNOTATION_BYTES + " bytes");
+      }
+      return new String(content, StandardCharsets.UTF_8);
+    }
   }
 
   /** Returns the file with {@code hash}, after checking its contents. */

@@ -17,6 +17,7 @@ import org.wuhollow.peer.endorse.CredentialStore;
 import org.wuhollow.peer.endorse.RequestFailure;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.ledger.LedgerView;
+import org.wuhollow.protocol.ContractServiceGrpc;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.InspectionServiceGrpc;
 import org.wuhollow.protocol.SecretServiceGrpc;
@@ -38,6 +39,7 @@ public final class AccessPolicy implements ServerInterceptor {
   private static final Set<String> UNRESTRICTED_METHODS =
       Set.of(
           SessionServiceGrpc.getOpenSessionMethod().getFullMethodName(),
+          ContractServiceGrpc.getGetApiAnnotationsMethod().getFullMethodName(),
           DeliveryServiceGrpc.getGetHeadMethod().getFullMethodName(),
           SecretServiceGrpc.getListEncryptionKeysMethod().getFullMethodName(),
           InspectionServiceGrpc.getListConfigurationUpdatesMethod().getFullMethodName());

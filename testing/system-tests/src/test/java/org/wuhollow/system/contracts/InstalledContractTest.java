@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,8 @@ import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.contract.Contract;
+import org.wuhollow.gateway.Gateway;
+import org.wuhollow.gateway.GatewaySettings;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.system.CommandResult;
@@ -59,6 +62,7 @@ class InstalledContractTest {
           LedgerClient loadClient = LedgerClient.open(bankPath)) {
         var grainLoad = startLoad(loadClient, index -> createOpening("load" + index));
         approveAndInstall(client);
+        waitForAnnotationsAtGateway();
         assertFailuresAreIsolated(client);
         upgradeUnderLoad(client);
         assertThat(grainLoad.join()).isPositive();
@@ -87,6 +91,23 @@ class InstalledContractTest {
     assertThat(invokeSample(client, "create", "id", "a")).isInstanceOf(Outcome.Rejected.class);
     cluster.runCommand("invoke --timeout-s 120 --as bank1 sample move from=a to=b").assertSuccess();
     assertThat(querySample("get id=b")).isEqualTo(2);
+  }
+
+  private void waitForAnnotationsAtGateway() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+    try (Gateway gateway =
+        Gateway.start(
+            cluster.getDirectory().loadOrganization(BANK),
+            new GatewaySettings(InetAddress.getLoopbackAddress(), 0, null))) {
+      String document;
+      do {
+        Thread.sleep(100);
+        try (InputStream input = gateway.getUri().resolve("/openapi.json").toURL().openStream()) {
+          document = new String(input.readAllBytes(), UTF_8);
+        }
+      } while (document.contains("x-warnings") && System.nanoTime() - deadlineNanos < 0);
+      assertThat(document).contains("Create a sample");
+    }
   }
 
   private void assertFailuresAreIsolated(LedgerClient client) {
@@ -231,6 +252,8 @@ class InstalledContractTest {
     try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file))) {
       jar.putNextEntry(new JarEntry("META-INF/services/" + Contract.class.getName()));
       jar.write(contractClass.getName().getBytes(UTF_8));
+      jar.putNextEntry(new JarEntry("META-INF/wuhollow/api/sample.yaml"));
+      jar.write("functions: {create: {summary: Create a sample}}".getBytes(UTF_8));
       for (Class<?> member : SampleContract.class.getNestMembers()) {
         String entryName = member.getName().replace('.', '/') + ".class";
         jar.putNextEntry(new JarEntry(entryName));

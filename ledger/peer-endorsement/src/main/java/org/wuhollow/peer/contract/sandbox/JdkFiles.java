@@ -31,7 +31,8 @@ final class JdkFiles {
         MAX_DEPTH,
         new SimpleFileVisitor<>() {
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
             // Red Hat selects among these files by properties that only its JDK defines.
             if (file.startsWith(javaHome.resolve("conf/security"))) {
               addWithIncludes(file, securityFiles);

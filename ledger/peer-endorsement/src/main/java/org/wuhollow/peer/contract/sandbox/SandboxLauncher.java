@@ -1,7 +1,5 @@
 package org.wuhollow.peer.contract.sandbox;
 
-import org.wuhollow.contract.host.MessageWriter;
-import org.wuhollow.contract.host.MessageKind;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -17,6 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.wuhollow.contract.host.MessageKind;
+import org.wuhollow.contract.host.MessageWriter;
 import org.wuhollow.storage.NativeFunction;
 
 /**
@@ -52,7 +52,8 @@ public final class SandboxLauncher {
     try {
       new SandboxLauncher().executeCommand(List.of(command));
     } catch (IOException | RuntimeException e) {
-      new MessageWriter(System.out).sendText(MessageKind.FATAL_FAILURE, "its sandbox did not start: " + e);
+      new MessageWriter(System.out)
+          .sendText(MessageKind.FATAL_FAILURE, "its sandbox did not start: " + e);
     }
   }
 
@@ -128,7 +129,8 @@ public final class SandboxLauncher {
 
   private static int checkResult(int result) {
     if (result < 0) {
-      throw new IllegalStateException("the kernel refused a restriction; the sandbox needs Linux 5.13 or later, with Landlock and seccomp enabled");
+      throw new IllegalStateException(
+          "the kernel refused a restriction; the sandbox needs Linux 5.13 or later, with Landlock and seccomp enabled");
     }
     return result;
   }

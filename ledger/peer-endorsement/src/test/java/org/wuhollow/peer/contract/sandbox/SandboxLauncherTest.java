@@ -12,7 +12,8 @@ import org.wuhollow.contract.host.MessageReader;
 
 class SandboxLauncherTest {
   @Test
-  void findsLinkedAndIncludedFilesButNotTheirSiblings(@TempDir Path temporaryDirectory) throws IOException {
+  void findsLinkedAndIncludedFilesButNotTheirSiblings(@TempDir Path temporaryDirectory)
+      throws IOException {
     Path directory = temporaryDirectory.toRealPath();
     Path javaHome = Files.createDirectory(directory.resolve("jdk"));
     Path security = Files.createDirectories(directory.resolve("conf/security"));
@@ -21,7 +22,9 @@ class SandboxLauncherTest {
     Files.createSymbolicLink(javaHome.resolve("src.zip"), directory.resolve("absent"));
     Files.writeString(directory.resolve("node.key"), "key");
     Path nested = Files.writeString(directory.resolve("nested.config"), "include=java.config");
-    Path included = Files.writeString(directory.resolve("java.config"), "include ${unset}nested.config\n#include node.key");
+    Path included =
+        Files.writeString(
+            directory.resolve("java.config"), "include ${unset}nested.config\n#include node.key");
     Path properties = Files.writeString(security.resolve("java.security"), "include " + included);
 
     assertThat(JdkFiles.listExternalFiles(javaHome)).containsOnly(properties, included, nested);
@@ -33,14 +36,21 @@ class SandboxLauncherTest {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx32m", "-cp", System.getProperty("java.class.path"), SandboxLauncher.class.getName(),
-                absentProgram, "-cp", System.getProperty("java.class.path").replaceAll(":$", ""))
+                "-Xmx32m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SandboxLauncher.class.getName(),
+                absentProgram,
+                "-cp",
+                System.getProperty("java.class.path").replaceAll(":$", ""))
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
     var reader = new MessageReader(process.getInputStream(), 1_024);
 
     assertThat(reader.readKind()).isEqualTo(MessageKind.FATAL_FAILURE);
-    assertThat(reader.readText()).contains("cannot execute " + absentProgram).doesNotContain("Linux");
+    assertThat(reader.readText())
+        .contains("cannot execute " + absentProgram)
+        .doesNotContain("Linux");
     process.waitFor();
   }
 }
