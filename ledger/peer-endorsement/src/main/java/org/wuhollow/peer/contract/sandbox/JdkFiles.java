@@ -42,7 +42,7 @@ final class JdkFiles {
             return FileVisitResult.CONTINUE;
           }
 
-          /** A cycle adds no file, and the next JVM cannot read what this one cannot. */
+          // A cycle adds no file, and the next JVM cannot read what this one cannot.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException failure) {
             return FileVisitResult.CONTINUE;
