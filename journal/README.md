@@ -96,6 +96,8 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 
 - [Audits of an old ledger](audit-checkpoints.md)
 - [The speed of the audit](audit-speed.md)
+- [Comparing many peers' states](audit-state-digests.md)
+- [Auditing amounts that the auditor cannot read](audit-confidential.md)
 - [Judging a history per reference, in bounded memory](history-audit.md)
 - [The deterministic simulator](simulator.md)
 - [Fault injection and the promise check](chaos-and-promise-check.md)
