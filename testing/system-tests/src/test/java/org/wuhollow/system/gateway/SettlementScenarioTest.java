@@ -141,7 +141,7 @@ class SettlementScenarioTest {
     assertReceipt(2, "trader1", "voided");
     assertReceipt(12, "trader1", "live");
     assertThat(readReport("receipt_history warehouse=warehouse1 serial=2", "function"))
-        .containsExactly("approve_correction", "issue_receipt");
+        .containsExactly("approve_correction", "request_correction", "issue_receipt");
     assertThat(readReport("successors warehouse=warehouse1 serial=2", "quantity"))
         .containsExactly("28000.000");
   }
