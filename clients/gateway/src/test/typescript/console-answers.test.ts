@@ -609,11 +609,11 @@ test("a repayment from another account is no duplicate", async () => {
 test("an unsettled repayment is recognized without its account", async () => {
   await openLoan("L9011", 9011, "2099-01-01T00:00:00Z");
   const page = await openConsole("trader1", "Loans");
-  await reviewLoanAction(page, "Repay", "L9011", { amount: "10", account: "main" });
+  await reviewLoanAction(page, "Repay", "L9011", { amount: "10", release: "1", account: "main" });
   await page.route("**/transactions/repay_loan", (route) => route.abort());
   await submitAndReload(page);
   assert.match(
-    await reviewLoanAction(page, "Repay", "L9011", { amount: "10" }),
+    await reviewLoanAction(page, "Repay", "L9011", { amount: "10", release: "1" }),
     /submitted this before/,
   );
 });

@@ -40,9 +40,11 @@ export function describeChanges({ changes, result }, isPreview) {
 
 /** @param {Schemas["Change"][]} changes */
 export function listDiscrepancyNotices(changes) {
+  // The credit's own record does not state this status, but the presented title does.
+  const isPresentation = changes.some(({ value }) => value?.status === "presented");
   return changes.flatMap(({ value }) => {
     const discrepancies = /** @type {string[]} */ (value?.discrepancies ?? []);
-    return value?.kind === "credit" && value.status === "presented" && discrepancies.length > 0
+    return value?.kind === "credit" && isPresentation && discrepancies.length > 0
       ? createNotice(
           `The bank cannot honor this presentation: ${discrepancies.join("; ")}. The title stays locked until the bank refuses it or the credit expires.`,
         )

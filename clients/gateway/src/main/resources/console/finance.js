@@ -114,13 +114,18 @@ export async function renderLoans(context) {
     [
       "Status",
       (loan) =>
-        createBadge(
-          loan.status === "open" && hasPassed(loan.maturity, context.timeMs)
-            ? "overdue"
-            : loan.status,
+        createElement(
+          "div",
+          { class: "stack" },
+          createBadge(
+            loan.status === "open" && hasPassed(loan.maturity, context.timeMs)
+              ? "overdue"
+              : loan.status,
+          ),
+          describeDispute(loan),
         ),
+      "wrap",
     ],
-    ["Dispute", describeDispute, "wrap"],
     ["", (loan) => createLoanActions(context, loan)],
   ];
   const filters = { party: context.session.organization, bank: undefined, status: undefined };
@@ -194,6 +199,7 @@ function describeDispute({ dispute, arbiter }) {
   return createElement(
     "div",
     { class: "stack" },
+    dispute && createElement("small", {}, "Dispute:"),
     dispute && createBadge(dispute.status),
     dispute?.reason,
     ...(dispute?.votes ?? []).map(({ member, decision }) =>

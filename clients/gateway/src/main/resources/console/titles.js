@@ -179,7 +179,7 @@ export async function renderOffers(context) {
     ["Bushels", ({ bushels }) => formatNumber(bushels), "number"],
     ["Seller", ({ holder }) => holder],
     ["Buyer", ({ offer }) => offer?.buyer],
-    ["Requested correction", (receipt) => receipt.correction, "wrap"],
+
     [
       "Price",
       ({ offer }) =>
@@ -188,11 +188,14 @@ export async function renderOffers(context) {
     ],
     [
       "Expires",
-      ({ offer }) =>
+      ({ offer, correction }) =>
         offer &&
-        (hasPassed(offer.expires, context.timeMs)
-          ? createBadge("expired")
-          : formatTime(offer.expires)),
+        createStack(
+          hasPassed(offer.expires, context.timeMs)
+            ? createBadge("expired")
+            : formatTime(offer.expires),
+          correction && `Correction ${correction} is requested`,
+        ),
       "wrap",
     ],
     createActionColumn(context),
