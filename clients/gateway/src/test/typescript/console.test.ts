@@ -489,30 +489,19 @@ test("5,000 receipts are totalled, sorted and exported", async () => {
   assert.equal(lines.filter((line) => line.includes(",wheat,")).length, 5_000);
 });
 
-/** Races withdrawals that the account cannot all pay, until a block holds an invalid one. */
+/** Races withdrawals that the account cannot all pay, and returns a rejection's height. */
 async function commitInvalidTransaction() {
-  const client = createGatewayClient("bank1");
   const account = { owner: "bank1", account: "race" };
   await submitBatch("bank1", "open_account", [account]);
-  for (let attempt = 0; attempt < 50; attempt++) {
-    await submitBatch("bank1", "deposit_cash", [{ ...account, amount: "2" }]);
-    const results = await submitBatch(
-      "bank1",
-      "withdraw_cash",
-      Array(8).fill({ bank: "bank1", account: "race", amount: "1" }),
-    );
-    for (const {
-      body: { height = "1" },
-    } of results) {
-      const block = await expectSuccess(
-        client.GET("/v1/blocks/{height}", { params: { path: { height } } }),
-      );
-      if (block.transactions.some(({ flag }) => flag === "DELTA_OUT_OF_BOUNDS")) {
-        return height;
-      }
-    }
-  }
-  assert.fail("no withdrawal became invalid");
+  await submitBatch("bank1", "deposit_cash", [{ ...account, amount: "2" }]);
+  const results = await submitBatch(
+    "bank1",
+    "withdraw_cash",
+    Array(8).fill({ bank: "bank1", account: "race", amount: "1" }),
+  );
+  const rejections = results.filter(({ status }) => status === 422);
+  assert.equal(rejections.length, 6);
+  return rejections[0]?.body.height ?? assert.fail("the rejection has no height");
 }
 
 test("an auditor sees the network's health and why a transaction is invalid", async () => {
@@ -524,8 +513,8 @@ test("an auditor sees the network's health and why a transaction is invalid", as
   await saveScreenshot(auditor, "network");
   await openPage(auditor, "Blocks");
   await auditor.getByRole("link", { name: height, exact: true }).click();
-  const row = findRow(auditor, "DELTA_OUT_OF_BOUNDS").first();
-  assert.match(await row.innerText(), /insufficient funds in account bank1\/bank1\/USD\/race/);
+  const row = findRow(auditor, "REJECTED").first();
+  assert.match(await row.innerText(), /insufficient funds in account race \(USD\) of bank1/);
   await saveScreenshot(auditor, "block");
   await row.getByRole("link").click();
   await waitForText(auditor, "Changes that were not applied");

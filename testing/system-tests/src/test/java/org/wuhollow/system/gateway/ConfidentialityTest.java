@@ -75,13 +75,13 @@ class ConfidentialityTest {
   private static final String OVERDRAFT = "8827364519082736.47";
   private static final String PREVIEWED = "1372946058137294.61";
   private static final String BANK_DEPOSIT = "5739201846573928.19";
-private static final String PRINCIPAL = "1947362058194736.23";
-private static final String INTEREST = "318264950731826.44";
-private static final String DEBT = "2265627008926562.67";
-private static final String INSTALLMENT = "1052847361905284.38";
-private static final String OUTSTANDING = "1212779647021278.29";
-private static final String CREDIT = "1486203957148620.59";
-private static final List<String> MARKERS =
+  private static final String PRINCIPAL = "1947362058194736.23";
+  private static final String INTEREST = "318264950731826.44";
+  private static final String DEBT = "2265627008926562.67";
+  private static final String INSTALLMENT = "1052847361905284.38";
+  private static final String OUTSTANDING = "1212779647021278.29";
+  private static final String CREDIT = "1486203957148620.59";
+  private static final List<String> MARKERS =
       List.of(
           DEPOSIT,
           WITHDRAWAL,
@@ -93,7 +93,15 @@ private static final List<String> MARKERS =
           TOTAL_PRICE,
           OTHER_DEPOSIT,
           CORRESPONDENT_DEPOSIT,
-          OVERDRAFT, PREVIEWED, BANK_DEPOSIT, PRINCIPAL, INTEREST, DEBT, INSTALLMENT, OUTSTANDING, CREDIT);
+          OVERDRAFT,
+          PREVIEWED,
+          BANK_DEPOSIT,
+          PRINCIPAL,
+          INTEREST,
+          DEBT,
+          INSTALLMENT,
+          OUTSTANDING,
+          CREDIT);
 
   /** Sent as a memo. Each search must find it, which shows that the search works. */
   private static final String PUBLIC_MARKER = "6204817395620481.73";
@@ -118,7 +126,10 @@ private static final List<String> MARKERS =
       moveCash();
       rejectOverdraftAcrossKeyRotation();
       String settlementId = settleAtOneBank();
-      settleBetweenBanks(); borrowAndRepay(); honorCredit(); cluster.assertConsistent();
+      settleBetweenBanks();
+      borrowAndRepay();
+      honorCredit();
+      cluster.assertConsistent();
 
       assertPartiesReadTheirAmounts(settlementId);
       assertRivalsGatewayHasNoAmount(settlementId);
@@ -265,23 +276,38 @@ private static final List<String> MARKERS =
   }
 
   private void borrowAndRepay() {
-commitCall("bank1", "deposit_cash owner=bank1 account=main amount=" + BANK_DEPOSIT);
-commitAfterPreview("trader2", "request_loan bank=bank1 loan=L1 receipts=warehouse1/1 account=main maturity=2099-01-01T00:00:00Z principal=%s interest=%s".formatted(PRINCIPAL, INTEREST));
-commitAfterPreview("bank1", "open_loan borrower=trader2 loan=L1 bank_account=main");
-commitAfterPreview("trader2", "repay_loan bank=bank1 loan=L1 amount=" + INSTALLMENT);
-gateways.get("trader2").submitCall("repay_loan bank=bank1 loan=L1 amount=" + PREVIEWED).join().assertProblem(422, "rejected", "exceeds");
-assertThat(SCANNER.scanText(gateways.get("bank1").readGrain("queries/get_loan?bank=bank1&loan=L1").toString())).containsOnly(PRINCIPAL, DEBT, INSTALLMENT, OUTSTANDING);
-commitAfterPreview("trader2", "repay_loan bank=bank1 loan=L1");
-}
+    commitCall("bank1", "deposit_cash owner=bank1 account=main amount=" + BANK_DEPOSIT);
+    commitAfterPreview(
+        "trader2",
+        "request_loan bank=bank1 loan=L1 receipts=warehouse1/1 account=main maturity=2099-01-01T00:00:00Z principal=%s interest=%s"
+            .formatted(PRINCIPAL, INTEREST));
+    commitAfterPreview("bank1", "open_loan borrower=trader2 loan=L1 bank_account=main");
+    commitAfterPreview("trader2", "repay_loan bank=bank1 loan=L1 amount=" + INSTALLMENT);
+    gateways
+        .get("trader2")
+        .submitCall("repay_loan bank=bank1 loan=L1 amount=" + PREVIEWED)
+        .join()
+        .assertProblem(422, "rejected", "exceeds");
+    assertThat(
+            SCANNER.scanText(
+                gateways.get("bank1").readGrain("queries/get_loan?bank=bank1&loan=L1").toString()))
+        .containsOnly(PRINCIPAL, DEBT, INSTALLMENT, OUTSTANDING);
+    commitAfterPreview("trader2", "repay_loan bank=bank1 loan=L1");
+  }
 
-private void honorCredit() {
-commitAfterPreview("trader2", "request_credit bank=bank1 credit=C1 beneficiary=trader1 commodity=corn quantity=56000 account=main expires=2099-01-01T00:00:00Z amount=" + CREDIT);
-commitAfterPreview("bank1", "open_credit applicant=trader2 beneficiary=trader1 credit=C1");
-commitAfterPreview("trader1", "present_documents bank=bank1 credit=C1 account=main warehouse=warehouse1 serial=4");
-commitAfterPreview("bank1", "decide_credit credit=C1 decision=honor");
-}
+  private void honorCredit() {
+    commitAfterPreview(
+        "trader2",
+        "request_credit bank=bank1 credit=C1 beneficiary=trader1 commodity=corn quantity=56000 account=main expires=2099-01-01T00:00:00Z amount="
+            + CREDIT);
+    commitAfterPreview("bank1", "open_credit applicant=trader2 beneficiary=trader1 credit=C1");
+    commitAfterPreview(
+        "trader1",
+        "present_documents bank=bank1 credit=C1 account=main warehouse=warehouse1 serial=4");
+    commitAfterPreview("bank1", "decide_credit credit=C1 decision=honor");
+  }
 
-private void assertPartiesReadTheirAmounts(String settlementId) {
+  private void assertPartiesReadTheirAmounts(String settlementId) {
     for (String party : List.of("trader1", "trader2", "bank1")) {
       JsonNode content =
           gateways.get(party).readPath("/v1/transactions/" + settlementId).path("content");
@@ -297,11 +323,25 @@ private void assertPartiesReadTheirAmounts(String settlementId) {
             PUBLIC_MARKER,
             DEPOSIT,
             WITHDRAWAL,
-            REVERSAL, PRICE, CORRESPONDENT_DEPOSIT, TOTAL_PRICE, BANK_DEPOSIT, PRINCIPAL, INTEREST, DEBT, INSTALLMENT, OUTSTANDING, CREDIT);
+            REVERSAL,
+            PRICE,
+            CORRESPONDENT_DEPOSIT,
+            TOTAL_PRICE,
+            BANK_DEPOSIT,
+            PRINCIPAL,
+            INTEREST,
+            DEBT,
+            INSTALLMENT,
+            OUTSTANDING,
+            CREDIT);
     // The total is in the record alone, and no argument or payment of the offer.
     assertThat(readEvents("trader2", "--function", "offer_trade")).contains(TOTAL_PRICE);
     assertThat(readBalance("trader1", "bank1", "trader1").asText())
-        .isEqualTo(new BigDecimal(PRICE).add(new BigDecimal(TOTAL_PRICE)).add(new BigDecimal(CREDIT)).toPlainString());
+        .isEqualTo(
+            new BigDecimal(PRICE)
+                .add(new BigDecimal(TOTAL_PRICE))
+                .add(new BigDecimal(CREDIT))
+                .toPlainString());
   }
 
   private void assertRivalsGatewayHasNoAmount(String settlementId) {
@@ -341,7 +381,19 @@ private void assertPartiesReadTheirAmounts(String settlementId) {
   /** Returns each combination of the values that select the parties' records. */
   private static List<String> listQueryStrings(JsonNode parameters) {
     List<String> owners = List.of("trader1", "trader2", "shipper1");
-    Map<String, List<String>> valuesByName = Map.ofEntries(Map.entry("warehouse", List.of(RIVAL)), Map.entry("serial", List.of("1", "2", "3", "4")), Map.entry("text", List.of("3")), Map.entry("bank", List.of("bank1", "shipper1")), Map.entry("account", List.of("main")), Map.entry("loan", List.of("L1")), Map.entry("credit", List.of("C1")), Map.entry("owner", owners), Map.entry("party", owners), Map.entry("buyer", owners), Map.entry("holder", owners));
+    Map<String, List<String>> valuesByName =
+        Map.ofEntries(
+            Map.entry("warehouse", List.of(RIVAL)),
+            Map.entry("serial", List.of("1", "2", "3", "4")),
+            Map.entry("text", List.of("3")),
+            Map.entry("bank", List.of("bank1", "shipper1")),
+            Map.entry("account", List.of("main")),
+            Map.entry("loan", List.of("L1")),
+            Map.entry("credit", List.of("C1")),
+            Map.entry("owner", owners),
+            Map.entry("party", owners),
+            Map.entry("buyer", owners),
+            Map.entry("holder", owners));
     List<List<String>> pairs =
         parameters.findValuesAsText("name").stream()
             .filter(valuesByName::containsKey)
