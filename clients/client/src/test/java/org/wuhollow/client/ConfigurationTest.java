@@ -33,6 +33,14 @@ class ConfigurationTest extends SimulatedClientTest {
   }
 
   @Test
+  void reportsAnUpdateThatNeedsALaterRelease() {
+    ledger.updates.add(
+        TestConfigurations.signUpdate(ledger.configuration, next -> next.setRulesVersion(1000)).toByteString());
+    assertThat(awaitFailure(client.refreshConfiguration()))
+        .hasMessageContainingAll("client is too old", "is 1000");
+  }
+
+  @Test
   void adoptsAnUpdateFromAnotherOrganizationOnlyWithItsFinalHeader() {
     NetworkConfiguration genesis = ledger.configuration;
     SignedConfigurationUpdate update = TestConfigurations.signUpdate(genesis, _ -> {});

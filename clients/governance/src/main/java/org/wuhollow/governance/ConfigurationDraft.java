@@ -62,7 +62,7 @@ public final class ConfigurationDraft {
 
   /** Throws unless the draft can list encryption keys. */
   public void requireEncryptionRules() {
-    requireRulesVersion(RulesFeature.SECRETS.getRulesVersion());
+    requireFeature(RulesFeature.SECRETS);
   }
 
   /** Also removes its nodes. */
@@ -75,7 +75,7 @@ public final class ConfigurationDraft {
   }
 
   public void suspendOrganization(String name, boolean mayTransact) {
-    requireRulesVersion(2);
+    requireFeature(RulesFeature.SUSPENSIONS);
     endSuspension(name);
     builder
         .addSuspensionsBuilder()
@@ -93,7 +93,7 @@ public final class ConfigurationDraft {
   }
 
   public void setSuccessor(String name, @Nullable String successorName) {
-    requireRulesVersion(2);
+    requireFeature(RulesFeature.SUSPENSIONS);
     if (name.equals(successorName)) {
       throw new IllegalArgumentException(name + " cannot be its own successor");
     }
@@ -101,7 +101,8 @@ public final class ConfigurationDraft {
         .setSuccessorId(successorName == null ? 0 : getOrganization(successorName).getId());
   }
 
-  private void requireRulesVersion(int version) {
+  private void requireFeature(RulesFeature feature) {
+ int version = feature.getRulesVersion();
     if (builder.getRulesVersion() < version) {
       throw new IllegalArgumentException(
           "this change needs rules version "
@@ -126,7 +127,7 @@ public final class ConfigurationDraft {
   }
 
   public void revokeCredential(TlsCredential credential) {
-    requireRulesVersion(3);
+    requireFeature(RulesFeature.CERTIFICATE_REVOCATION);
     if (credential.certificate().getBasicConstraints() >= 0) {
       throw new IllegalArgumentException(
           "the certificate is a TLS root; propose 'rotate-keys --tls-root' and then 'retire-tls-roots'");

@@ -1,5 +1,6 @@
 package org.wuhollow.client.reader;
 
+import org.wuhollow.core.config.RulesFeature;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
@@ -98,7 +99,7 @@ final class AuthorizationVerifier {
    */
   private List<ByteString> listFormerAdminKeys() {
     NetworkConfiguration last = configurations.getLast();
-    return last.getRulesVersion() >= 3
+    return last.hasFeature(RulesFeature.MEMBERS_VERSION)
         ? List.of()
         : configurations.stream()
             .flatMap(configuration -> listAdminKeys(configuration).stream())

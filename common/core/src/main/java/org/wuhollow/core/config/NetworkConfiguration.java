@@ -141,7 +141,7 @@ public final class NetworkConfiguration {
   public NetworkConfiguration applyUpdate(SignedConfigurationUpdate update) {
     Configuration next = UpdateRules.check(this, update);
     boolean changesMembers =
-        next.getRulesVersion() >= 3 && !next.getOrganizationsList().equals(getOrganizations());
+        RulesFeature.MEMBERS_VERSION.isActiveUnder(next.getRulesVersion()) && !next.getOrganizationsList().equals(getOrganizations());
     return new NetworkConfiguration(
         genesis,
         genesisBytes,
@@ -151,7 +151,7 @@ public final class NetworkConfiguration {
         new UpdateLink(
             update,
             changesMembers ? next.getNumber() : getMembersVersion(),
-            getRulesVersion() < 3
+            !hasFeature(RulesFeature.OVERSIZED_CANCELLATIONS)
                 ? 0
                 : Math.max(getEarlierMaxTransactionBytes(), getLimits().getMaxTransactionBytes()),
             getMaxRepeatBytes(),

@@ -6,6 +6,24 @@ package org.wuhollow.core.config;
  * those of the newest version.
  */
 public enum RulesFeature {
+  /** The leader proposes the block time, instead of the acknowledgements stating it. */
+  PROPOSED_BLOCK_TIME(2),
+
+  CERTIFICATE_REVOCATION(3),
+
+  /** A change of the members invalidates the transactions in flight that depend on them. */
+  MEMBERS_VERSION(3),
+
+  /** A cancellation can exceed a limit that was lowered after its transaction was endorsed. */
+  OVERSIZED_CANCELLATIONS(3),
+
+  /** A successor that is itself suspended does not protect a member from its removal. */
+  SUSPENDED_SUCCESSORS(3),
+
+  /** The liars among more orderers must stay fewer than any earlier quorum. */
+  BOUNDED_ORDERER_GROWTH(3),
+
+  /** Also successors. */
   SUSPENSIONS(2),
 
   /** Also guards that only a majority satisfies, and functions that suspended members can call. */

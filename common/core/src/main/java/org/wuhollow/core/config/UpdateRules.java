@@ -85,7 +85,7 @@ public final class UpdateRules {
   private static boolean isProtectedBySuccessor(Configuration current, int organizationId) {
     int successorId = findActingSuccessor(current, organizationId);
     return successorId != 0
-        && (current.getRulesVersion() < 3 || !new Suspensions(current).isSuspended(successorId));
+        && (!RulesFeature.SUSPENDED_SUCCESSORS.isActiveUnder(current.getRulesVersion()) || !new Suspensions(current).isSuspended(successorId));
   }
 
   /** Returns the member that can approve in place of a suspended one, or 0. */
@@ -266,7 +266,7 @@ public final class UpdateRules {
   private static void checkSuccessors(Configuration current, Configuration next) {
     for (Organization member : next.getOrganizationsList()) {
       require(
-          next.getRulesVersion() == 1
+          !RulesFeature.SUSPENSIONS.isActiveUnder(next.getRulesVersion())
               || member.getSuccessorId() < next.getNextOrganizationId()
               || current.getOrganizationsList().contains(member),
           "the successor of %s has the unused ID %d",
@@ -291,7 +291,7 @@ public final class UpdateRules {
   /** The keys of every earlier set stay valid for a node that has not reached its end. */
   private static void checkGrowth(NetworkConfiguration current, Configuration next) {
     int liarCount = NetworkConfiguration.getMaxLyingOrderers(next);
-    if (next.getRulesVersion() < 3
+    if (!RulesFeature.BOUNDED_ORDERER_GROWTH.isActiveUnder(next.getRulesVersion())
         || liarCount <= NetworkConfiguration.getMaxLyingOrderers(current.getMessage())) {
       return;
     }

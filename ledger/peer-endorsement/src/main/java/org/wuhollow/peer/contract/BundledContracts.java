@@ -29,8 +29,7 @@ public final class BundledContracts implements ContractRuntime {
     }
   }
 
-  /** {@code previous} is loaded at its first use. */
-  private record Versions(Code current, Supplier<Code> previous) {}
+  private record Versions(Code current, Code previous) {}
 
   private final Map<String, Versions> versionsByName = new HashMap<>();
 
@@ -67,7 +66,7 @@ public final class BundledContracts implements ContractRuntime {
       return null;
     }
     return definition.getVersion() < versions.current().descriptor().version()
-        ? versions.previous().get()
+        ? versions.previous()
         : versions.current();
   }
 
@@ -111,7 +110,6 @@ public final class BundledContracts implements ContractRuntime {
         current.descriptor().name(),
         new Versions(
             current,
-            Suppliers.memoize(
-                () -> new Code(ContractVersions.selectVersion(contract, previousVersion)))));
+            new Code(ContractVersions.selectVersion(contract, previousVersion))));
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.chain;
 
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.config.NetworkConfiguration;
 
 /** The rules for block time from rules version 2. */
@@ -14,7 +15,7 @@ public final class BlockTime {
 
   /** Returns false under rules version 1, where the acknowledgements state the time. */
   public static boolean isInValue(NetworkConfiguration configuration) {
-    return configuration.getMessage().getRulesVersion() >= 2;
+    return configuration.hasFeature(RulesFeature.PROPOSED_BLOCK_TIME);
   }
 
   public static boolean isAcceptable(long proposedTimeMs, long networkTimeMs) {

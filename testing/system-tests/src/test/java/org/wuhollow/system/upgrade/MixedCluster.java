@@ -18,8 +18,9 @@ import org.wuhollow.system.TestCluster;
 record MixedCluster(PreviousRelease previous, TestCluster current) implements AutoCloseable {
   /** {@code options} are those of {@code cluster up}, separated by spaces. */
   void startWithPreviousRelease(String options, String... arguments) throws Exception {
+    // With small segments, each release seals some and flushes the state before the other opens them.
     runPreviousCommand(
-            "cluster up --set memory_budget_mib=768 --timeout-s "
+            "cluster up --set log_segment_kib=64 --set memory_budget_mib=768 --timeout-s "
                 + TestCluster.TIMEOUT.toSeconds()
                 + " "
                 + options,
@@ -78,6 +79,15 @@ record MixedCluster(PreviousRelease previous, TestCluster current) implements Au
         .filteredOn(node -> names.contains(node.path("name").asText()))
         .map(node -> node.path("release").asText())
         .containsOnly(expectedRelease);
+  }
+
+  void backUpWithPreviousRelease(String peerName, Path backup) throws Exception {
+    previous.runCommand(current.getDirectory().getNode(peerName).path(), "backup --to", backup.toString()).assertSuccess();
+  }
+
+  void backUpWithCurrentRelease(String peerName, Path backup) {
+    Path peer = current.getDirectory().getNode(peerName).path();
+    CommandResult.runCommand(List.of("backup", "--dir=" + peer, "--to=" + backup)).assertSuccess();
   }
 
   /** {@code change} is the words after {@code config propose}. */

@@ -1,6 +1,5 @@
 package org.wuhollow.system.upgrade;
 
-/** The two peers of a member also run different releases. */
 final class RaftRollingUpgradeTest extends RollingUpgradeScenario {
   @Override
   String getClusterOptions() {

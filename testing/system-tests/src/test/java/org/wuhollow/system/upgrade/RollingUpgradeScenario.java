@@ -1,5 +1,6 @@
 package org.wuhollow.system.upgrade;
 
+import org.wuhollow.system.CommandResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -59,6 +60,8 @@ abstract class RollingUpgradeScenario {
     business.beginAll();
     oldLoad.waitForProgress();
     newLoad.waitForProgress();
+    Path backup = directory.resolve("backup");
+    mixed.backUpWithPreviousRelease("bank1-peer1", backup);
     assertServing(oldGateway, newGateway);
 
     mixed.upgradeNodes(mixed.listNodeNames("bank1"));
@@ -76,7 +79,9 @@ abstract class RollingUpgradeScenario {
     mixed.proposeChange("bank1", rulesProposal, "upgrade").assertSuccess();
     mixed.signProposal(rulesProposal);
 
+    mixed.backUpWithCurrentRelease("bank1-peer1", backup);
     mixed.downgradeNodes(mixed.listNodeNames("bank1"));
+    mixed.backUpWithPreviousRelease("bank1-peer1", backup);
     mixed.submitProposal(rulesProposal).assertFailure("would stop", "bank1-peer1 (0.3.0)");
     assertServing(oldGateway, newGateway);
     mixed.upgradeNodes(mixed.listNodeNames("bank1"));
@@ -97,6 +102,8 @@ abstract class RollingUpgradeScenario {
     upgradedLoad.stopAndAssertCommitted();
 
     cluster.assertConsistent();
+    mixed.backUpWithCurrentRelease("bank1-peer1", backup);
+    CommandResult.runCommand(List.of("audit", "--dir=" + backup)).assertSuccess();
     cluster
         .runCommand(
             "audit --history",
