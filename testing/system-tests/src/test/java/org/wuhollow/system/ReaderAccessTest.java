@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -23,6 +24,7 @@ import org.wuhollow.client.Outcome;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
+import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.ReportQuery;
@@ -67,11 +69,11 @@ class ReaderAccessTest {
     EventCursor cursor = EventCursor.atEndOfBlock(reader.fetchHeight());
     try (EventStream stream = reader.openEvents(cursor, EventFilter.ALL)) {
       Outcome.Committed opening = openAccount(admin, "before");
-      assertThat(stream.pollEvent(TestCluster.TIMEOUT)).isPresent();
+      assertThat(pollNextEvent(stream)).isPresent();
 
       commitOperation(Operation.of(admin, "identity", "revoke", Map.of("name", "leaver")));
 
-      assertUnauthorized(() -> stream.pollEvent(TestCluster.TIMEOUT));
+      assertUnauthorized(() -> pollNextEvent(stream));
       assertUnauthorized(() -> reader.findBlock(1));
       assertUnauthorized(() -> reader.getReferenceStatus("any", 0));
       assertUnauthorized(
@@ -79,6 +81,17 @@ class ReaderAccessTest {
     }
     enrollIdentity("leaver");
     assertUnauthorized(() -> reader.findBlock(1));
+  }
+
+  /** Skips blocks without a valid transaction, such as one with a resubmitted bundle. */
+  private static Optional<LedgerEvent> pollNextEvent(EventStream stream) {
+    while (true) {
+      EventCursor cursor = stream.getCursor();
+      Optional<LedgerEvent> event = stream.pollEvent(TestCluster.TIMEOUT);
+      if (event.isPresent() || stream.getCursor().equals(cursor)) {
+        return event;
+      }
+    }
   }
 
   @Test
