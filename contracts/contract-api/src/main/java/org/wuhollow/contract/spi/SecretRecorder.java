@@ -128,6 +128,15 @@ final class SecretRecorder implements Secrets {
     return getReader().findBalance(accountKey);
   }
 
+  /** Lets the vault name a malformed argument instead of a later reason for a rejection. */
+  void verifyArguments() {
+    List<SecretStep> declarations =
+        steps.stream().filter(SecretStep.Declaration.class::isInstance).toList();
+    if (!declarations.isEmpty()) {
+      var unused = invocation.secrets().verifySteps(declarations);
+    }
+  }
+
   /** Rejects if a step fails, and otherwise changes the keys of the transfers. */
   void finishSteps() {
     if (steps.isEmpty()) {

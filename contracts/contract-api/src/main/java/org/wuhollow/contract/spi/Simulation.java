@@ -329,7 +329,14 @@ public final class Simulation implements ContractContext {
   }
 
   private void invokeFunction() {
-    function.handler().invoke(this);
+    try {
+      function.handler().invoke(this);
+    } catch (ContractRejection e) {
+      if (secrets != null) {
+        secrets.verifyArguments();
+      }
+      throw e;
+    }
     if (secrets != null) {
       secrets.finishSteps();
     }

@@ -1,7 +1,5 @@
 package org.wuhollow.peer.contract;
 
-import com.google.common.base.Supplier;
-import com.google.common.base.Suppliers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,8 +106,6 @@ public final class BundledContracts implements ContractRuntime {
     int previousVersion = current.descriptor().version() - 1;
     versionsByName.put(
         current.descriptor().name(),
-        new Versions(
-            current,
-            new Code(ContractVersions.selectVersion(contract, previousVersion))));
+        new Versions(current, new Code(ContractVersions.selectVersion(contract, previousVersion))));
   }
 }

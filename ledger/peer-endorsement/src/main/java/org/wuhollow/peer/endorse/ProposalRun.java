@@ -74,6 +74,9 @@ final class ProposalRun {
   private final EncryptionSource values;
   private List<Reservations.Outflow> outflows = List.of();
 
+  /** The accounts whose balances the run has read. */
+  private Set<String> checkedAccountKeys = Set.of();
+
   /** {@code isOwn} says that this peer belongs to the creator's organization. */
   ProposalRun(
       FunctionRunner runner,
@@ -144,7 +147,13 @@ final class ProposalRun {
           cipher,
           () ->
               RejectionRecords.createRecord(
-                  e, reads, signed, call, creator.identityVersion(), cipher));
+                  e,
+                  reads,
+                  signed,
+                  call,
+                  creator.identityVersion(),
+                  cipher,
+                  !checkedAccountKeys.isEmpty()));
     }
   }
 
@@ -161,6 +170,7 @@ final class ProposalRun {
     TransactionCipher cipher = createCipher();
     var evaluator =
         new SecretEvaluator(proposal.organizationId(), function.getParameterNamesList(), cipher);
+    checkedAccountKeys = evaluator.getOutflowsByAccountKey().keySet();
     SecretVault vault =
         values instanceof ForwardedValues forwarded && forwarded.isRejection()
             ? REJECTING_VAULT

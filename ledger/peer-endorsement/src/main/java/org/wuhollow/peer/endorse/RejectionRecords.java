@@ -42,7 +42,8 @@ final class RejectionRecords {
       SignedProposal signed,
       CallBatch.Call call,
       long identityVersion,
-      TransactionCipher cipher) {
+      TransactionCipher cipher,
+      boolean hasReadBalance) {
     Proposal proposal = call.proposal();
     NetworkConfiguration configuration = call.snapshot().getConfiguration();
     Limits limits = configuration.getLimits();
@@ -57,9 +58,9 @@ final class RejectionRecords {
         .anyMatch(key -> key.change() != null && !(key.change() instanceof Change.Add))) {
       throw new RequestFailure(Failure.Code.CONTRACT_FAILED, "the contract's rejection has writes");
     }
-    // Bounds keep the reason true, but not a balance that the message quotes.
+    // Later deltas and debits keep the reason true, but not a balance that the message quotes.
     String suffix =
-        keys.stream().anyMatch(key -> key.change() != null)
+        hasReadBalance || keys.stream().anyMatch(key -> key.change() != null)
             ? " (amounts as of height " + call.snapshot().getHeight() + ")"
             : "";
     ResultSecrets secrets = cipher.buildSecrets(List.of(), keys);

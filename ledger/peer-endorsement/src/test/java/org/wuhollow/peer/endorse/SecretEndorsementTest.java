@@ -122,7 +122,7 @@ class SecretEndorsementTest {
     ProposalRun.EncodedResult own = runAtCreator(request);
 
     assertThat(own.result().kind()).isEqualTo(ResultKind.REJECTION);
-    assertThat(own.rejectionMessage()).isEqualTo("holds 1500, needs 1501");
+    assertThat(own.rejectionMessage()).isEqualTo("holds 1500, needs 1501 (amounts as of height 0)");
     assertThat(describeKeys(own.result())).containsExactly("cash/3/1 read");
     assertThat(SecretValue.decode(own.result().returnValue()).header().listReaderIds())
         .containsExactly(1);

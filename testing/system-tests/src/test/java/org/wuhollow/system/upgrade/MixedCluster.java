@@ -18,7 +18,8 @@ import org.wuhollow.system.TestCluster;
 record MixedCluster(PreviousRelease previous, TestCluster current) implements AutoCloseable {
   /** {@code options} are those of {@code cluster up}, separated by spaces. */
   void startWithPreviousRelease(String options, String... arguments) throws Exception {
-    // With small segments, each release seals some and flushes the state before the other opens them.
+    // With small segments, each release seals some and flushes the state before the other opens
+    // them.
     runPreviousCommand(
             "cluster up --set log_segment_kib=64 --set memory_budget_mib=768 --timeout-s "
                 + TestCluster.TIMEOUT.toSeconds()
@@ -82,7 +83,10 @@ record MixedCluster(PreviousRelease previous, TestCluster current) implements Au
   }
 
   void backUpWithPreviousRelease(String peerName, Path backup) throws Exception {
-    previous.runCommand(current.getDirectory().getNode(peerName).path(), "backup --to", backup.toString()).assertSuccess();
+    previous
+        .runCommand(
+            current.getDirectory().getNode(peerName).path(), "backup --to", backup.toString())
+        .assertSuccess();
   }
 
   void backUpWithCurrentRelease(String peerName, Path backup) {

@@ -1,6 +1,5 @@
 package org.wuhollow.system.upgrade;
 
-import org.wuhollow.system.CommandResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.node.ResourceStack;
+import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
 
 /** Takes a loaded network of the previous release through all steps of docs/upgrade.md. */
