@@ -3,6 +3,7 @@ package org.wuhollow.peer.endorse;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
