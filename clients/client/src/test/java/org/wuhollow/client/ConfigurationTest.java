@@ -35,7 +35,8 @@ class ConfigurationTest extends SimulatedClientTest {
   @Test
   void reportsAnUpdateThatNeedsALaterRelease() {
     ledger.updates.add(
-        TestConfigurations.signUpdate(ledger.configuration, next -> next.setRulesVersion(1000)).toByteString());
+        TestConfigurations.signUpdate(ledger.configuration, next -> next.setRulesVersion(1000))
+            .toByteString());
     assertThat(awaitFailure(client.refreshConfiguration()))
         .hasMessageContainingAll("client is too old", "is 1000");
   }

@@ -102,7 +102,7 @@ public final class ConfigurationDraft {
   }
 
   private void requireFeature(RulesFeature feature) {
- int version = feature.getRulesVersion();
+    int version = feature.getRulesVersion();
     if (builder.getRulesVersion() < version) {
       throw new IllegalArgumentException(
           "this change needs rules version "

@@ -1,11 +1,11 @@
 package org.wuhollow.client.reader;
 
-import org.wuhollow.core.config.RulesFeature;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.VerifyingKey;

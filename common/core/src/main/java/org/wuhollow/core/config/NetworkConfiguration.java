@@ -141,7 +141,8 @@ public final class NetworkConfiguration {
   public NetworkConfiguration applyUpdate(SignedConfigurationUpdate update) {
     Configuration next = UpdateRules.check(this, update);
     boolean changesMembers =
-        RulesFeature.MEMBERS_VERSION.isActiveUnder(next.getRulesVersion()) && !next.getOrganizationsList().equals(getOrganizations());
+        RulesFeature.MEMBERS_VERSION.isActiveUnder(next.getRulesVersion())
+            && !next.getOrganizationsList().equals(getOrganizations());
     return new NetworkConfiguration(
         genesis,
         genesisBytes,

@@ -85,7 +85,8 @@ public final class UpdateRules {
   private static boolean isProtectedBySuccessor(Configuration current, int organizationId) {
     int successorId = findActingSuccessor(current, organizationId);
     return successorId != 0
-        && (!RulesFeature.SUSPENDED_SUCCESSORS.isActiveUnder(current.getRulesVersion()) || !new Suspensions(current).isSuspended(successorId));
+        && (!RulesFeature.SUSPENDED_SUCCESSORS.isActiveUnder(current.getRulesVersion())
+            || !new Suspensions(current).isSuspended(successorId));
   }
 
   /** Returns the member that can approve in place of a suspended one, or 0. */

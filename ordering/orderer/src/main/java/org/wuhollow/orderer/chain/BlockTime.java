@@ -1,7 +1,7 @@
 package org.wuhollow.orderer.chain;
 
-import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 
 /** The rules for block time from rules version 2. */
 public final class BlockTime {
