@@ -52,6 +52,27 @@
           <!-- The same on every machine, and the longest fault tests start early. -->
           <runOrder>reversealphabetical</runOrder>
         </configuration>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>needs-idle-cpu</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- These tests allow no refusal, and a peer that lacks CPU time correctly sheds load. -->
+          <execution>
+            <id>needs-idle-cpu</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>needs-idle-cpu</groups>
+              <includes>
+                <include>**/upgrade/*Test.java</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

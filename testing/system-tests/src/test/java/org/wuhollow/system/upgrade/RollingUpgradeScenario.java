@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +17,7 @@ import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
 
 /** Takes a loaded network of the previous release through all steps of docs/upgrade.md. */
+@Tag("needs-idle-cpu")
 abstract class RollingUpgradeScenario {
   private static final Function<List<String>, ProcessBuilder> CURRENT_LAUNCHER =
       BackgroundCommand::createCurrentReleaseBuilder;
