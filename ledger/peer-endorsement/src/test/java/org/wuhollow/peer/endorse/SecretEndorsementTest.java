@@ -193,7 +193,9 @@ class SecretEndorsementTest {
     assertThat(
             runAtCreator(createRequest(1, "pay", "1", "3", "cash/3/1", "cash/3/2"))
                 .rejectionMessage())
-        .isEqualTo("account cash/3/2 must have guards, and all must be readers of its payment");
+        .isEqualTo(
+            "account cash/3/2 must have guards, and all must be readers of its payment"
+                + " (amounts as of height 0)");
   }
 
   @Test
