@@ -33,7 +33,10 @@ public enum RulesFeature {
   QUORUM_HEADERS(3),
 
   /** Encryption keys and secret parameters in the configuration, and secrets in results. */
-  SECRETS(4);
+  SECRETS(4),
+
+  /** Atomic proposals, and results of several contracts. */
+  COMPOSITION(4);
 
   private final int rulesVersion;
 

@@ -12,7 +12,8 @@ import org.wuhollow.core.codec.MalformedDataException;
 
 /**
  * Encodes or decodes the values of one result that point to an argument instead of repeating it.
- * Each argument serves once, so the values are never larger than their transaction.
+ * Each of the first 64 arguments serves once, so the values are never larger than their
+ * transaction.
  */
 final class ArgumentPointers {
   private static final int MIN_ARGUMENT_BYTES = 16;
@@ -73,7 +74,8 @@ final class ArgumentPointers {
 
   private List<Optional<ByteString>> getArguments() {
     if (arguments == null) {
-      arguments = argumentSource.get();
+      List<Optional<ByteString>> all = argumentSource.get();
+      arguments = all.subList(0, Math.min(all.size(), Long.SIZE));
     }
     return arguments;
   }

@@ -11,6 +11,7 @@ import org.wuhollow.core.config.OrganizationSet;
 
 /** A row of the key table of a {@link ResultView}, as offsets into the result's array. */
 public final class KeyView {
+  private int contractId;
   private int keyOffset;
   private int keyLength;
   private int changeKind;
@@ -44,6 +45,14 @@ public final class KeyView {
     newGuards = null;
     deltas = List.of();
     readChange(reader, result);
+  }
+
+  public int getContractId() {
+    return contractId;
+  }
+
+  void setContractId(int contractId) {
+    this.contractId = contractId;
   }
 
   /** Returns the offset of the key, without its contract ID, in {@link ResultView#bytes}. */
@@ -108,7 +117,7 @@ public final class KeyView {
         other.keyOffset + other.keyLength);
   }
 
-  KeyEntry toEntry(int contractId, byte[] bytes) {
+  KeyEntry toEntry(byte[] bytes) {
     Change change =
         switch (changeKind) {
           case KeyEntry.NONE -> null;

@@ -3,7 +3,6 @@ package org.wuhollow.core.transaction;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -85,9 +84,10 @@ public record Proposal(
     if (!isIdentityName(identity)) {
       throw new MalformedDataException(IDENTITY_RULE);
     }
-    if (arguments.size() > MAX_ARGUMENTS) {
+    int maxArgumentCount = AtomicCalls.getMaxArgumentCount(contractId, functionId);
+    if (arguments.size() > maxArgumentCount) {
       throw new MalformedDataException(
-          arguments.size() + " arguments exceed the limit of " + MAX_ARGUMENTS);
+          arguments.size() + " arguments exceed the limit of " + maxArgumentCount);
     }
     if (reference.size() > MAX_REFERENCE_BYTES) {
       throw new MalformedDataException(
@@ -203,6 +203,17 @@ public record Proposal(
     return ProposalView.parse(bytes, rulesVersion).toProposal();
   }
 
+  /** Returns the contracts that the proposal names. It decodes a plain one only up to that ID. */
+  public static List<Integer> decodeContractIds(ByteString bytes) {
+    int contractId = decodeContractId(bytes);
+    return contractId != AtomicCalls.CONTRACT_ID
+        ? List.of(contractId)
+        : ProposalView.parse(bytes).listCalls().stream()
+            .map(FunctionCall::contractId)
+            .distinct()
+            .toList();
+  }
+
   /** Decodes only as far as the contract ID. */
   public static int decodeContractId(ByteString bytes) {
     ByteReader reader = new ByteReader(bytes);
@@ -243,17 +254,11 @@ public record Proposal(
 
   /** Returns the present arguments by name, in parameter order. */
   public Map<String, String> getNamedArguments(FunctionDefinition function) {
-    Map<String, String> named = new LinkedHashMap<>();
-    for (int i = 0; i < Math.min(arguments.size(), function.getParameterNamesCount()); i++) {
-      Optional<ByteString> argument = arguments.get(i);
-      if (argument.isPresent()) {
-        named.put(function.getParameterNames(i), argument.get().toStringUtf8());
-      }
-    }
-    return named;
+    return new FunctionCall(contractId, functionId, 0, arguments, false)
+        .getNamedArguments(function);
   }
 
-  private static void encodeArgument(Optional<ByteString> argument, ByteWriter writer) {
+  static void encodeArgument(Optional<ByteString> argument, ByteWriter writer) {
     argument.ifPresentOrElse(
         value -> writer.writeUvarint(value.size() + 1L).writeRaw(value),
         () -> writer.writeUvarint(0));

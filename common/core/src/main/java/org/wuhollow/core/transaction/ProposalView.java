@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
@@ -49,7 +50,8 @@ public record ProposalView(
     int contractId = reader.readByte();
     int functionId = reader.readInt();
     int argumentsOffset = reader.getArrayOffset();
-    for (int i = reader.readInt("argument count", 0, Proposal.MAX_ARGUMENTS); i > 0; i--) {
+    int maxArgumentCount = AtomicCalls.getMaxArgumentCount(contractId, functionId);
+    for (int i = reader.readInt("argument count", 0, maxArgumentCount); i > 0; i--) {
       reader.skipRaw(Math.max(0, reader.readInt() - 1));
     }
     int referenceCode = reader.readInt("reference length", 0, Proposal.PACKED_REFERENCE);
@@ -95,6 +97,12 @@ public record ProposalView(
     if (view.hasReference() && view.hasCheckedHeight() == (rulesVersion == 1)) {
       throw new MalformedDataException(
           "the reference is not encoded for rules version " + rulesVersion);
+    }
+    if (AtomicCalls.isReservedFunction(view.contractId, view.functionId)
+        && !RulesFeature.COMPOSITION.isActiveUnder(rulesVersion)
+        && view.arguments().size() > Proposal.MAX_ARGUMENTS) {
+      throw new MalformedDataException(
+          "rules version " + rulesVersion + " has no atomic proposals");
     }
     return view;
   }
@@ -184,7 +192,7 @@ public record ProposalView(
     }
   }
 
-  private static Optional<ByteString> readArgument(ByteReader reader) {
+  static Optional<ByteString> readArgument(ByteReader reader) {
     int lengthPlusOne = reader.readInt();
     return lengthPlusOne == 0 ? Optional.empty() : Optional.of(reader.readRaw(lengthPlusOne - 1));
   }

@@ -1,6 +1,7 @@
 package org.wuhollow.core.transaction;
 
 import static org.wuhollow.core.transaction.TransactionResult.CANCELLATION_TRAILER;
+import static org.wuhollow.core.transaction.TransactionResult.COMPOSITION_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.MEMBERS_VERSION_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NOT_AFTER_BIT;
 import static org.wuhollow.core.transaction.TransactionResult.NOT_BEFORE_BIT;
@@ -44,6 +45,7 @@ public final class ResultView {
   private ResultKind kind = ResultKind.EXECUTION;
   private TimeBounds timeBounds = TimeBounds.UNBOUNDED;
   private ResultSecrets secrets = ResultSecrets.NONE;
+  private Composition composition = Composition.NONE;
 
   /** Null under rules version 1, which has no pointers. */
   private @Nullable ProposalFields argumentSource;
@@ -114,6 +116,10 @@ public final class ResultView {
     return secrets;
   }
 
+  public Composition composition() {
+    return composition;
+  }
+
   public int keyCount() {
     return keyCount;
   }
@@ -150,7 +156,8 @@ public final class ResultView {
     int optionBits =
         (rulesVersion < 3 ? 0 : MEMBERS_VERSION_BIT)
             | (rulesVersion < ResultSecrets.MIN_RULES_VERSION ? 0 : SECRETS_BIT)
-            | (RulesFeature.OVERRIDABLE_GUARDS.isActiveUnder(rulesVersion) ? OVERRIDABLE_BIT : 0);
+            | (RulesFeature.OVERRIDABLE_GUARDS.isActiveUnder(rulesVersion) ? OVERRIDABLE_BIT : 0)
+            | (RulesFeature.COMPOSITION.isActiveUnder(rulesVersion) ? COMPOSITION_BIT : 0);
     int trailer =
         rulesVersion == 1 || reader.getRemaining() == 0
             ? NO_TRAILER
@@ -169,7 +176,12 @@ public final class ResultView {
         (trailer & OVERRIDABLE_BIT) == 0
             ? OrganizationSet.EMPTY
             : readOverridableOrganizations(reader);
+    composition =
+        (trailer & COMPOSITION_BIT) == 0
+            ? Composition.NONE
+            : Composition.decode(reader, proposal, this, eventCount);
     reader.requireEnd();
+    assignContracts(proposal.contractId());
     if (kind != ResultKind.EXECUTION
         && (eventCount > 0
             || !secrets.payments().isEmpty()
@@ -206,10 +218,10 @@ public final class ResultView {
         && timeBounds.equals(TimeBounds.UNBOUNDED);
   }
 
-  public TransactionResult toResult(int contractId) {
+  public TransactionResult toResult() {
     List<KeyEntry> entries = new ArrayList<>(keyCount);
     for (KeyView key : keys()) {
-      entries.add(key.toEntry(contractId, bytes));
+      entries.add(key.toEntry(bytes));
     }
     ByteReader reader = new ByteReader(bytes, eventsOffset, bytes.length);
     return new TransactionResult(
@@ -224,7 +236,8 @@ public final class ResultView {
         timeBounds,
         membersVersion,
         secrets,
-        overridableOrganizations);
+        overridableOrganizations,
+        composition);
   }
 
   private void readKeys(ByteReader reader, int rulesVersion) {
@@ -234,7 +247,25 @@ public final class ResultView {
         keys.add(new KeyView(bytes));
       }
       keys.get(i).readRow(reader, this, rulesVersion);
-      if (i > 0 && keys.get(i - 1).compareKeys(bytes, keys.get(i)) >= 0) {
+    }
+  }
+
+  private void assignContracts(int proposalContractId) {
+    if (composition.isEmpty()) {
+      assignContract(proposalContractId, 0, keyCount);
+      return;
+    }
+    int startIndex = 0;
+    for (Composition.Part part : composition.parts()) {
+      assignContract(part.contractId(), startIndex, startIndex + part.keyCount());
+      startIndex += part.keyCount();
+    }
+  }
+
+  private void assignContract(int contractId, int startIndex, int endIndex) {
+    for (int i = startIndex; i < endIndex; i++) {
+      keys.get(i).setContractId(contractId);
+      if (i > startIndex && keys.get(i - 1).compareKeys(bytes, keys.get(i)) >= 0) {
         throw new MalformedDataException("key " + i + " of the key table is out of order");
       }
     }

@@ -1,6 +1,8 @@
 package org.wuhollow.core.transaction;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.wuhollow.core.codec.ByteWriter;
@@ -27,7 +29,8 @@ public record TransactionResult(
     TimeBounds timeBounds,
     long membersVersion,
     ResultSecrets secrets,
-    OrganizationSet overridableOrganizations) {
+    OrganizationSet overridableOrganizations,
+    Composition composition) {
   static final int NO_TRAILER = 0;
   static final int NOT_BEFORE_BIT = 1;
   static final int NOT_AFTER_BIT = 2;
@@ -36,8 +39,9 @@ public record TransactionResult(
   static final int MEMBERS_VERSION_BIT = 16;
   static final int SECRETS_BIT = 32;
   static final int OVERRIDABLE_BIT = 64;
+  static final int COMPOSITION_BIT = 128;
 
-  /** Creates a result without overridable organizations. */
+  /** Creates a result without overridable organizations and composition. */
   public TransactionResult(
       int contractVersion,
       long identityVersion,
@@ -62,7 +66,8 @@ public record TransactionResult(
         timeBounds,
         membersVersion,
         secrets,
-        OrganizationSet.EMPTY);
+        OrganizationSet.EMPTY,
+        Composition.NONE);
   }
 
   /** Creates a result without secrets, for the members of the genesis. */
@@ -133,7 +138,7 @@ public record TransactionResult(
 
   /** Decodes a result that is well formed under {@code rulesVersion}. */
   public static TransactionResult decode(Proposal proposal, ByteString bytes, int rulesVersion) {
-    return ResultView.parseFields(proposal, bytes, rulesVersion).toResult(proposal.contractId());
+    return ResultView.parseFields(proposal, bytes, rulesVersion).toResult();
   }
 
   static int computeBits(TimeBounds bounds) {
@@ -156,20 +161,47 @@ public record TransactionResult(
             timeBounds,
             version,
             secrets,
-            overridableOrganizations);
+            overridableOrganizations,
+            composition);
   }
 
   /** A majority cannot check a secret, so with one, the overridable organizations are required. */
   public TransactionResult withSecrets(ResultSecrets newSecrets) {
-    return withTrailer(newSecrets, overridableOrganizations);
+    return withTrailer(newSecrets, overridableOrganizations, composition);
   }
 
   /** See {@link #withSecrets}. */
   public TransactionResult withOverridableOrganizations(OrganizationSet organizations) {
-    return withTrailer(secrets, organizations);
+    return withTrailer(secrets, organizations, composition);
   }
 
-  private TransactionResult withTrailer(ResultSecrets newSecrets, OrganizationSet overridable) {
+  public TransactionResult withComposition(Composition newComposition) {
+    return withTrailer(secrets, overridableOrganizations, newComposition);
+  }
+
+  /** Returns the functions that ran, in the order of their completion. A record has none. */
+  public List<ExecutedCall> listCalls(ProposalFields proposal) {
+    if (!composition.isEmpty() || kind != ResultKind.EXECUTION) {
+      return composition.calls();
+    }
+    List<Integer> keyIndexes = new ArrayList<>();
+    for (int i = 0; i < keys.size(); i++) {
+      Change change = keys.get(i).change();
+      int count = change instanceof Change.Add add ? add.deltas().size() : change == null ? 0 : 1;
+      keyIndexes.addAll(Collections.nCopies(count, i));
+    }
+    var function =
+        new FunctionCall(
+            proposal.contractId(), proposal.functionId(), 0, proposal.arguments(), false);
+    return List.of(new ExecutedCall(function, 0, false, keyIndexes, secrets.payments().size()));
+  }
+
+  public int getEventContractId(int eventIndex, ProposalFields proposal) {
+    return composition.getEventContractId(eventIndex, proposal.contractId());
+  }
+
+  private TransactionResult withTrailer(
+      ResultSecrets newSecrets, OrganizationSet overridable, Composition newComposition) {
     return new TransactionResult(
         contractVersion,
         identityVersion,
@@ -182,7 +214,8 @@ public record TransactionResult(
         timeBounds,
         membersVersion,
         newSecrets,
-        newSecrets.isEmpty() ? overridable : OrganizationSet.EMPTY);
+        newSecrets.isEmpty() ? overridable : OrganizationSet.EMPTY,
+        newComposition);
   }
 
   /** Encodes every value in full. */
@@ -210,8 +243,9 @@ public record TransactionResult(
     trailer |= membersVersion == 0 ? 0 : MEMBERS_VERSION_BIT;
     trailer |= secrets.isEmpty() ? 0 : SECRETS_BIT;
     trailer |= overridableOrganizations.isEmpty() ? 0 : OVERRIDABLE_BIT;
+    trailer |= composition.isEmpty() ? 0 : COMPOSITION_BIT;
     if (trailer != NO_TRAILER) {
-      writer.writeByte(trailer);
+      writer.writeUvarint(trailer);
     }
     if ((trailer & NOT_BEFORE_BIT) != 0) {
       writer.writeUvarint(timeBounds.notBeforeMs());
@@ -227,6 +261,9 @@ public record TransactionResult(
     }
     if (!overridableOrganizations.isEmpty()) {
       overridableOrganizations.encode(writer);
+    }
+    if (!composition.isEmpty()) {
+      composition.encode(writer);
     }
     return writer.toByteString();
   }

@@ -7,6 +7,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.ResultView;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -33,6 +34,15 @@ public record CommittedTransaction(
     return proposalView.takesReference(flag);
   }
 
+  /** An atomic proposal names the identity contract too, but a composition never has its keys. */
+  public boolean mayChangeIdentities() {
+    return proposalView.contractId() == StateKeys.IDENTITY_CONTRACT_ID
+        && (encodedResult == null
+            || ResultView.parse(proposalView, encodedResult, NetworkConfiguration.RULES_VERSION)
+                .composition()
+                .isEmpty());
+  }
+
   /** Decodes the proposal on each call. */
   public Proposal proposal() {
     return proposalView.toProposal();
@@ -43,6 +53,6 @@ public record CommittedTransaction(
     return encodedResult == null
         ? null
         : ResultView.parse(proposalView, encodedResult, NetworkConfiguration.RULES_VERSION)
-            .toResult(proposalView.contractId());
+            .toResult();
   }
 }

@@ -2,7 +2,6 @@ package org.wuhollow.peer.validate;
 
 import java.util.List;
 import java.util.Objects;
-import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.KeyView;
@@ -14,15 +13,16 @@ import org.wuhollow.core.transaction.ResultView;
 record BundleReservations(NetworkConfiguration configuration, List<Endorsement> endorsements) {
   /** Gives the debit keys of {@code candidate}, which {@code slice} holds, their tables. */
   void markDebits(int entryIndex, ResultView result, Candidate candidate, Slice slice) {
-    GuardRules rules = configuration.getGuardRules(slice.getProposal(candidate).contractId());
     for (Payment payment : result.secrets().payments()) {
       for (Payment.Leg leg : payment.legs()) {
         int keyIndex = candidate.firstKeyIndex + leg.keyIndex();
         if (leg.isDebit() && !slice.getOperations().isDebit(keyIndex)) {
           KeyView key = result.getKey(leg.keyIndex());
           int arbiterId =
-              rules.findArbiter(
-                  result.bytes(), key.getKeyOffset(), key.getKeyOffset() + key.getKeyLength());
+              configuration
+                  .getGuardRules(key.getContractId())
+                  .findArbiter(
+                      result.bytes(), key.getKeyOffset(), key.getKeyOffset() + key.getKeyLength());
           markDebit(entryIndex, leg, arbiterId, slice.getOperations(), keyIndex);
         }
       }

@@ -28,7 +28,6 @@ final class OverridableGuards {
             UnsafeByteOperations.unsafeWrap(
                 proposal.bytes(), candidate.resultOffset, candidate.resultLength),
             configuration.getRulesVersion());
-    GuardRules rules = configuration.getGuardRules(proposal.contractId());
     OrganizationSet required = result.requiredOrganizations();
     OrganizationSet listed = required.union(result.overridableOrganizations());
     OrganizationSet markedRequired = required.with(MAJORITY_ID);
@@ -43,11 +42,13 @@ final class OverridableGuards {
       boolean isOverridable = oldGuards.contains(MAJORITY_ID);
       boolean staysOverridable = isOverridable && newGuards.contains(MAJORITY_ID);
       GuardRules.Coverage coverage =
-          rules.checkGuards(
-              result.bytes(),
-              key.getKeyOffset(),
-              key.getKeyOffset() + key.getKeyLength(),
-              isOverridable ? listed : required);
+          configuration
+              .getGuardRules(key.getContractId())
+              .checkGuards(
+                  result.bytes(),
+                  key.getKeyOffset(),
+                  key.getKeyOffset() + key.getKeyLength(),
+                  isOverridable ? listed : required);
       if (coverage != GuardRules.Coverage.COMPLETE
           || !(isOverridable ? markedListed : required).containsAll(oldGuards)
           || !(staysOverridable ? markedListed : markedRequired).containsAll(newGuards)) {

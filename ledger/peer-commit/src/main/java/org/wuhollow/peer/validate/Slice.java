@@ -6,6 +6,7 @@ import java.util.List;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.OrganizationSetArray;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Composition;
 import org.wuhollow.core.transaction.KeyView;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ProposalView;
@@ -20,6 +21,9 @@ import org.wuhollow.peer.state.StateSnapshot;
  * thread fills it, and then another reads and clears it.
  */
 final class Slice {
+  /** The ranges of a result, and what names their contracts. */
+  record Ranges(List<RangeRead> reads, Composition composition) {}
+
   /** Five times the keys of a grain transaction. Stage 2 probes the rest within a read budget. */
   private static final int PREFETCHED_KEYS_PER_TRANSACTION = 16;
 
@@ -38,7 +42,7 @@ final class Slice {
   private Hash[] ids = new Hash[0];
 
   private ProposalView[] proposals = new ProposalView[0];
-  private final List<List<RangeRead>> rangeLists = new ArrayList<>();
+  private final List<Ranges> rangeLists = new ArrayList<>();
   private final List<Integer> rootSignerIds = new ArrayList<>();
   private final ProbeBatch keys = new ProbeBatch();
   private final KeyOperations operations = new KeyOperations();
@@ -74,7 +78,7 @@ final class Slice {
   }
 
   /** Does not apply to a candidate with {@link Candidate#NO_RANGES}. */
-  List<RangeRead> getRanges(Candidate candidate) {
+  Ranges getRanges(Candidate candidate) {
     return rangeLists.get(candidate.rangeListIndex);
   }
 
@@ -132,14 +136,13 @@ final class Slice {
     candidate.rangeListIndex = Candidate.NO_RANGES;
     if (!result.ranges().isEmpty()) {
       candidate.rangeListIndex = rangeLists.size();
-      rangeLists.add(result.ranges());
+      rangeLists.add(new Ranges(result.ranges(), result.composition()));
     }
     requiredOrganizations.set(candidate.index, result.requiredOrganizations());
     for (int i = 0; i < result.keyCount(); i++) {
       KeyView key = result.getKey(i);
       operations.setOperation(
-          keys.addKey(
-              proposal.contractId(), result.bytes(), key.getKeyOffset(), key.getKeyLength()),
+          keys.addKey(key.getContractId(), result.bytes(), key.getKeyOffset(), key.getKeyLength()),
           key);
     }
     addIdentityKey(proposal);

@@ -1,7 +1,6 @@
 package org.wuhollow.peer.validate;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -183,11 +182,12 @@ final class StatefulValidator {
 
   /** Continues after a conflict, because every range is charged. */
   private @Nullable Verdict checkRanges(Candidate candidate, Slice slice, ReadBudget budget) {
-    int contractId = slice.getProposal(candidate).contractId();
-    List<RangeRead> ranges = slice.getRanges(candidate);
+    Slice.Ranges ranges = slice.getRanges(candidate);
     Verdict failure = null;
-    for (int i = 0; i < ranges.size() && !budget.isExceeded(); i++) {
-      RangeRead range = ranges.get(i);
+    for (int i = 0; i < ranges.reads().size() && !budget.isExceeded(); i++) {
+      RangeRead range = ranges.reads().get(i);
+      int contractId =
+          ranges.composition().getRangeContractId(i, slice.getProposal(candidate).contractId());
       Hash digest =
           overlay.hashRange(
               snapshot,

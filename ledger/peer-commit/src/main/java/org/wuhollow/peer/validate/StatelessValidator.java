@@ -16,6 +16,7 @@ import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleView;
+import org.wuhollow.core.transaction.Composition;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.EndorsementVerifier;
 import org.wuhollow.core.transaction.KeyView;
@@ -262,7 +263,13 @@ final class StatelessValidator {
   private @Nullable Verdict checkExecution(
       ProposalView proposal, ResultView result, OrganizationSet endorsers) {
     ContractDefinition contract = configuration.findContract(proposal.contractId());
-    if (contract == null || contract.getVersion() != result.contractVersion()) {
+    Composition composition = result.composition();
+    if (contract == null
+        || contract.getVersion() != result.contractVersion()
+        || !composition.hasVersionsOf(configuration)
+        || (composition.isEmpty()
+            && proposal.isAtomic()
+            && configuration.hasFeature(RulesFeature.COMPOSITION))) {
       return Verdict.of(ValidityFlag.CONTRACT_MISMATCH);
     }
     OrganizationSet required = result.requiredOrganizations();
@@ -274,16 +281,16 @@ final class StatelessValidator {
     if (missingId != 0) {
       return new Verdict(ValidityFlag.ENDORSEMENT_MISSING, missingId);
     }
-    if (!configuration.isSatisfied(contract.getPolicy(), endorsers)
-        || !configuration.mayTransact(
-            proposal.organizationId(), contract.getId(), proposal.functionId())) {
-      return Verdict.of(ValidityFlag.POLICY_UNSATISFIED);
-    }
-    return checkChangedKeys(proposal, result);
+    boolean isAllowed =
+        composition.isEmpty()
+            ? configuration.isSatisfied(contract.getPolicy(), endorsers)
+                && configuration.mayTransact(
+                    proposal.organizationId(), contract.getId(), proposal.functionId())
+            : composition.satisfiesPolicies(configuration, proposal.organizationId(), endorsers);
+    return isAllowed ? checkChangedKeys(result) : Verdict.of(ValidityFlag.POLICY_UNSATISFIED);
   }
 
-  private @Nullable Verdict checkChangedKeys(ProposalView proposal, ResultView result) {
-    GuardRules rules = configuration.getGuardRules(proposal.contractId());
+  private @Nullable Verdict checkChangedKeys(ResultView result) {
     OrganizationSet required = result.requiredOrganizations();
     Verdict failure = null;
     for (int i = 0; i < result.keyCount(); i++) {
@@ -292,12 +299,14 @@ final class StatelessValidator {
         continue;
       }
       GuardRules.Coverage coverage =
-          rules.checkGuards(
-              result.bytes(),
-              key.getKeyOffset(),
-              key.getKeyOffset() + key.getKeyLength(),
-              required);
-      if (coverage == GuardRules.Coverage.UNWRITABLE || (key.isDeleted() && !mayDelete(proposal))) {
+          configuration
+              .getGuardRules(key.getContractId())
+              .checkGuards(
+                  result.bytes(),
+                  key.getKeyOffset(),
+                  key.getKeyOffset() + key.getKeyLength(),
+                  required);
+      if (coverage == GuardRules.Coverage.UNWRITABLE || (key.isDeleted() && !mayDelete(key))) {
         return new Verdict(ValidityFlag.KEY_UNWRITABLE, i);
       }
       OrganizationSet newGuards = key.getNewGuards();
@@ -313,8 +322,8 @@ final class StatelessValidator {
   /**
    * Deleted keys slow a range outside the read budget, and one member alone can change identities.
    */
-  private boolean mayDelete(ProposalView proposal) {
-    return proposal.contractId() != StateKeys.IDENTITY_CONTRACT_ID
+  private boolean mayDelete(KeyView key) {
+    return key.getContractId() != StateKeys.IDENTITY_CONTRACT_ID
         || configuration.getRulesVersion() < 3;
   }
 }

@@ -60,7 +60,7 @@ public final class CredentialStore {
     StableHeights previous = stableHeights;
     boolean isStable = previous.last() == block.height() - 1;
     for (CommittedTransaction transaction : block.transactions()) {
-      isStable &= transaction.proposalView().contractId() != StateKeys.IDENTITY_CONTRACT_ID;
+      isStable &= !transaction.mayChangeIdentities();
     }
     stableHeights = new StableHeights(isStable ? previous.first() : block.height(), block.height());
   }

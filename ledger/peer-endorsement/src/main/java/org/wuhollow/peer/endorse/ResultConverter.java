@@ -12,6 +12,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Composition;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.Event;
 import org.wuhollow.core.transaction.KeyEntry;
@@ -84,7 +85,8 @@ final class ResultConverter {
         convertTimeBounds(simulation),
         configuration.getMembersVersion(),
         ResultSecrets.NONE,
-        overridable);
+        overridable,
+        Composition.NONE);
   }
 
   /** Leaves out the keys that are neither read nor changed. */

@@ -87,7 +87,7 @@ final class PaymentDecoder {
         KeyView key = result.getKey(leg.keyIndex());
         ByteString stateKey =
             new ByteWriter(1 + key.getKeyLength())
-                .writeByte(proposal.contractId())
+                .writeByte(key.getContractId())
                 .writeRaw(result.bytes(), key.getKeyOffset(), key.getKeyLength())
                 .toByteString();
         if (isGuardOf(stateKey)) {

@@ -79,7 +79,7 @@ public record BlockSummary(
       for (var key :
           ResultView.parse(proposal, entry.result(), NetworkConfiguration.RULES_VERSION).keys()) {
         if (key.isDeleted()) {
-          deletionHeights.merge(proposal.contractId(), height, Math::max);
+          deletionHeights.merge(key.getContractId(), height, Math::max);
         }
       }
     }

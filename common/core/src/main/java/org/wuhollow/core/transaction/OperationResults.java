@@ -1,0 +1,44 @@
+package org.wuhollow.core.transaction;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
+
+/** How the return value and the rejection of an atomic transaction refer to its operations. */
+public final class OperationResults {
+  private static final Pattern PREFIX = Pattern.compile("operations\\[([0-9]{1,3})] \\(");
+
+  private OperationResults() {}
+
+  public static ByteString encodeReturnValues(List<ByteString> values) {
+    return new ByteWriter()
+        .writeList(values, (value, writer) -> writer.writeBytes(value))
+        .toByteString();
+  }
+
+  /** Returns one value per operation. Throws {@link MalformedDataException}. */
+  public static List<ByteString> decodeReturnValues(ByteString returnValue) {
+    var reader = new ByteReader(returnValue);
+    List<ByteString> values = reader.readList(ByteReader::readBytes);
+    reader.requireEnd();
+    return values;
+  }
+
+  /** Returns {@code message} after the index and the function of its operation. */
+  public static String formatMessage(int operationIndex, String functionName, String message) {
+    return "operations[" + operationIndex + "] (" + functionName + "): " + message;
+  }
+
+  /** Returns nothing if the message is about the whole transaction. */
+  public static OptionalInt findOperationIndex(String message) {
+    Matcher matcher = PREFIX.matcher(message);
+    return matcher.lookingAt()
+        ? OptionalInt.of(Integer.parseInt(matcher.group(1)))
+        : OptionalInt.empty();
+  }
+}
