@@ -40,6 +40,8 @@ import org.wuhollow.protocol.ReferenceRequest;
 import org.wuhollow.protocol.ReferenceResponse;
 import org.wuhollow.protocol.ReportRequest;
 import org.wuhollow.protocol.ReportResponse;
+import org.wuhollow.protocol.StateScanRequest;
+import org.wuhollow.protocol.StateScanResponse;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
@@ -191,6 +193,14 @@ public final class LedgerReader implements AutoCloseable {
         Base64.getUrlEncoder()
             .withoutPadding()
             .encodeToString(response.getNextCursor().toByteArray()));
+  }
+
+  /** Returns a page of a contract's state at a height. Pages can be read in parallel. */
+  public StateScanResponse scanState(StateScanRequest request, Duration callTimeout) {
+    return caller.callOwnPeer(
+        callTimeout,
+        (unusedPeer, channel, timeout) ->
+            PeerCaller.createStub(channel, timeout).scanState(request));
   }
 
   /** Returns the YAML annotations in an installed contract's JAR, or "" if it has none. */
