@@ -1,5 +1,6 @@
 package org.wuhollow.contract;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 
@@ -21,6 +22,11 @@ public interface RecordFormatter {
       }
     }
     return NONE;
+  }
+
+  /** Declares the fields of the JSON objects, for replicas and event filters. */
+  default List<RecordType> listRecordTypes() {
+    return List.of();
   }
 
   /** Returns the record as a JSON object. */
