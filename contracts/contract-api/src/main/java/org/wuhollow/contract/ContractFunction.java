@@ -11,6 +11,7 @@ import java.util.Set;
  * @param isQuery true if the function only reads, and is answered by one peer
  * @param secretParameterNames see {@link #withSecretParameters}
  * @param allowsSuspended see {@link #withSuspendedCallers}
+ * @param allowsConfined see {@link #withConfinedCallers}
  */
 public record ContractFunction(
     String name,
@@ -18,7 +19,8 @@ public record ContractFunction(
     boolean isQuery,
     Handler handler,
     Set<String> secretParameterNames,
-    boolean allowsSuspended) {
+    boolean allowsSuspended,
+    boolean allowsConfined) {
   public static final int MAX_PARAMETER_COUNT = 64;
 
   /** The code of a function. */
@@ -54,7 +56,7 @@ public record ContractFunction(
   /** Creates a function without secret parameters. */
   public ContractFunction(
       String name, List<String> parameterNames, boolean isQuery, Handler handler) {
-    this(name, parameterNames, isQuery, handler, Set.of(), false);
+    this(name, parameterNames, isQuery, handler, Set.of(), false, false);
   }
 
   public static ContractFunction ofTransaction(
@@ -73,13 +75,23 @@ public record ContractFunction(
    */
   public ContractFunction withSecretParameters(String... names) {
     return new ContractFunction(
-        name, parameterNames, isQuery, handler, Set.of(names), allowsSuspended);
+        name, parameterNames, isQuery, handler, Set.of(names), allowsSuspended, allowsConfined);
   }
 
   /**
    * Returns this transaction as one that suspended members can call too, to protect their assets.
    */
   public ContractFunction withSuspendedCallers() {
-    return new ContractFunction(name, parameterNames, isQuery, handler, secretParameterNames, true);
+    return new ContractFunction(
+        name, parameterNames, isQuery, handler, secretParameterNames, true, allowsConfined);
+  }
+
+  /**
+   * Returns this transaction as one that {@linkplain Caller#findCustomer confined} identities can
+   * call too. Its handler must then change only the assets of that customer.
+   */
+  public ContractFunction withConfinedCallers() {
+    return new ContractFunction(
+        name, parameterNames, isQuery, handler, secretParameterNames, allowsSuspended, true);
   }
 }

@@ -29,6 +29,15 @@ public interface SecretReader {
     };
   }
 
+  /**
+   * Returns the reader for secrets that belong to {@code customer} of the member {@code
+   * organizationId}. The reader of a {@linkplain Caller#findCustomer confined} caller reveals
+   * secrets only through this method, and only for its own customer.
+   */
+  default SecretReader forCustomer(int organizationId, String customer) {
+    return this;
+  }
+
   /** Decrypts one encrypted amount. Contracts call {@link #findAmount} instead. */
   default OptionalLong findUnits(byte[] encrypted) {
     return OptionalLong.empty();

@@ -2,60 +2,49 @@ package org.wuhollow.grain;
 
 import java.util.HexFormat;
 import org.wuhollow.contract.ContractContext;
+import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Deposit;
-import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Freeze;
 import org.wuhollow.grain.model.SecretMoney;
 
-/** Opens cash accounts, and records the money that enters and leaves a bank. */
+/** Opens and freezes cash accounts, and records the money that enters a bank. */
 final class CashOperations {
   private CashOperations() {}
 
   static void openAccount(Request request) {
-    int bankId = request.requireRole(Roles.BANK);
-    int ownerId = request.arguments().getOrganizationId("owner");
-    String currency = request.arguments().getCurrency();
-    String account = request.arguments().getIdentifier("account");
+    Account account = request.arguments().getAccount(request.requireRole(Roles.BANK));
     request
         .state()
         .createRecord(
-            GrainKeys.buildAccountKey(bankId, ownerId, currency, account),
+            account.buildKey(),
             IntegerValues.encode(0),
-            () -> request.state().describeAccount(bankId, ownerId, currency, account));
+            () -> request.state().describeAccount(account));
   }
 
   static void depositCash(Request request) {
-    GrainArguments arguments = request.arguments();
-    int bankId = request.requireRole(Roles.BANK);
-    var account =
-        new Account(
-            bankId,
-            arguments.getOrganizationId("owner"),
-            arguments.getCurrency(),
-            arguments.getIdentifier("account"));
+    Account account = request.arguments().getAccount(request.requireRole(Roles.BANK));
     SecretMoney amount = getAmount(request, account);
     request.state().depositCash(account, amount);
     ContractContext context = request.context();
-    String id = HexFormat.of().formatHex(context.getTransactionId());
-    request
-        .state()
-        .createRecord(
-            GrainKeys.buildDepositKey(bankId, account.ownerId(), id),
-            new Deposit(amount.toStorable(context.getSecrets()), account.name()).encode(),
-            () -> "deposit " + id);
+    String key = account.buildDepositKey(HexFormat.of().formatHex(context.getTransactionId()));
+    // The operations of an atomic transaction share its ID.
+    SecretMoney total =
+        request
+            .state()
+            .findRecord(key, Deposit::decode)
+            .map(earlier -> amount.withAmount(amount.amount().add(earlier.remainder().amount())))
+            .orElse(amount);
+    context.put(key, new Deposit(total.toStorable(context.getSecrets())).encode());
   }
 
-  static void withdrawCash(Request request) {
-    GrainArguments arguments = request.arguments();
-    int ownerId = request.requireOwnerRole();
-    var account =
-        new Account(
-            arguments.getOrganizationId("bank"),
-            ownerId,
-            arguments.getCurrency(),
-            arguments.getIdentifier("account"));
-    request.state().withdrawCash(account, getAmount(request, account));
+  static void freezeAccount(Request request) {
+    putFreeze(request, new Freeze(true, request.arguments().getOptionalText("reason")));
+  }
+
+  static void unfreezeAccount(Request request) {
+    putFreeze(request, new Freeze(false, ""));
   }
 
   /** Returns the argument {@code amount}, for the readers of {@code account}. */
@@ -63,5 +52,18 @@ final class CashOperations {
     return request
         .arguments()
         .getSecretMoney("amount", account.currency(), 1, account.listReaderIds());
+  }
+
+  /** Changes no key that the owner guards, so the owner cannot block it. */
+  private static void putFreeze(Request request, Freeze freeze) {
+    GrainState state = request.state();
+    Account account = request.arguments().getAccount(request.requireRole(Roles.BANK));
+    state.requireAccount(account);
+    if (state.isFrozen(account) == freeze.isFrozen()) {
+      throw new ContractRejection(
+          state.describeAccount(account)
+              + (freeze.isFrozen() ? " is already frozen" : " is not frozen"));
+    }
+    request.context().put(account.buildFreezeKey(), freeze.encode());
   }
 }

@@ -9,6 +9,7 @@ import org.wuhollow.grain.model.ConsentStatus;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
@@ -20,7 +21,7 @@ import org.wuhollow.grain.model.Weights;
  */
 final class CorrectionOperations {
   private static final List<String> REPLACEMENT_PARAMETERS =
-      List.of("new_serial", "quantity", "commodity", "grade", "site", "new_holder");
+      List.of("new_serial", "quantity", "commodity", "grade", "site", "new_holder", "new_customer");
 
   private CorrectionOperations() {}
 
@@ -40,7 +41,8 @@ final class CorrectionOperations {
             REPLACEMENT_PARAMETERS.stream().anyMatch(arguments::isPresent)
                 ? parseReplacement(request, warehouseId, receipt)
                 : null,
-            arguments.getText("reason", GrainArguments.MAX_TEXT_BYTES));
+            arguments.getText("reason", GrainArguments.MAX_TEXT_BYTES),
+            receipt.holding().customer());
     state.createRecord(
         GrainKeys.buildCorrectionKey(warehouseId, receipt.holding().holderId(), name),
         correction.encode(),
@@ -84,9 +86,11 @@ final class CorrectionOperations {
 
   static void approveCorrection(Request request) {
     GrainState state = request.state();
-    int holderId = request.requireOwnerRole();
+    Party holder = request.requireOwner();
     int warehouseId = request.arguments().getOrganizationId("warehouse");
-    Correction correction = closeCorrection(request, warehouseId, holderId, ConsentStatus.APPROVED);
+    Correction correction =
+        closeCorrection(request, warehouseId, holder.memberId(), ConsentStatus.APPROVED);
+    requireCustomer(request, warehouseId, holder, correction);
     var title = new Title.OfReceipt(warehouseId, correction.serial());
     Receipt receipt = state.getOwnLiveReceipt(title);
     state.requireQuantity(title, receipt, correction.quantity());
@@ -98,7 +102,7 @@ final class CorrectionOperations {
           Receipt.ofParents(
               replacement.goods(),
               replacement.quantity(),
-              replacement.holderId(),
+              replacement.holder(),
               List.of(title.serial())),
           "");
       if (replacement.goods().site().equals(receipt.goods().site())
@@ -114,14 +118,14 @@ final class CorrectionOperations {
   static void cancelCorrection(Request request) {
     int warehouseId = request.arguments().getOrganizationId("warehouse");
     int holderId = request.arguments().getOrganizationId("holder");
-    Roles.requireIssuerOrOwner(
-        request.context().getCaller(), warehouseId, Roles.WAREHOUSE, holderId);
+    Optional<Party> holder =
+        Roles.requireIssuerOrOwner(request.context(), warehouseId, Roles.WAREHOUSE, holderId);
     GrainState state = request.state();
     String name = request.arguments().getIdentifier("correction");
     String key = GrainKeys.buildCorrectionKey(warehouseId, holderId, name);
     Correction correction = state.findRecord(key, Correction::decode).orElse(null);
     // A holder that could remove the mark could hide the request from a buyer.
-    if (correction != null && request.context().getCaller().organization().id() == warehouseId) {
+    if (correction != null && holder.isEmpty()) {
       var title = new Title.OfReceipt(warehouseId, correction.serial());
       Receipt receipt = state.getReceipt(title);
       if (receipt.correction().equals(name) && receipt.holding().status() == TitleStatus.LIVE) {
@@ -130,7 +134,19 @@ final class CorrectionOperations {
         return;
       }
     }
-    var _ = closeCorrection(request, warehouseId, holderId, ConsentStatus.CANCELLED);
+    Correction closed = closeCorrection(request, warehouseId, holderId, ConsentStatus.CANCELLED);
+    holder.ifPresent(party -> requireCustomer(request, warehouseId, party, closed));
+  }
+
+  private static void requireCustomer(
+      Request request, int warehouseId, Party holder, Correction correction) {
+    String name = request.arguments().getIdentifier("correction");
+    request
+        .state()
+        .requireCustomer(
+            holder,
+            correction.customer(),
+            () -> request.state().describeRecord("correction", warehouseId, name));
   }
 
   /** Returns nothing if the receipt has changed its holder since the request. */
@@ -180,9 +196,17 @@ final class CorrectionOperations {
         title.serial(),
         goods,
         keepsQuantity ? receipt.quantity() : arguments.getWeight("quantity", goods),
-        arguments.isPresent("new_holder")
-            ? arguments.getOrganizationId("new_holder")
-            : receipt.holding().holderId());
+        parseNewHolder(arguments, receipt.holding().getHolder()));
+  }
+
+  /** A customer's ID means nothing at another member, so it never follows to a new holder. */
+  private static Party parseNewHolder(GrainArguments arguments, Party holder) {
+    if (arguments.isPresent("new_holder")) {
+      return arguments.getParty("new_holder", "new_customer");
+    }
+    return arguments.isPresent("new_customer")
+        ? new Party(holder.memberId(), arguments.getCustomer("new_customer"))
+        : holder;
   }
 
   private static Correction closeCorrection(

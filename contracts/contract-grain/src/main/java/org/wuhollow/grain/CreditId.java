@@ -7,6 +7,7 @@ import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.SignedPresentation;
 import org.wuhollow.grain.model.TitleStatus;
 
@@ -43,8 +44,16 @@ record CreditId(int bankId, int applicantId, int beneficiaryId, String name) {
   }
 
   /** Returns the holding of a title that is presented under the credit. */
-  Holding toPresentedHolding() {
-    return new Holding(beneficiaryId, TitleStatus.PRESENTED, bankId, name);
+  Holding toPresentedHolding(String customer) {
+    return new Holding(beneficiaryId, customer, TitleStatus.PRESENTED, bankId, name);
+  }
+
+  Party getApplicant(CreditTerms terms) {
+    return new Party(applicantId, terms.customer());
+  }
+
+  Party getBeneficiary(CreditTerms terms) {
+    return new Party(beneficiaryId, terms.beneficiaryCustomer());
   }
 
   Optional<Credit> findCredit(GrainState state) {
@@ -90,7 +99,7 @@ record CreditId(int bankId, int applicantId, int beneficiaryId, String name) {
       case UNTRACKED -> bankStatus.get().orElse("requested");
       case OPEN, CONFIRMED -> bankStatus.get().orElse("open");
       case PAID -> bankStatus.get().filter("closed"::equals).orElse("honored");
-      case REQUESTED, WITHDRAWN -> GrainState.formatConstant(terms.status());
+      case REQUESTED, WITHDRAWN, DECLINED -> GrainState.formatConstant(terms.status());
     };
   }
 }

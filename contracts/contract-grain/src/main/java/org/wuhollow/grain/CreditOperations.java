@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.Optional;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Secrets;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.TermsStatus;
 import org.wuhollow.grain.model.WeightUnit;
@@ -21,12 +23,13 @@ final class CreditOperations {
   static void requestCredit(Request request) {
     GrainArguments arguments = request.arguments();
     GrainState state = request.state();
-    int applicantId = request.requireOwnerRole();
+    Party applicant = request.requireOwner();
+    Party beneficiary = request.getCounterparty("beneficiary", "beneficiary_customer");
     var id =
         new CreditId(
             arguments.getOrganizationId("bank", Roles.BANK),
-            applicantId,
-            request.getCounterpartyId("beneficiary"),
+            applicant.memberId(),
+            beneficiary.memberId(),
             arguments.getIdentifier("credit"));
     Commodity commodity = arguments.getConstant("commodity", Commodity.class);
     WeightUnit unit = arguments.getUnit();
@@ -60,8 +63,11 @@ final class CreditOperations {
             unconfirmed.isPresent()
                 ? request.context().getArguments().getTimeMs("expires")
                 : arguments.getFutureTimeMs("expires"),
-            arguments.getIdentifier("account"));
-    state.requireAccount(id.bankId(), applicantId, terms.amount().currency(), terms.account());
+            arguments.getIdentifier("account"),
+            applicant.customer(),
+            beneficiary.customer());
+    state.requireAccount(
+        new Account(id.bankId(), applicant, terms.amount().currency(), terms.account()));
     if (unconfirmed.equals(Optional.of(terms.withStatus(TermsStatus.UNTRACKED)))) {
       confirmTerms(request, id, unconfirmed.orElseThrow());
       return;
@@ -86,29 +92,44 @@ final class CreditOperations {
   static void withdrawRequest(Request request) {
     GrainArguments arguments = request.arguments();
     GrainState state = request.state();
-    int applicantId = request.requireOwnerRole();
+    Party applicant = request.requireOwner();
     var id =
         new CreditId(
             arguments.getOrganizationId("bank"),
-            applicantId,
+            applicant.memberId(),
             arguments.getOrganizationId("beneficiary"),
             arguments.getIdentifier("credit"));
+    state.requireCustomer(applicant, id.getTerms(state).customer(), () -> id.describeCredit(state));
+    closeRequest(request, id, TermsStatus.WITHDRAWN);
+  }
+
+  static void declineRequest(Request request) {
+    // The ledger keeps the reason as an argument.
+    var _ = request.arguments().getOptionalText("reason");
+    closeRequest(request, parseAsBank(request), TermsStatus.DECLINED);
+  }
+
+  private static void closeRequest(Request request, CreditId id, TermsStatus newStatus) {
+    GrainState state = request.state();
     CreditTerms terms = id.getTerms(state);
     if (!id.formatStatus(state, terms).equals("requested")) {
       throw rejectUsedRequest(state, id, terms);
     }
-    request.context().put(id.buildTermsKey(), terms.withStatus(TermsStatus.WITHDRAWN).encode());
+    request.context().put(id.buildTermsKey(), terms.withStatus(newStatus).encode());
+  }
+
+  private static CreditId parseAsBank(Request request) {
+    GrainArguments arguments = request.arguments();
+    return new CreditId(
+        request.requireRole(Roles.BANK),
+        arguments.getOrganizationId("applicant"),
+        arguments.getOrganizationId("beneficiary"),
+        arguments.getIdentifier("credit"));
   }
 
   static void openCredit(Request request) {
-    GrainArguments arguments = request.arguments();
     GrainState state = request.state();
-    var id =
-        new CreditId(
-            request.requireRole(Roles.BANK),
-            arguments.getOrganizationId("applicant"),
-            arguments.getOrganizationId("beneficiary"),
-            arguments.getIdentifier("credit"));
+    CreditId id = parseAsBank(request);
     CreditTerms terms = id.getTerms(state);
     var credit =
         new Credit(Credit.Status.OPEN, id.applicantId(), id.beneficiaryId(), null, List.of());
@@ -138,8 +159,11 @@ final class CreditOperations {
   private static ContractRejection rejectUsedRequest(
       GrainState state, CreditId id, CreditTerms terms) {
     return new ContractRejection(
-        terms.status() == TermsStatus.WITHDRAWN
-            ? "the request for " + id.describeCredit(state) + " is withdrawn"
+        terms.status() == TermsStatus.WITHDRAWN || terms.status() == TermsStatus.DECLINED
+            ? "the request for "
+                + id.describeCredit(state)
+                + " is "
+                + GrainState.formatConstant(terms.status())
             : id.describeCredit(state) + " has been opened, and is irrevocable");
   }
 }

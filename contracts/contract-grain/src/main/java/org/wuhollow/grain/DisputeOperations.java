@@ -33,10 +33,7 @@ final class DisputeOperations {
     if (new LoanDispute(request, id, terms).isRaised()) {
       throw new ContractRejection(id.describeLoan(state) + " is already disputed");
     }
-    String reason =
-        arguments.isPresent("reason")
-            ? arguments.getText("reason", GrainArguments.MAX_TEXT_BYTES)
-            : "";
+    String reason = arguments.getOptionalText("reason");
     request.context().put(id.buildDisputeKey(), reason.getBytes(UTF_8));
   }
 
@@ -115,7 +112,8 @@ final class DisputeOperations {
         dispute.id().buildRulingKey(),
         new Ruling(hasMajority ? vote.decision() : ruling.decision(), List.copyOf(votes)).encode());
     if (hasMajority && vote.decision() == Decision.RELEASE) {
-      new LoanCollateral(state, dispute.id()).releaseWithoutBank(dispute.terms());
+      new LoanCollateral(state, dispute.id(), dispute.terms().customer())
+          .releaseWithoutBank(dispute.terms());
     }
   }
 

@@ -5,8 +5,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.report.CommittedEffects;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Party;
 
 /**
  * Checks that a valid transaction changed each record that its arguments name, and that each party
@@ -14,14 +16,20 @@ import org.wuhollow.grain.model.GrainKeys;
  */
 record EffectsCheck(Request request, CommittedEffects effects) {
   private static final List<String> PARTY_PARAMETERS =
-      List.of("owner", "to", "borrower", "new_holder", "bank");
+      List.of("owner", "to", "borrower", "new_holder", "bank", "to_bank");
 
-  /** These name a party that endorses only a later transaction. */
+  /** These name a party that endorses only a later transaction, or none. */
   private static final Set<String> PREPARING_FUNCTIONS =
-      Set.of("offer_trade", "set_correspondent", "request_correction");
+      Set.of(
+          "offer_trade",
+          "set_correspondent",
+          "request_correction",
+          "freeze_account",
+          "unfreeze_account",
+          "set_withdrawal_policy");
 
   private static final List<String> AGREEMENT_PARAMETERS =
-      List.of("loan", "credit", "correction", "reversal");
+      List.of("loan", "credit", "correction", "reversal", "withdrawal");
 
   void checkEffects() {
     switch (effects.function()) {
@@ -51,16 +59,8 @@ record EffectsCheck(Request request, CommittedEffects effects) {
         requireAgreementChange(parameter);
       }
     }
-    if (effects.function().equals("settle_trade")) {
-      String suffix =
-          "/"
-              + getCallerId()
-              + "/"
-              + arguments.getCurrency()
-              + "/"
-              + arguments.getIdentifier("account");
-      requireChange(
-          "the buyer's account", key -> key.startsWith("account/") && key.endsWith(suffix));
+    if (List.of("settle_trade", "withdraw_cash", "transfer_cash").contains(effects.function())) {
+      requireChange("the caller's account", this::isCallerAccount);
     }
     if ((effects.function().equals("decide_credit") && !canRefuseFrozenTitle())
         || effects.function().equals("enforce_loan")) {
@@ -75,6 +75,27 @@ record EffectsCheck(Request request, CommittedEffects effects) {
                 + request.state().getName(arguments.getOrganizationId(parameter)));
       }
     }
+  }
+
+  /** A settlement can omit its bank, and a confined identity its customer. */
+  private boolean isCallerAccount(String key) {
+    Account account;
+    try {
+      account = Account.parseKey(key);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    return key.startsWith("account/")
+        && account.equals(
+            request
+                .arguments()
+                .getAccount(
+                    isGiven("bank") ? getPartyId("bank") : account.bankId(),
+                    new Party(
+                        getCallerId(),
+                        isGiven("customer")
+                            ? request.arguments().getCustomer("customer")
+                            : account.customer())));
   }
 
   /** The arguments do not name the title, so any former member can be its issuer. */
@@ -95,13 +116,21 @@ record EffectsCheck(Request request, CommittedEffects effects) {
                   getPartyId("warehouse"),
                   arguments.getIdentifier("site"),
                   arguments.getConstant("commodity", Commodity.class)));
-      case "open_account", "deposit_cash", "withdraw_cash" ->
+      case "open_account", "deposit_cash" ->
+          List.of(arguments.getAccount(getCallerId()).buildKey());
+      case "freeze_account", "unfreeze_account" ->
+          List.of(arguments.getAccount(getCallerId()).buildFreezeKey());
+      case "set_withdrawal_policy" ->
           List.of(
-              GrainKeys.buildAccountKey(
-                  getPartyId("bank"),
-                  getPartyId("owner"),
-                  arguments.getCurrency(),
-                  arguments.getIdentifier("account")));
+              GrainKeys.buildWithdrawalPolicyKey(
+                  getCallerId(), isGiven("owner") ? getPartyId("owner") : 0));
+      case "transfer_cash" ->
+          List.of(
+              new Account(
+                      getPartyId(isGiven("to_bank") ? "to_bank" : "bank"),
+                          arguments.getParty("to", "to_customer"),
+                      arguments.getCurrency(), arguments.getIdentifier("to_account"))
+                  .buildKey());
       case "set_correspondent" ->
           List.of(
               GrainKeys.buildCorrespondentKey(
@@ -115,7 +144,7 @@ record EffectsCheck(Request request, CommittedEffects effects) {
               "serials",
               item ->
                   GrainKeys.buildReceiptKey(getPartyId("warehouse"), item.getSerial("serials")));
-      case "request_correction" -> List.of();
+      case "request_correction", "withdraw_cash" -> List.of();
       default -> listTitleKeys();
     };
   }

@@ -17,10 +17,12 @@ import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Money;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.WeightUnit;
@@ -68,6 +70,30 @@ final class GrainArguments {
       throw rejectValue(name, "1 to 32 letters, digits, '.', '_' or '-'");
     }
     return text;
+  }
+
+  /** Returns the empty string if the argument is omitted. */
+  String getCustomer(String name) {
+    return isPresent(name) ? getIdentifier(name) : "";
+  }
+
+  Party getParty(String memberName, String customerName) {
+    return new Party(getOrganizationId(memberName), getCustomer(customerName));
+  }
+
+  /** Returns the account that the arguments owner, customer, currency and account name. */
+  Account getAccount(int bankId) {
+    return getAccount(bankId, getParty("owner", "customer"));
+  }
+
+  /** Returns the account of {@code owner} that the arguments currency and account name. */
+  Account getAccount(int bankId, Party owner) {
+    return new Account(bankId, owner, getCurrency(), getIdentifier("account"));
+  }
+
+  /** Returns the empty string if the argument is omitted. */
+  String getOptionalText(String name) {
+    return isPresent(name) ? getText(name, MAX_TEXT_BYTES) : "";
   }
 
   String getGrade() {

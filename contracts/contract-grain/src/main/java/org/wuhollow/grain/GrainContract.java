@@ -1,5 +1,6 @@
 package org.wuhollow.grain;
 
+import static org.wuhollow.grain.Request.defineOwnerTransaction;
 import static org.wuhollow.grain.Request.defineQuery;
 import static org.wuhollow.grain.Request.defineRetired;
 import static org.wuhollow.grain.Request.defineTransaction;
@@ -50,7 +51,10 @@ public final class GrainContract implements Contract, KeyPredictor {
           GuardRule.of("deposit", 1, 2),
           GuardRule.of("dispute", 2),
           GuardRule.of("arbitration", 3),
-          GuardRule.of("ruling", 3));
+          GuardRule.of("ruling", 3),
+          GuardRule.of("freeze", 1),
+          GuardRule.of("withdrawal", 1, 2),
+          GuardRule.of("withdrawal-policy", 1));
 
   // Ledgers store functions and arguments by index: only append.
   private static final List<ContractFunction> FUNCTIONS =
@@ -63,22 +67,29 @@ public final class GrainContract implements Contract, KeyPredictor {
               "license",
               "unit"),
           defineTransaction(
-              "open_account", CashOperations::openAccount, "owner", "account", "currency"),
+              "open_account",
+              CashOperations::openAccount,
+              "owner",
+              "account",
+              "currency",
+              "customer"),
           defineTransaction(
                   "deposit_cash",
                   CashOperations::depositCash,
                   "owner",
                   "account",
                   "amount",
-                  "currency")
+                  "currency",
+                  "customer")
               .withSecretParameters("amount"),
-          defineTransaction(
+          defineOwnerTransaction(
                   "withdraw_cash",
-                  CashOperations::withdrawCash,
+                  WithdrawalOperations::withdrawCash,
                   "bank",
                   "account",
                   "amount",
-                  "currency")
+                  "currency",
+                  "customer")
               .withSecretParameters("amount"),
           defineTransaction(
               "issue_receipt",
@@ -95,14 +106,16 @@ public final class GrainContract implements Contract, KeyPredictor {
               "crop_year",
               "memo",
               "base_moisture",
-              "shrink"),
-          defineTransaction(
+              "shrink",
+              "customer"),
+          defineOwnerTransaction(
               "redeem_receipt",
               WarehouseOperations::redeemReceipt,
               "warehouse",
               "serial",
               "quantity",
-              "memo"),
+              "memo",
+              "customer"),
           defineTransaction(
               "adjust_stock",
               WarehouseOperations::adjustStock,
@@ -110,15 +123,17 @@ public final class GrainContract implements Contract, KeyPredictor {
               "commodity",
               "measured",
               "reason"),
-          defineTransaction(
+          defineOwnerTransaction(
               "transfer_receipt",
               TradeOperations::transferReceipt,
               "warehouse",
               "serial",
               "to",
               "memo",
-              "terms_hash"),
-          defineTransaction(
+              "terms_hash",
+              "customer",
+              "to_customer"),
+          defineOwnerTransaction(
                   "offer_trade",
                   TradeOperations::offerTrade,
                   "warehouse",
@@ -130,10 +145,13 @@ public final class GrainContract implements Contract, KeyPredictor {
                   "expires",
                   "memo",
                   "currency",
-                  "price_per_bushel")
+                  "price_per_bushel",
+                  "customer",
+                  "buyer_customer")
               .withSecretParameters("price", "price_per_bushel"),
-          defineTransaction("cancel_offer", TradeOperations::cancelOffer, "warehouse", "serial"),
-          defineTransaction(
+          defineOwnerTransaction(
+              "cancel_offer", TradeOperations::cancelOffer, "warehouse", "serial", "customer"),
+          defineOwnerTransaction(
                   "settle_trade",
                   TradeOperations::settleTrade,
                   "warehouse",
@@ -148,33 +166,37 @@ public final class GrainContract implements Contract, KeyPredictor {
                   "grade",
                   "unit",
                   "site",
-                  "despite_correction")
+                  "despite_correction",
+                  "customer")
               .withSecretParameters("price"),
-          defineTransaction(
+          defineOwnerTransaction(
               "split_receipt",
               SplitOperations::splitReceipt,
               "warehouse",
               "serial",
               "quantities",
               "new_serials",
-              "memo"),
-          defineTransaction(
+              "memo",
+              "customer"),
+          defineOwnerTransaction(
               "pledge_receipt",
               TradeOperations::pledgeReceipt,
               "warehouse",
               "serial",
               "bank",
-              "memo"),
+              "memo",
+              "customer"),
           defineTransaction(
               "release_pledge", TradeOperations::releasePledge, "warehouse", "serial", "memo"),
-          defineTransaction(
+          defineOwnerTransaction(
               "merge_receipts",
               SplitOperations::mergeReceipts,
               "warehouse",
               "serials",
               "new_serial",
-              "memo"),
-          defineTransaction(
+              "memo",
+              "customer"),
+          defineOwnerTransaction(
               "ship_lot",
               ShippingOperations::shipLot,
               "warehouse",
@@ -183,7 +205,8 @@ public final class GrainContract implements Contract, KeyPredictor {
               "shipment",
               "destination",
               "destination_site",
-              "tolerance"),
+              "tolerance",
+              "customer"),
           defineTransaction(
               "deliver_shipment",
               ShippingOperations::deliverShipment,
@@ -199,7 +222,7 @@ public final class GrainContract implements Contract, KeyPredictor {
               "memo",
               "base_moisture",
               "shrink"),
-          defineTransaction(
+          defineOwnerTransaction(
                   "request_loan",
                   LoanOperations::requestLoan,
                   "bank",
@@ -213,23 +236,25 @@ public final class GrainContract implements Contract, KeyPredictor {
                   "shares",
                   "grace_period",
                   "dispute_period",
-                  "arbiter")
+                  "arbiter",
+                  "customer")
               .withSecretParameters("principal", "interest"),
-          defineTransaction(
-              "withdraw_loan_request", LoanOperations::withdrawRequest, "bank", "loan"),
+          defineOwnerTransaction(
+              "withdraw_loan_request", LoanOperations::withdrawRequest, "bank", "loan", "customer"),
           defineTransaction(
               "open_loan", LoanOperations::openLoan, "borrower", "loan", "bank_account"),
-          defineTransaction(
+          defineOwnerTransaction(
                   "repay_loan",
                   LoanRepayments::repayLoan,
                   "bank",
                   "loan",
                   "account",
                   "amount",
-                  "release")
+                  "release",
+                  "customer")
               .withSecretParameters("amount"),
           defineTransaction("enforce_loan", LoanOperations::enforceLoan, "loan"),
-          defineTransaction(
+          defineOwnerTransaction(
                   "request_credit",
                   CreditOperations::requestCredit,
                   "bank",
@@ -242,17 +267,20 @@ public final class GrainContract implements Contract, KeyPredictor {
                   "account",
                   "tolerance",
                   "unit",
-                  "currency")
+                  "currency",
+                  "customer",
+                  "beneficiary_customer")
               .withSecretParameters("amount"),
-          defineTransaction(
+          defineOwnerTransaction(
               "withdraw_credit_request",
               CreditOperations::withdrawRequest,
               "bank",
               "credit",
-              "beneficiary"),
+              "beneficiary",
+              "customer"),
           defineTransaction(
               "open_credit", CreditOperations::openCredit, "applicant", "beneficiary", "credit"),
-          defineTransaction(
+          defineOwnerTransaction(
               "present_documents",
               PresentationOperations::presentDocuments,
               "bank",
@@ -262,7 +290,8 @@ public final class GrainContract implements Contract, KeyPredictor {
               "serial",
               "shipper",
               "shipment",
-              "applicant"),
+              "applicant",
+              "customer"),
           defineTransaction(
               "decide_credit",
               PresentationOperations::decideCredit,
@@ -280,7 +309,13 @@ public final class GrainContract implements Contract, KeyPredictor {
           defineQuery("list_sites", RecordQueries::listSites, "warehouse", "from_site", "limit"),
           defineQuery("get_lot", RecordQueries::getLot, "warehouse", "ticket"),
           defineQuery(
-              "get_account", RecordQueries::getAccount, "bank", "owner", "account", "currency"),
+              "get_account",
+              RecordQueries::getAccount,
+              "bank",
+              "owner",
+              "account",
+              "currency",
+              "customer"),
           defineQuery(
               "list_accounts",
               RecordQueries::listAccounts,
@@ -288,7 +323,8 @@ public final class GrainContract implements Contract, KeyPredictor {
               "owner",
               "currency",
               "from_account",
-              "limit"),
+              "limit",
+              "customer"),
           defineQuery("get_shipment", RecordQueries::getShipment, "shipper", "shipment"),
           defineQuery("get_loan", FinanceQueries::getLoan, "bank", "loan", "borrower"),
           defineQuery(
@@ -303,17 +339,26 @@ public final class GrainContract implements Contract, KeyPredictor {
           defineQuery(
               "list_credits", AgreementLists::listCredits, "bank", "applicant", "from", "limit"),
           defineTransaction("accept_shipment", ShippingOperations::acceptShipment, "shipment"),
-          defineTransaction(
-              "cancel_shipment", ShippingOperations::cancelShipment, "shipper", "shipment"),
-          defineTransaction(
+          defineOwnerTransaction(
+              "cancel_shipment",
+              ShippingOperations::cancelShipment,
+              "shipper",
+              "shipment",
+              "customer"),
+          defineOwnerTransaction(
               "accept_outturn",
               ShippingOperations::acceptOutturn,
               "shipper",
               "shipment",
               "quantity",
-              "grade"),
-          defineTransaction(
-              "reclaim_documents", PresentationOperations::reclaimDocuments, "bank", "credit"),
+              "grade",
+              "customer"),
+          defineOwnerTransaction(
+              "reclaim_documents",
+              PresentationOperations::reclaimDocuments,
+              "bank",
+              "credit",
+              "customer"),
           defineTransaction(
               "set_correspondent",
               Payments::setCorrespondent,
@@ -333,18 +378,21 @@ public final class GrainContract implements Contract, KeyPredictor {
               "commodity",
               "grade",
               "site",
-              "new_holder"),
-          defineTransaction(
+              "new_holder",
+              "new_customer"),
+          defineOwnerTransaction(
               "approve_correction",
               CorrectionOperations::approveCorrection,
               "warehouse",
-              "correction"),
-          defineTransaction(
+              "correction",
+              "customer"),
+          defineOwnerTransaction(
               "cancel_correction",
               CorrectionOperations::cancelCorrection,
               "warehouse",
               "holder",
-              "correction"),
+              "correction",
+              "customer"),
           defineTransaction(
                   "request_reversal",
                   ReversalOperations::requestReversal,
@@ -354,19 +402,30 @@ public final class GrainContract implements Contract, KeyPredictor {
                   "amount",
                   "reason",
                   "currency",
-                  "deposit")
+                  "deposit",
+                  "customer")
               .withSecretParameters("amount"),
-          defineTransaction(
-              "approve_reversal", ReversalOperations::approveReversal, "bank", "reversal"),
-          defineTransaction(
-              "cancel_reversal", ReversalOperations::cancelReversal, "bank", "owner", "reversal"),
-          defineTransaction(
+          defineOwnerTransaction(
+              "approve_reversal",
+              ReversalOperations::approveReversal,
+              "bank",
+              "reversal",
+              "customer"),
+          defineOwnerTransaction(
+              "cancel_reversal",
+              ReversalOperations::cancelReversal,
+              "bank",
+              "owner",
+              "reversal",
+              "customer"),
+          defineOwnerTransaction(
               "request_collateral_change",
               LoanOperations::requestCollateralChange,
               "bank",
               "loan",
               "receipts",
-              "shares"),
+              "shares",
+              "customer"),
           defineTransaction(
               "approve_collateral_change",
               LoanOperations::approveCollateralChange,
@@ -375,15 +434,21 @@ public final class GrainContract implements Contract, KeyPredictor {
               "amendment"),
           defineRetired("tender_repayment", "dispute_loan", "bank", "loan", "account"),
           defineRetired("collect_repayment", "repay_loan", "borrower", "loan"),
-          defineTransaction(
+          defineOwnerTransaction(
               "divert_shipment",
               ShippingOperations::divertShipment,
               "shipper",
               "shipment",
               "destination",
-              "destination_site"),
-          defineTransaction(
-                  "dispute_loan", DisputeOperations::disputeLoan, "bank", "loan", "reason")
+              "destination_site",
+              "customer"),
+          defineOwnerTransaction(
+                  "dispute_loan",
+                  DisputeOperations::disputeLoan,
+                  "bank",
+                  "loan",
+                  "reason",
+                  "customer")
               .withSuspendedCallers(),
           defineTransaction(
               "decide_dispute",
@@ -392,9 +457,82 @@ public final class GrainContract implements Contract, KeyPredictor {
               "borrower",
               "loan",
               "decision"),
+          defineOwnerTransaction(
+                  "protect_loan",
+                  LoanProtections::protectLoan,
+                  "bank",
+                  "borrower",
+                  "loan",
+                  "customer")
+              .withSuspendedCallers(),
+          defineOwnerTransaction(
+                  "transfer_cash",
+                  Payments::transferCash,
+                  "bank",
+                  "account",
+                  "to",
+                  "to_account",
+                  "amount",
+                  "to_bank",
+                  "currency",
+                  "memo",
+                  "to_customer",
+                  "customer")
+              .withSecretParameters("amount"),
           defineTransaction(
-                  "protect_loan", LoanProtections::protectLoan, "bank", "borrower", "loan")
-              .withSuspendedCallers());
+              "freeze_account",
+              CashOperations::freezeAccount,
+              "owner",
+              "account",
+              "currency",
+              "reason",
+              "customer"),
+          defineTransaction(
+              "unfreeze_account",
+              CashOperations::unfreezeAccount,
+              "owner",
+              "account",
+              "currency",
+              "customer"),
+          defineTransaction(
+              "set_withdrawal_policy", WithdrawalOperations::setPolicy, "confirmation", "owner"),
+          defineOwnerTransaction(
+                  "request_withdrawal",
+                  WithdrawalOperations::requestWithdrawal,
+                  "bank",
+                  "withdrawal",
+                  "account",
+                  "amount",
+                  "currency",
+                  "customer")
+              .withSecretParameters("amount"),
+          defineTransaction(
+              "confirm_withdrawal", WithdrawalOperations::confirmWithdrawal, "owner", "withdrawal"),
+          defineTransaction(
+              "decline_withdrawal",
+              WithdrawalOperations::declineWithdrawal,
+              "owner",
+              "withdrawal",
+              "reason"),
+          defineOwnerTransaction(
+              "cancel_withdrawal",
+              WithdrawalOperations::cancelWithdrawal,
+              "bank",
+              "withdrawal",
+              "customer"),
+          defineTransaction(
+              "decline_loan", LoanOperations::declineRequest, "borrower", "loan", "reason"),
+          defineTransaction(
+              "decline_credit",
+              CreditOperations::declineRequest,
+              "applicant",
+              "beneficiary",
+              "credit",
+              "reason"),
+          defineQuery(
+              "get_withdrawal", WithdrawalOperations::getWithdrawal, "bank", "owner", "withdrawal"),
+          defineQuery(
+              "get_withdrawal_policy", WithdrawalOperations::getWithdrawalPolicy, "bank", "owner"));
 
   private static final ContractDescriptor DESCRIPTOR =
       new ContractDescriptor(NAME, 4, "AnyOf(3)", GUARD_RULES, FUNCTIONS);

@@ -10,11 +10,13 @@ import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.RecordFormatter;
 import org.wuhollow.contract.SecretReader;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.Deposit;
+import org.wuhollow.grain.model.Freeze;
 import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Lot;
@@ -27,6 +29,8 @@ import org.wuhollow.grain.model.SignedPresentation;
 import org.wuhollow.grain.model.Site;
 import org.wuhollow.grain.model.TermsStatus;
 import org.wuhollow.grain.model.Weights;
+import org.wuhollow.grain.model.Withdrawal;
+import org.wuhollow.grain.model.WithdrawalPolicy;
 
 /**
  * Decodes changed records for events and transaction pages. Each object has the key's {@code kind}.
@@ -67,7 +71,8 @@ final class GrainRecordFormatter implements RecordFormatter {
               key,
               view,
               writer ->
-                  writer.writeAccount(segments, "delta", Optional.of(BigInteger.valueOf(amount))));
+                  writer.writeAccount(
+                      Account.parseKey(key), "delta", Optional.of(BigInteger.valueOf(amount))));
       case "balance" ->
           formatRecord(key, view, writer -> writer.writeStock(segments, "delta", amount));
       default -> Optional.empty();
@@ -84,14 +89,9 @@ final class GrainRecordFormatter implements RecordFormatter {
         case "account" ->
             Optional.of(
                 (amount < 0 ? "insufficient funds in " : "overflow in ")
-                    + GrainState.describeAccount(
-                        names,
-                        issuerId,
-                        segments.getOrganizationId(2),
-                        segments.getText(3),
-                        segments.getName())
+                    + new View(names, SecretReader.NONE).describeAccount(Account.parseKey(key))
                     + ": it cannot change by "
-                    + new Money(segments.getText(3), amount));
+                    + new Money(Account.parseKey(key).currency(), amount));
         case "balance" ->
             Optional.of(
                 (amount < 0 ? "insufficient stock of " : "overflow in the stock of ")
@@ -136,7 +136,10 @@ final class GrainRecordFormatter implements RecordFormatter {
           writer.writeStock(segments, "quantity", IntegerValues.decode(value));
       case "account" ->
           writer.writeAccount(
-              segments, "balance", Optional.of(BigInteger.valueOf(IntegerValues.decode(value))));
+              Account.parseKey(key),
+              "balance",
+              Optional.of(BigInteger.valueOf(IntegerValues.decode(value))));
+      case "freeze" -> writer.writeFreeze(Account.parseKey(key), Freeze.decode(value));
       case "lot" -> writer.writeLot(key, Lot.decode(value));
       case "receipt" -> {
         Receipt receipt = Receipt.decode(value);
@@ -164,6 +167,10 @@ final class GrainRecordFormatter implements RecordFormatter {
     int bankId = key.getOrganizationId(1);
     switch (key.getType()) {
       case "deposit" -> writer.writeDeposit(key, Deposit.decode(value));
+      case "withdrawal" -> writer.writeWithdrawal(key, Withdrawal.decode(value));
+      case "withdrawal-policy" ->
+          writer.writeWithdrawalPolicy(
+              bankId, key.getOrganizationId(2), WithdrawalPolicy.decode(value));
       case "reversal" -> writer.writeReversal(key, Reversal.decode(value));
       case "correspondent" -> writer.writeCorrespondent(key, Correspondent.decode(value));
       case "loan-terms" -> {
@@ -219,7 +226,7 @@ final class GrainRecordFormatter implements RecordFormatter {
       case REQUESTED -> "requested";
       case PAID -> paidName;
       case UNTRACKED, OPEN, CONFIRMED -> "";
-      case WITHDRAWN -> "withdrawn";
+      case WITHDRAWN, DECLINED -> GrainState.formatConstant(status);
     };
   }
 }

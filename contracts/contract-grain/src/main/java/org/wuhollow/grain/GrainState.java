@@ -11,14 +11,15 @@ import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.DeltaRejection;
 import org.wuhollow.contract.IntegerValues;
-import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.Secrets;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.grain.model.Account;
+import org.wuhollow.grain.model.Freeze;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Shipment;
@@ -174,24 +175,41 @@ final class GrainState implements MemberView {
   /** Returns a receipt that the caller may dispose of. */
   Receipt getOwnLiveReceipt(Title.OfReceipt title) {
     Receipt receipt = getReceipt(title);
-    requireLiveHolder(title, receipt.holding(), Roles.requireOwnerRole(context.getCaller()));
+    requireLiveHolder(title, receipt.holding(), Roles.requireOwner(context));
     return receipt;
   }
 
-  void requireLiveHolder(Title title, Holding holding, int holderId) {
-    requireHolder(title, holding, holderId);
+  void requireLiveHolder(Title title, Holding holding, Party holder) {
+    requireHolder(title, holding, holder);
     requireStatus(title, holding, TitleStatus.LIVE);
   }
 
-  void requireHolder(Title title, Holding holding, int holderId) {
-    if (holding.holderId() != holderId) {
+  void requireHolder(Title title, Holding holding, Party holder) {
+    if (!holding.getHolder().equals(holder)) {
       throw new ContractRejection(
           describeTitle(title)
               + " is held by "
-              + getName(holding.holderId())
+              + describeParty(holding.getHolder())
               + ", not by "
-              + getName(holderId));
+              + describeParty(holder));
     }
+  }
+
+  /** Rejects a call for {@code owner} on a record that its member keeps for another customer. */
+  void requireCustomer(Party owner, String recordedCustomer, Supplier<String> description) {
+    if (!owner.customer().equals(recordedCustomer)) {
+      throw new ContractRejection(
+          description.get()
+              + " is for "
+              + describeParty(new Party(owner.memberId(), recordedCustomer))
+              + ", not for "
+              + describeParty(owner));
+    }
+  }
+
+  /** Returns the part of a rejection's {@code reader} that reveals the amounts of {@code party}. */
+  static SecretReader selectReader(SecretReader reader, Party party) {
+    return reader.forCustomer(party.memberId(), party.customer());
   }
 
   void requireStatus(Title title, Holding holding, TitleStatus expected) {
@@ -267,6 +285,12 @@ final class GrainState implements MemberView {
 
   /** Moves cash between two accounts of one bank and currency. */
   void transferCash(Account debited, Account credited, SecretMoney money) {
+    requireUnfrozen(debited);
+    transferCashDespiteFreeze(debited, credited, money);
+  }
+
+  /** Only for a payment to the bank itself, which a freeze must not be able to prevent. */
+  void transferCashDespiteFreeze(Account debited, Account credited, SecretMoney money) {
     context
         .getSecrets()
         .transferAmount(
@@ -283,9 +307,32 @@ final class GrainState implements MemberView {
 
   /** Records cash that leaves the ledger. */
   void withdrawCash(Account debited, SecretMoney money) {
+    requireUnfrozen(debited);
+    withdrawCashDespiteFreeze(debited, money);
+  }
+
+  /** Only for cash that the bank itself has asked back. */
+  void withdrawCashDespiteFreeze(Account debited, SecretMoney money) {
     context
         .getSecrets()
         .withdrawAmount(getAccountKey(debited), money.amount(), describeOverdraft(debited, money));
+  }
+
+  /** Records the read, so a freeze also invalidates the debits that were endorsed before it. */
+  boolean isFrozen(Account account) {
+    return findRecord(account.buildFreezeKey(), Freeze::decode)
+        .filter(Freeze::isFrozen)
+        .isPresent();
+  }
+
+  private void requireUnfrozen(Account account) {
+    if (isFrozen(account)) {
+      throw new ContractRejection(
+          describeAccount(account)
+              + " is frozen; only "
+              + getName(account.bankId())
+              + " can unfreeze it");
+    }
   }
 
   private String getAccountKey(Account account) {
@@ -297,43 +344,27 @@ final class GrainState implements MemberView {
   }
 
   private Secrets.Message describeOverdraft(Account account, SecretMoney money) {
-    return reader ->
-        "insufficient funds in "
-            + describeAccount(account)
-            + ": it holds "
-            + SecretMoney.describe(account.currency(), reader.findBalance(account.buildKey()))
-            + ", which cannot change by -"
-            + money.describe(reader);
-  }
-
-  String describeAccount(Account account) {
-    return describeAccount(account.bankId(), account.ownerId(), account.currency(), account.name());
+    return callerReader -> {
+      SecretReader reader = selectReader(callerReader, account.getOwner());
+      return "insufficient funds in "
+          + describeAccount(account)
+          + reader
+              .findBalance(account.buildKey())
+              .map(
+                  balance ->
+                      ": it holds "
+                          + SecretMoney.describe(account.currency(), Optional.of(balance))
+                          + ", which cannot change by -"
+                          + money.describe(reader))
+              .orElse("");
+    };
   }
 
   /** Records no read: accounts are never deleted, and a read would conflict with every payment. */
-  void requireAccount(int bankId, int ownerId, String currency, String account) {
-    if (!context
-        .getSnapshotKeys()
-        .containsKey(GrainKeys.buildAccountKey(bankId, ownerId, currency, account))) {
-      throw new ContractRejection(
-          describeAccount(bankId, ownerId, currency, account) + " does not exist");
+  void requireAccount(Account account) {
+    if (!context.getSnapshotKeys().containsKey(account.buildKey())) {
+      throw new ContractRejection(describeAccount(account) + " does not exist");
     }
-  }
-
-  String describeAccount(int bankId, int ownerId, String currency, String account) {
-    return describeAccount(this, bankId, ownerId, currency, account);
-  }
-
-  static String describeAccount(
-      OrganizationNames names, int bankId, int ownerId, String currency, String account) {
-    return "account "
-        + account
-        + " ("
-        + currency
-        + ") of "
-        + names.getName(ownerId)
-        + " at "
-        + names.getName(bankId);
   }
 
   static String formatConstant(Enum<?> constant) {

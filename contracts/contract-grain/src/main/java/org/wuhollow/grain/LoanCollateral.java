@@ -7,14 +7,18 @@ import java.util.Set;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.WeightUnit;
 import org.wuhollow.grain.model.Weights;
 
-/** Pledges and releases the receipts of one loan. */
-record LoanCollateral(GrainState state, LoanId id) {
+/**
+ * Pledges and releases the receipts of one loan, all of which the borrower holds for {@code
+ * customer}.
+ */
+record LoanCollateral(GrainState state, LoanId id, String customer) {
   /**
    * Reads the arguments receipts and shares. Each receipt must be pledgeable, or be among {@code
    * current}.
@@ -79,7 +83,7 @@ record LoanCollateral(GrainState state, LoanId id) {
         if (receipt.holding().status() == TitleStatus.PLEDGED) {
           priorPledges.add(item.title());
         }
-        state.putReceipt(item.title(), receipt.withHolding(id.toPledge()));
+        state.putReceipt(item.title(), receipt.withHolding(id.toPledge(customer)));
       }
     }
     return terms.withCollateral(newItems, priorPledges);
@@ -90,8 +94,8 @@ record LoanCollateral(GrainState state, LoanId id) {
     moveReceipt(
         item,
         terms.servicing().priorPledges().contains(item.title())
-            ? Holding.ofPledge(id.borrowerId(), id.bankId())
-            : Holding.ofHolder(id.borrowerId()));
+            ? Holding.ofPledge(getBorrower(), id.bankId())
+            : Holding.ofHolder(getBorrower()));
   }
 
   /** Skips the frozen receipt of a warehouse that has left, which must not freeze the others. */
@@ -109,7 +113,7 @@ record LoanCollateral(GrainState state, LoanId id) {
       } else if (!isFrozen(item)) {
         state.putReceiptKeepingGuards(
             item.title(),
-            getPledgedReceipt(item).withHolding(Holding.ofPledge(id.borrowerId(), id.bankId())));
+            getPledgedReceipt(item).withHolding(Holding.ofPledge(getBorrower(), id.bankId())));
       }
     }
   }
@@ -121,7 +125,7 @@ record LoanCollateral(GrainState state, LoanId id) {
   /** Returns whether the receipt secures the loan with the quantity that the terms record. */
   boolean isPledged(LoanTerms.Collateral item) {
     Receipt receipt = state.getReceipt(item.title());
-    return receipt.holding().equals(id.toPledge()) && receipt.quantity() == item.quantity();
+    return receipt.holding().equals(id.toPledge(customer)) && receipt.quantity() == item.quantity();
   }
 
   Receipt getPledgedReceipt(LoanTerms.Collateral item) {
@@ -136,11 +140,15 @@ record LoanCollateral(GrainState state, LoanId id) {
     return state.getReceipt(item.title());
   }
 
+  private Party getBorrower() {
+    return new Party(id.borrowerId(), customer);
+  }
+
   /** Returns a receipt of the borrower that is live, or pledged to the bank without a loan. */
   private Receipt getPledgeableReceipt(LoanTerms.Collateral item) {
     Receipt receipt = state.getReceipt(item.title());
-    if (!receipt.holding().equals(Holding.ofPledge(id.borrowerId(), id.bankId()))) {
-      state.requireLiveHolder(item.title(), receipt.holding(), id.borrowerId());
+    if (!receipt.holding().equals(Holding.ofPledge(getBorrower(), id.bankId()))) {
+      state.requireLiveHolder(item.title(), receipt.holding(), getBorrower());
     }
     state.requireIssuerRole(item.title());
     state.requireQuantity(item.title(), receipt, item.quantity());

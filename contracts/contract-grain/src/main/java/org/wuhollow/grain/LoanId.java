@@ -7,6 +7,7 @@ import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Ruling;
 import org.wuhollow.grain.model.TermsStatus;
 import org.wuhollow.grain.model.TitleStatus;
@@ -18,12 +19,21 @@ record LoanId(int bankId, int borrowerId, String name) {
     return state.findRecord(GrainKeys.buildLoanKey(bankId, name), Loan::decode);
   }
 
+  /** Also rejects unless the caller acts for the loan's customer. */
   static LoanId parseAsBorrower(Request request) {
-    int borrowerId = request.requireOwnerRole();
-    return new LoanId(
-        request.arguments().getOrganizationId("bank"),
-        borrowerId,
-        request.arguments().getIdentifier("loan"));
+    GrainState state = request.state();
+    Party borrower = request.requireOwner();
+    var id =
+        new LoanId(
+            request.arguments().getOrganizationId("bank"),
+            borrower.memberId(),
+            request.arguments().getIdentifier("loan"));
+    state.requireCustomer(borrower, id.getTerms(state).customer(), () -> id.describeLoan(state));
+    return id;
+  }
+
+  Party getBorrower(LoanTerms terms) {
+    return new Party(borrowerId, terms.customer());
   }
 
   static LoanId parseAsBank(Request request) {
@@ -65,16 +75,16 @@ record LoanId(int bankId, int borrowerId, String name) {
   }
 
   /** Returns the holding of the receipts that secure the loan. */
-  Holding toPledge() {
-    return new Holding(borrowerId, TitleStatus.PLEDGED, bankId, name);
+  Holding toPledge(String customer) {
+    return new Holding(borrowerId, customer, TitleStatus.PLEDGED, bankId, name);
   }
 
   Account toBankAccount(String currency, String account) {
     return new Account(bankId, bankId, currency, account);
   }
 
-  Account toBorrowerAccount(String currency, String account) {
-    return new Account(bankId, borrowerId, currency, account);
+  Account toBorrowerAccount(LoanTerms terms, String account) {
+    return new Account(bankId, getBorrower(terms), terms.principal().currency(), account);
   }
 
   Optional<Loan> findLoan(GrainState state) {
@@ -112,7 +122,7 @@ record LoanId(int bankId, int borrowerId, String name) {
    * decide.
    */
   void requireSecured(GrainState state, LoanTerms terms) {
-    var collateral = new LoanCollateral(state, this);
+    var collateral = new LoanCollateral(state, this, terms.customer());
     if (!terms.collateral().stream().allMatch(collateral::isPledged)
         && !formatStatus(state, terms).equals("open")) {
       throw rejectStatus(state, terms);
@@ -147,7 +157,7 @@ record LoanId(int bankId, int borrowerId, String name) {
               ? "enforced"
               : "open";
       case PAID -> "repaid";
-      case REQUESTED, WITHDRAWN -> GrainState.formatConstant(terms.status());
+      case REQUESTED, WITHDRAWN, DECLINED -> GrainState.formatConstant(terms.status());
     };
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.SecretAmount;
+import org.wuhollow.contract.SecretReader;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Ruling;
 
@@ -25,18 +26,24 @@ record LoanJson(RecordJson writer) {
   void writeTerms(LoanId id, LoanTerms terms, String status) {
     JsonObject json = writer.json();
     writeStatus(id, status);
-    writeAmount("principal", terms, terms.principal().amount());
+    json.putNonEmptyText("customer", terms.customer());
+    SecretReader reader = writer.names().getSecretReader(id.getBorrower(terms));
+    writeAmount("principal", terms, reader, terms.principal().amount());
     json.putText("currency", terms.principal().currency());
-    writeAmount("repayment", terms, terms.computeRepayment());
+    writeAmount("repayment", terms, reader, terms.computeRepayment());
     // The terms of version 1 record no repayment.
     writeAmount(
         "repaid",
         terms,
+        reader,
         status.equals("repaid") ? terms.computeRepayment() : terms.servicing().repaid());
     boolean isOpen = status.equals("open");
     if (!status.isEmpty()) {
       writeAmount(
-          "outstanding", terms, isOpen ? terms.computeOutstanding() : SecretAmount.ofPublic(0));
+          "outstanding",
+          terms,
+          reader,
+          isOpen ? terms.computeOutstanding() : SecretAmount.ofPublic(0));
     }
     json.putTime("maturity", terms.maturityMs());
     // A request of an earlier version gets its periods at the opening.
@@ -49,14 +56,14 @@ record LoanJson(RecordJson writer) {
     }
     json.putFlag("unprotected", isOpen && terms.protection() == null);
     json.putText("account", terms.account());
-    writeCollateral(terms.collateral(), isOpen ? terms : null);
+    writeCollateral(terms.collateral(), isOpen ? terms : null, reader);
     if ((isOpen || status.isEmpty()) && !terms.amendment().collateral().isEmpty()) {
       writer.writeOptional(
           "amendment",
           terms.amendment(),
           (item, amendment) -> {
             item.json().putNumber("number", amendment.number(), 0);
-            new LoanJson(item).writeCollateral(amendment.collateral(), null);
+            new LoanJson(item).writeCollateral(amendment.collateral(), null, reader);
           });
     }
   }
@@ -86,7 +93,8 @@ record LoanJson(RecordJson writer) {
   /**
    * With {@code openTerms}, also writes the payment that frees each receipt and those before it.
    */
-  private void writeCollateral(List<LoanTerms.Collateral> items, @Nullable LoanTerms openTerms) {
+  private void writeCollateral(
+      List<LoanTerms.Collateral> items, @Nullable LoanTerms openTerms, SecretReader reader) {
     writer
         .json()
         .putObjects(
@@ -108,13 +116,14 @@ record LoanJson(RecordJson writer) {
                     .writeAmount(
                         "release_amount",
                         openTerms,
+                        reader,
                         openTerms.computeReleaseAmount(items.indexOf(collateral) + 1));
               }
             });
   }
 
-  private void writeAmount(String field, LoanTerms terms, SecretAmount amount) {
-    writer.writeAmount(
-        field, terms.principal().currency(), writer.names().getSecretReader().findAmount(amount));
+  private void writeAmount(
+      String field, LoanTerms terms, SecretReader reader, SecretAmount amount) {
+    writer.writeAmount(field, terms.principal().currency(), reader.findAmount(amount));
   }
 }

@@ -9,6 +9,7 @@ import org.wuhollow.contract.Secrets;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.TermsStatus;
 
@@ -30,14 +31,14 @@ final class LoanOperations {
   static void requestLoan(Request request) {
     GrainArguments arguments = request.arguments();
     GrainState state = request.state();
-    int borrowerId = request.requireOwnerRole();
+    Party borrower = request.requireOwner();
     var id =
         new LoanId(
             arguments.getOrganizationId("bank", Roles.BANK),
-            borrowerId,
+            borrower.memberId(),
             arguments.getIdentifier("loan"));
     List<LoanTerms.Collateral> collateral =
-        new LoanCollateral(state, id).parseReceipts(arguments, List.of());
+        new LoanCollateral(state, id, borrower.customer()).parseReceipts(arguments, List.of());
     String currency = arguments.getCurrency();
     List<Integer> readerIds = List.of(id.bankId());
     SecretMoney principal = arguments.getSecretMoney("principal", currency, 1, readerIds);
@@ -61,9 +62,10 @@ final class LoanOperations {
             LoanTerms.Servicing.NONE,
             LoanTerms.Amendment.NONE,
             request.context().getTimestampMs(),
-            LoanProtections.parseProtection(request));
+            LoanProtections.parseProtection(request),
+            borrower.customer());
     LoanProtections.requireNeutralArbiter(state, id, terms, collateral);
-    state.requireAccount(id.bankId(), borrowerId, principal.currency(), terms.account());
+    state.requireAccount(id.toBorrowerAccount(terms, terms.account()));
     state.requireAbsent(id.buildStatusKey(), () -> id.describeLoan(state));
     Optional<LoanTerms> unconfirmed =
         state.findRecord(id.buildTermsKey(), LoanTerms::decode).filter(terms::isConfirmationOf);
@@ -78,13 +80,22 @@ final class LoanOperations {
   }
 
   static void withdrawRequest(Request request) {
+    closeRequest(request, LoanId.parseAsBorrower(request), TermsStatus.WITHDRAWN);
+  }
+
+  static void declineRequest(Request request) {
+    // The ledger keeps the reason as an argument.
+    var _ = request.arguments().getOptionalText("reason");
+    closeRequest(request, LoanId.parseAsBank(request), TermsStatus.DECLINED);
+  }
+
+  private static void closeRequest(Request request, LoanId id, TermsStatus newStatus) {
     GrainState state = request.state();
-    LoanId id = LoanId.parseAsBorrower(request);
     LoanTerms terms = id.getTerms(state);
     if (!id.formatStatus(state, terms).equals("requested")) {
       throw rejectUsedRequest(state, id, terms);
     }
-    id.putTerms(request, terms.withStatus(TermsStatus.WITHDRAWN));
+    id.putTerms(request, terms.withStatus(newStatus));
   }
 
   static void openLoan(Request request) {
@@ -110,7 +121,7 @@ final class LoanOperations {
         () -> "the request for " + id.describeLoan(state) + " lapsed at ");
     id.putTerms(
         request,
-        new LoanCollateral(state, id)
+        new LoanCollateral(state, id, terms.customer())
             .replaceReceipts(terms, List.of(), terms.collateral())
             .toOpen(loan.bankAccount())
             .withProtection(
@@ -119,7 +130,7 @@ final class LoanOperations {
     String currency = terms.principal().currency();
     state.transferCash(
         id.toBankAccount(currency, loan.bankAccount()),
-        id.toBorrowerAccount(currency, terms.account()),
+        id.toBorrowerAccount(terms, terms.account()),
         terms.principal());
   }
 
@@ -137,7 +148,7 @@ final class LoanOperations {
     var id = new LoanId(bankId, loan.borrowerId(), name);
     LoanTerms terms = id.getOpenTerms(state);
     new LoanDispute(request, id, terms).requireEnforceable();
-    var collateral = new LoanCollateral(state, id);
+    var collateral = new LoanCollateral(state, id, terms.customer());
     if (terms.collateral().stream().allMatch(collateral::isFrozen)) {
       throw new ContractRejection(
           "the warehouses of all receipts of " + id.describeLoan(state) + " have left the network");
@@ -162,7 +173,8 @@ final class LoanOperations {
                     + " amendments since ");
       }
       proposed =
-          new LoanCollateral(state, id).parseReceipts(request.arguments(), terms.collateral());
+          new LoanCollateral(state, id, terms.customer())
+              .parseReceipts(request.arguments(), terms.collateral());
       LoanProtections.requireNeutralArbiter(state, id, terms, proposed);
     }
     id.putTerms(request, terms.withAmendment(proposed));
@@ -180,7 +192,7 @@ final class LoanOperations {
     }
     id.putTerms(
         request,
-        new LoanCollateral(state, id)
+        new LoanCollateral(state, id, terms.customer())
             .replaceReceipts(terms, terms.collateral(), amendment.collateral()));
   }
 
@@ -194,8 +206,11 @@ final class LoanOperations {
 
   private static ContractRejection rejectUsedRequest(GrainState state, LoanId id, LoanTerms terms) {
     return new ContractRejection(
-        terms.status() == TermsStatus.WITHDRAWN
-            ? "the request for " + id.describeLoan(state) + " is withdrawn"
+        terms.status() == TermsStatus.WITHDRAWN || terms.status() == TermsStatus.DECLINED
+            ? "the request for "
+                + id.describeLoan(state)
+                + " is "
+                + GrainState.formatConstant(terms.status())
             : id.describeLoan(state) + " has been opened");
   }
 }

@@ -2,10 +2,12 @@ package org.wuhollow.grain;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.grain.model.LoanProtection;
 import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Party;
 
 /** Gives loans their periods and their arbiter. */
 final class LoanProtections {
@@ -48,9 +50,11 @@ final class LoanProtections {
   static void protectLoan(Request request) {
     GrainState state = request.state();
     LoanId id = LoanId.parseArguments(request.arguments());
-    Roles.requireIssuerOrOwner(
-        request.context().getCaller(), id.bankId(), Roles.BANK, id.borrowerId());
+    Optional<Party> borrower =
+        Roles.requireIssuerOrOwner(request.context(), id.bankId(), Roles.BANK, id.borrowerId());
     LoanTerms terms = id.getOpenTerms(state);
+    borrower.ifPresent(
+        party -> state.requireCustomer(party, terms.customer(), () -> id.describeLoan(state)));
     if (terms.protection() != null) {
       throw new ContractRejection(id.describeLoan(state) + " is already protected");
     }
@@ -60,7 +64,7 @@ final class LoanProtections {
       disputeMs = Math.max(disputeMs, overdueMs + getMinimum(request).disputeMs());
     }
     id.putTerms(request, terms.withProtection(new LoanProtection(0, disputeMs, 0)));
-    var collateral = new LoanCollateral(state, id);
-    terms.collateral().forEach(item -> collateral.moveReceipt(item, id.toPledge()));
+    var collateral = new LoanCollateral(state, id, terms.customer());
+    terms.collateral().forEach(item -> collateral.moveReceipt(item, id.toPledge(terms.customer())));
   }
 }

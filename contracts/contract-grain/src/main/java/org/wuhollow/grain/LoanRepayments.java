@@ -35,8 +35,9 @@ record LoanRepayments(Request request, LoanId id, LoanTerms terms) {
     checkPayment(payment.amount(), releaseCount);
     String account =
         arguments.isPresent("account") ? arguments.getIdentifier("account") : terms.account();
-    state.transferCash(
-        id.toBorrowerAccount(currency, account),
+    // Otherwise the bank could freeze the borrower's accounts, and then enforce the loan.
+    state.transferCashDespiteFreeze(
+        id.toBorrowerAccount(terms, account),
         id.toBankAccount(currency, terms.servicing().bankAccount()),
         payment);
     SecretMoney repaid =
@@ -45,7 +46,7 @@ record LoanRepayments(Request request, LoanId id, LoanTerms terms) {
             .toStorable(request.context().getSecrets());
     id.putTerms(request, terms.withRepaid(repaid.amount(), releaseCount));
     if (!id.isReleased(state)) {
-      var collateral = new LoanCollateral(state, id);
+      var collateral = new LoanCollateral(state, id, terms.customer());
       terms
           .collateral()
           .subList(0, releaseCount)
@@ -130,7 +131,7 @@ record LoanRepayments(Request request, LoanId id, LoanTerms terms) {
     return IntStream.rangeClosed(1, terms.collateral().size())
         .filter(
             count ->
-                reader
+                GrainState.selectReader(reader, id.getBorrower(terms))
                     .findAmount(amount.subtract(terms.computeReleaseAmount(count)))
                     .filter(excess -> excess.signum() >= 0)
                     .isPresent())
@@ -138,6 +139,9 @@ record LoanRepayments(Request request, LoanId id, LoanTerms terms) {
   }
 
   private String describeAmount(SecretAmount amount, SecretReader reader) {
-    return terms.principal().withAmount(amount).describe(reader);
+    return terms
+        .principal()
+        .withAmount(amount)
+        .describe(GrainState.selectReader(reader, id.getBorrower(terms)));
   }
 }

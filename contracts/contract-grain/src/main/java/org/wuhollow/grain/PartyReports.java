@@ -9,6 +9,7 @@ import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.GrainKeys;
@@ -20,9 +21,25 @@ import org.wuhollow.grain.model.Shipment;
 final class PartyReports {
   private static final int ACCOUNTS_PER_PAGE = 10_000;
   private static final List<String> LOAN_STATUSES =
-      List.of("requested", "withdrawn", "open", "overdue", "disputed", "repaid", "enforced");
+      List.of(
+          "requested",
+          "withdrawn",
+          "declined",
+          "open",
+          "overdue",
+          "disputed",
+          "repaid",
+          "enforced");
   private static final List<String> CREDIT_STATUSES =
-      List.of("requested", "withdrawn", "open", "presented", "expired", "honored", "closed");
+      List.of(
+          "requested",
+          "withdrawn",
+          "declined",
+          "open",
+          "presented",
+          "expired",
+          "honored",
+          "closed");
   private static final List<String> SHIPMENT_STATUSES =
       List.of("requested", "cancelled", "live", "presented", "delivered");
   private static final List<String> CONSENT_STATUSES =
@@ -49,10 +66,13 @@ final class PartyReports {
     accounts.removeIf(
         entry ->
             entry.value().length != Long.BYTES
-                || KeySegments.parse(entry.key()).segments().size() < 5);
+                || request
+                    .state()
+                    .findRecord(entry.key(), _ -> Account.parseKey(entry.key()))
+                    .isEmpty());
     if (arguments.isPresent("currency")) {
       String currency = arguments.getCurrency();
-      accounts.removeIf(entry -> !KeySegments.parse(entry.key()).getText(3).equals(currency));
+      accounts.removeIf(entry -> !Account.parseKey(entry.key()).currency().equals(currency));
     }
     json.putObjects(
         "rows",

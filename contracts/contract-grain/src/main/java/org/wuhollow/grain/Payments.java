@@ -12,11 +12,12 @@ import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Offer;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Title;
 
 /**
- * The cash leg of a trade, within one bank or through the buyer's bank's account at the seller's.
+ * Payments between parties, within one bank or through the payer's bank's account at the payee's.
  */
 final class Payments {
   private Payments() {}
@@ -31,40 +32,83 @@ final class Payments {
             limit.minorUnits(),
             arguments.getIdentifier("account"),
             arguments.getIdentifier("bank_account"));
-    request.state().requireAccount(otherBankId, bankId, limit.currency(), correspondent.account());
-    request.state().requireAccount(bankId, bankId, limit.currency(), correspondent.bankAccount());
+    request
+        .state()
+        .requireAccount(
+            new Account(otherBankId, bankId, limit.currency(), correspondent.account()));
+    request
+        .state()
+        .requireAccount(new Account(bankId, bankId, limit.currency(), correspondent.bankAccount()));
     String key = GrainKeys.buildCorrespondentKey(bankId, otherBankId, limit.currency());
     // Reports at earlier heights follow the version that a write read.
     var _ = request.context().get(key);
     request.context().put(key, correspondent.encode());
   }
 
-  static void payForOffer(Request request, Title title, int buyerId, int sellerId, Offer offer) {
+  static void transferCash(Request request) {
     GrainArguments arguments = request.arguments();
-    GrainState state = request.state();
-    String account = arguments.getIdentifier("account");
-    int buyerBankId = offer.bankId();
-    if (arguments.isPresent("bank")) {
-      buyerBankId = arguments.getOrganizationId("bank");
-    } else {
-      requireUniqueAccountName(request, buyerId, account, offer);
-    }
+    Party owner = request.requireOwner();
+    Account payer = arguments.getAccount(arguments.getOrganizationId("bank"), owner);
+    var payee =
+        new Account(
+            arguments.isPresent("to_bank")
+                ? arguments.getOrganizationId("to_bank")
+                : payer.bankId(),
+            arguments.getParty("to", "to_customer"),
+            payer.currency(),
+            arguments.getIdentifier("to_account"));
+    // The ledger keeps the memo as an argument.
+    var _ = arguments.getOptionalText("memo");
+    SecretMoney amount =
+        arguments.getSecretMoney(
+            "amount",
+            payer.currency(),
+            1,
+            List.of(payer.bankId(), payee.ownerId(), payee.bankId()));
+    payAmount(request, payer, payee, amount);
+  }
+
+  static void payForOffer(Request request, Title title, Party seller, Offer offer) {
+    GrainArguments arguments = request.arguments();
     String currency = offer.price().currency();
-    var payer = new Account(buyerBankId, buyerId, currency, account);
+    var payer =
+        new Account(
+            arguments.isPresent("bank") ? arguments.getOrganizationId("bank") : offer.bankId(),
+            offer.getBuyer(),
+            currency,
+            arguments.getIdentifier("account"));
+    if (!arguments.isPresent("bank")) {
+      requireUniqueAccountName(request, payer);
+    }
     SecretMoney price =
         arguments.getSecretMoney(
-            "price", arguments.getCurrency(), 1, List.of(sellerId, buyerBankId, offer.bankId()));
+            "price",
+            arguments.getCurrency(),
+            1,
+            List.of(seller.memberId(), payer.bankId(), offer.bankId()));
     requireOfferedPrice(request, title, offer, price);
-    if (buyerBankId != offer.bankId()) {
-      Correspondent correspondent = getCorrespondent(request, buyerBankId, offer.bankId(), price);
+    payAmount(
+        request, payer, new Account(offer.bankId(), seller, currency, offer.account()), price);
+  }
+
+  private static void payAmount(Request request, Account payer, Account payee, SecretMoney amount) {
+    GrainState state = request.state();
+    Account debited = payer;
+    if (payer.bankId() != payee.bankId()) {
+      Correspondent correspondent = getCorrespondent(request, payer, payee.bankId(), amount);
       state.transferCash(
           payer,
-          new Account(buyerBankId, buyerBankId, currency, correspondent.bankAccount()),
-          price);
-      payer = new Account(offer.bankId(), buyerBankId, currency, correspondent.account());
+          new Account(
+              payer.bankId(), payer.bankId(), payer.currency(), correspondent.bankAccount()),
+          amount);
+      debited =
+          new Account(payee.bankId(), payer.bankId(), payer.currency(), correspondent.account());
     }
-    state.transferCash(
-        payer, new Account(offer.bankId(), sellerId, currency, offer.account()), price);
+    if (debited.equals(payee)) {
+      throw new ContractRejection(
+          state.describeAccount(payee) + " would pay itself; name another account");
+    }
+    state.transferCash(debited, payee, amount);
   }
 
   /** Checks that the buyer accepts this offer, and not one that the seller has since replaced. */
@@ -74,9 +118,9 @@ final class Payments {
         reader ->
             request.state().describeTitle(title)
                 + " is offered at "
-                + offer.price().describe(reader)
+                + offer.price().describe(GrainState.selectReader(reader, offer.getBuyer()))
                 + ", not at "
-                + accepted.describe(reader);
+                + accepted.describe(GrainState.selectReader(reader, offer.getBuyer()));
     if (!accepted.currency().equals(offer.price().currency())) {
       throw new ContractRejection(
           request.state().describeTitle(title)
@@ -89,21 +133,19 @@ final class Payments {
   }
 
   /** The seller chooses the offer's bank, which must not choose among the buyer's accounts. */
-  private static void requireUniqueAccountName(
-      Request request, int buyerId, String account, Offer offer) {
+  private static void requireUniqueAccountName(Request request, Account payer) {
     SnapshotKeys keys = request.context().getSnapshotKeys();
     for (Organization bank : request.context().listOrganizations()) {
-      if (bank.id() != offer.bankId()
-          && bank.roles().contains(Roles.BANK)
-          && keys.containsKey(
-              GrainKeys.buildAccountKey(bank.id(), buyerId, offer.price().currency(), account))) {
+      if (bank.id() == payer.bankId() || !bank.roles().contains(Roles.BANK)) {
+        continue;
+      }
+      var other = new Account(bank.id(), payer.getOwner(), payer.currency(), payer.name());
+      if (keys.containsKey(other.buildKey())) {
         throw new ContractRejection(
             "the offer is payable at "
-                + request.state().getName(offer.bankId())
+                + request.state().getName(payer.bankId())
                 + ", and there is an "
-                + request
-                    .state()
-                    .describeAccount(bank.id(), buyerId, offer.price().currency(), account)
+                + request.state().describeAccount(other)
                 + "; name the bank that pays with the argument bank");
       }
     }
@@ -111,28 +153,32 @@ final class Payments {
 
   /** Checks the limit before any transfer, so that a payer can test no balance above it. */
   private static Correspondent getCorrespondent(
-      Request request, int buyerBankId, int sellerBankId, SecretMoney price) {
+      Request request, Account payer, int payeeBankId, SecretMoney amount) {
     GrainState state = request.state();
     UnaryOperator<String> message =
-        payment ->
-            state.getName(buyerBankId)
-                + " has not agreed with set_correspondent to pay "
-                + payment
+        limit ->
+            state.getName(payer.bankId())
+                + " does not pay "
+                + limit
                 + " at "
-                + state.getName(sellerBankId);
+                + state.getName(payeeBankId)
+                + "; pay from an account there, or ask "
+                + state.getName(payer.bankId())
+                + " to extend its correspondent agreement";
     Correspondent correspondent =
         state
             .findRecord(
-                GrainKeys.buildCorrespondentKey(buyerBankId, sellerBankId, price.currency()),
+                GrainKeys.buildCorrespondentKey(payer.bankId(), payeeBankId, amount.currency()),
                 Correspondent::decode)
-            .orElseThrow(() -> new ContractRejection(message.apply(price.currency())));
+            .filter(found -> found.limit() > 0)
+            .orElseThrow(() -> new ContractRejection(message.apply(amount.currency())));
     request
         .context()
         .getSecrets()
         .requireAtLeast(
             SecretAmount.ofPublic(correspondent.limit()),
-            price.amount(),
-            reader -> message.apply(price.describe(reader)));
+            amount.amount(),
+            _ -> message.apply("more than " + new Money(amount.currency(), correspondent.limit())));
     return correspondent;
   }
 }

@@ -11,9 +11,11 @@ import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.SignedPresentation;
 import org.wuhollow.grain.model.TermsStatus;
 import org.wuhollow.grain.model.Title;
+import org.wuhollow.grain.model.TitleStatus;
 
 /**
  * Presents a title under a letter of credit, and swaps it for cash. The bank alone guards the
@@ -51,18 +53,17 @@ final class PresentationOperations {
         new Credit.Presentation(
             parseTitle(request.arguments()), request.arguments().getIdentifier("account"));
     TitleDocument document = TitleDocument.load(state, presentation.title());
-    state.requireLiveHolder(presentation.title(), document.holding(), id.beneficiaryId());
+    Party beneficiary = id.getBeneficiary(opened.terms());
+    state.requireLiveHolder(presentation.title(), document.holding(), beneficiary);
     state.requireAccount(
-        id.bankId(),
-        id.beneficiaryId(),
-        opened.terms().amount().currency(),
-        presentation.account());
+        new Account(
+            id.bankId(), beneficiary, opened.terms().amount().currency(), presentation.account()));
     // Version 1 counted no presentations, but its refusals left discrepancies.
     int previousNumber =
         id.findPresentation(state)
             .map(SignedPresentation::number)
             .orElse(opened.credit().discrepancies().isEmpty() ? 0 : 1);
-    document.putHolding(id.toPresentedHolding());
+    document.putHolding(id.toPresentedHolding(beneficiary.customer()));
     request
         .context()
         .put(
@@ -108,7 +109,8 @@ final class PresentationOperations {
    */
   static void reclaimDocuments(Request request) {
     GrainState state = request.state();
-    int beneficiaryId = request.requireOwnerRole();
+    Party beneficiary = request.requireOwner();
+    int beneficiaryId = beneficiary.memberId();
     int bankId = request.arguments().getOrganizationId("bank");
     String name = request.arguments().getIdentifier("credit");
     SignedPresentation signed =
@@ -119,6 +121,8 @@ final class PresentationOperations {
             .orElseGet(
                 () -> getPresentation(state, loadAsBeneficiary(request, Credit.Status.PRESENTED)));
     var id = new CreditId(bankId, signed.applicantId(), beneficiaryId, name);
+    state.requireCustomer(
+        beneficiary, id.getTerms(state).beneficiaryCustomer(), () -> id.describeCredit(state));
     if (signed.isReclaimed()) {
       throw new ContractRejection(
           "the presentation under " + id.describeCredit(state) + " is already reclaimed");
@@ -137,20 +141,21 @@ final class PresentationOperations {
   private static void releaseTitle(GrainState state, CreditId id, Title title) {
     TitleDocument document = loadPresentedTitle(state, id, title);
     if (state.isMember(title.getIssuerId()) && state.isMember(id.beneficiaryId())) {
-      document.putHolding(Holding.ofHolder(id.beneficiaryId()));
+      document.putHolding(document.holding().withStatus(TitleStatus.LIVE));
     }
   }
 
   private static OpenedCredit loadAsBeneficiary(Request request, Credit.Status expectedStatus) {
-    int callerId = request.requireOwnerRole();
+    Party caller = request.requireOwner();
     var opened =
         OpenedCredit.load(request, request.arguments().getOrganizationId("bank"), expectedStatus);
-    if (opened.id().beneficiaryId() != callerId) {
+    Party beneficiary = opened.id().getBeneficiary(opened.terms());
+    if (!beneficiary.equals(caller)) {
       throw new ContractRejection(
           "the beneficiary of "
               + opened.id().describeCredit(request.state())
               + " is "
-              + request.state().getName(opened.id().beneficiaryId()));
+              + request.state().describeParty(beneficiary));
     }
     return opened;
   }
@@ -223,7 +228,7 @@ final class PresentationOperations {
 
   private static TitleDocument loadPresentedTitle(GrainState state, CreditId id, Title title) {
     TitleDocument document = TitleDocument.load(state, title);
-    if (!document.holding().equals(id.toPresentedHolding())) {
+    if (!document.holding().equals(id.toPresentedHolding(document.holding().customer()))) {
       throw new ContractRejection(
           state.describeTitle(title) + " is not presented under credit " + id.name());
     }
@@ -242,8 +247,8 @@ final class PresentationOperations {
     }
   }
 
-  /** Pays from the applicant's account, or from bank_account, and returns the payer's ID. */
-  private static int payBeneficiary(
+  /** Pays from the applicant's account, or from bank_account, and returns the payer. */
+  private static Party payBeneficiary(
       Request request, OpenedCredit opened, Credit.Presentation presentation) {
     GrainState state = request.state();
     CreditId id = opened.id();
@@ -277,11 +282,11 @@ final class PresentationOperations {
                 id.bankId(),
                 currency,
                 request.arguments().getIdentifier("bank_account"))
-            : new Account(id.bankId(), id.applicantId(), currency, terms.account());
+            : new Account(id.bankId(), id.getApplicant(terms), currency, terms.account());
     state.transferCash(
         payer,
-        new Account(id.bankId(), id.beneficiaryId(), currency, presentation.account()),
+        new Account(id.bankId(), id.getBeneficiary(terms), currency, presentation.account()),
         terms.amount());
-    return payer.ownerId();
+    return payer.getOwner();
   }
 }

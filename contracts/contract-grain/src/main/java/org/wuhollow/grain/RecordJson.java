@@ -4,15 +4,18 @@ import java.math.BigInteger;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.Deposit;
+import org.wuhollow.grain.model.Freeze;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Lot;
 import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Offer;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Reversal;
 import org.wuhollow.grain.model.SecretMoney;
@@ -22,11 +25,18 @@ import org.wuhollow.grain.model.Site;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.Weights;
+import org.wuhollow.grain.model.Withdrawal;
+import org.wuhollow.grain.model.WithdrawalPolicy;
 
 /** Writes the fields that a record's own key and value determine. */
 record RecordJson(MemberView names, JsonObject json) {
   void writeOrganization(String field, int organizationId) {
     json.putText(field, names.getName(organizationId));
+  }
+
+  void writeParty(String field, Party party) {
+    writeOrganization(field, party.memberId());
+    json.putNonEmptyText("customer", party.customer());
   }
 
   void writeTitle(Title title) {
@@ -48,7 +58,10 @@ record RecordJson(MemberView names, JsonObject json) {
     writeHolding(receipt.holding());
     json.putFlag("partly_redeemed", receipt.isPartlyRedeemed());
     json.putNonEmptyText("correction", receipt.correction());
-    writeOptional("offer", receipt.offer(), RecordJson::writeOffer);
+    writeOptional(
+        "offer",
+        receipt.offer(),
+        (item, offer) -> item.writeOffer(offer, receipt.holding().getHolder()));
     json.putNonEmptyText("ticket", receipt.ticket());
     if (!receipt.parentSerials().isEmpty()) {
       json.putTexts("parents", receipt.parentSerials());
@@ -86,7 +99,7 @@ record RecordJson(MemberView names, JsonObject json) {
     if (lot.cropYear() != 0) {
       json.putNumber("crop_year", lot.cropYear(), 0);
     }
-    writeOrganization("owner", lot.ownerId());
+    writeParty("owner", lot.getOwner());
     if (lot.shipment() != null) {
       writeTitle(lot.shipment());
     }
@@ -111,11 +124,10 @@ record RecordJson(MemberView names, JsonObject json) {
   }
 
   /** Writes an account's name, and {@code minorUnits} as {@code amountField}. */
-  void writeAccount(KeySegments key, String amountField, Optional<BigInteger> minorUnits) {
-    writeOrganization("bank", key.getOrganizationId(1));
-    writeOrganization("owner", key.getOrganizationId(2));
-    json.putText("account", key.getName());
-    writeMoney(amountField, key.getText(3), minorUnits);
+  void writeAccount(Account account, String amountField, Optional<BigInteger> minorUnits) {
+    writeAccountName(account);
+    writeAmount(amountField, account.currency(), minorUnits);
+    json.putText("currency", account.currency());
   }
 
   /** Writes a stock's name, and {@code weight} as {@code weightField}. */
@@ -128,7 +140,9 @@ record RecordJson(MemberView names, JsonObject json) {
 
   void writeCreditTerms(CreditId id, CreditTerms terms, String status) {
     writeCreditStatus(id, status);
-    writeMoney("amount", terms.amount());
+    json.putNonEmptyText("customer", terms.customer());
+    json.putNonEmptyText("beneficiary_customer", terms.beneficiaryCustomer());
+    writeMoney("amount", terms.amount(), id.getApplicant(terms), id.getBeneficiary(terms));
     json.putText("commodity", terms.commodity().getName());
     json.putWeight("quantity", terms.quantity());
     json.putConstant("unit", terms.unit());
@@ -153,7 +167,7 @@ record RecordJson(MemberView names, JsonObject json) {
 
   void writeCorrection(KeySegments key, Correction correction) {
     writeTitle(new Title.OfReceipt(key.getOrganizationId(1), correction.serial()));
-    writeOrganization("holder", key.getOrganizationId(2));
+    writeParty("holder", new Party(key.getOrganizationId(2), correction.customer()));
     json.putText("correction", key.getName());
     json.putConstant("status", correction.status());
     json.putText("reason", correction.reason());
@@ -162,21 +176,47 @@ record RecordJson(MemberView names, JsonObject json) {
 
   void writeReversal(KeySegments key, Reversal reversal) {
     writeOrganization("bank", key.getOrganizationId(1));
-    writeOrganization("owner", key.getOrganizationId(2));
+    var owner = new Party(key.getOrganizationId(2), reversal.customer());
+    writeParty("owner", owner);
     json.putText("reversal", key.getName());
     json.putText("account", reversal.account());
-    writeMoney("amount", reversal.amount());
+    writeMoney("amount", reversal.amount(), owner);
     json.putConstant("status", reversal.status());
     json.putText("reason", reversal.reason());
     json.putNonEmptyText("deposit", reversal.depositId());
   }
 
   void writeDeposit(KeySegments key, Deposit deposit) {
-    writeOrganization("bank", key.getOrganizationId(1));
-    writeOrganization("owner", key.getOrganizationId(2));
+    Account account =
+        Account.parseKey(String.join("/", key.segments().subList(0, key.segments().size() - 1)));
+    writeAccountName(account);
     json.putText("deposit", key.getName());
-    json.putText("account", deposit.account());
-    writeMoney("remainder", deposit.remainder());
+    writeMoney("remainder", deposit.remainder(), account.getOwner());
+  }
+
+  void writeFreeze(Account account, Freeze freeze) {
+    writeAccountName(account);
+    json.putText("currency", account.currency());
+    json.putText("status", freeze.isFrozen() ? "frozen" : "unfrozen");
+    json.putNonEmptyText("reason", freeze.reason());
+  }
+
+  void writeWithdrawal(KeySegments key, Withdrawal withdrawal) {
+    Account account = withdrawal.toAccount(key.getOrganizationId(1), key.getOrganizationId(2));
+    writeAccountName(account);
+    json.putText("withdrawal", key.getName());
+    writeMoney("amount", withdrawal.amount(), account.getOwner());
+    json.putConstant("status", withdrawal.status());
+    json.putNonEmptyText("reason", withdrawal.reason());
+  }
+
+  /** {@code ownerId} is 0 for the whole bank. */
+  void writeWithdrawalPolicy(int bankId, int ownerId, WithdrawalPolicy policy) {
+    writeOrganization("bank", bankId);
+    if (ownerId != 0) {
+      writeOrganization("owner", ownerId);
+    }
+    json.putConstant("confirmation", policy);
   }
 
   void writeCorrespondent(KeySegments key, Correspondent correspondent) {
@@ -197,13 +237,17 @@ record RecordJson(MemberView names, JsonObject json) {
     writeMoney(amountField, SecretMoney.ofPublic(money));
   }
 
-  private void writeMoney(String amountField, SecretMoney money) {
-    writeMoney(amountField, money.currency(), names.getSecretReader().findAmount(money.amount()));
+  /** Of the confined callers, only those for one of {@code parties} see the amount. */
+  private void writeMoney(String amountField, SecretMoney money, Party... parties) {
+    writeAmount(
+        amountField, money.currency(), names.getSecretReader(parties).findAmount(money.amount()));
+    json.putText("currency", money.currency());
   }
 
-  private void writeMoney(String amountField, String currency, Optional<BigInteger> minorUnits) {
-    writeAmount(amountField, currency, minorUnits);
-    json.putText("currency", currency);
+  void writeAccountName(Account account) {
+    writeOrganization("bank", account.bankId());
+    writeParty("owner", account.getOwner());
+    json.putText("account", account.name());
   }
 
   /** Writes null for an amount that the member may not read. */
@@ -218,7 +262,7 @@ record RecordJson(MemberView names, JsonObject json) {
       json.putText("holder", "");
       writeOrganization("claimed_holder", holding.holderId());
     } else {
-      writeOrganization("holder", holding.holderId());
+      writeParty("holder", holding.getHolder());
     }
     json.putConstant("status", holding.status());
     if (holding.status().isControlledByBank()) {
@@ -228,9 +272,10 @@ record RecordJson(MemberView names, JsonObject json) {
     }
   }
 
-  private void writeOffer(Offer offer) {
+  private void writeOffer(Offer offer, Party seller) {
     writeOrganization("buyer", offer.buyerId());
-    writeMoney("price", offer.price());
+    json.putNonEmptyText("buyer_customer", offer.buyerCustomer());
+    writeMoney("price", offer.price(), seller, offer.getBuyer());
     writeOrganization("bank", offer.bankId());
     json.putText("account", offer.account());
     json.putTime("expires", offer.expiryMs());
@@ -244,7 +289,7 @@ record RecordJson(MemberView names, JsonObject json) {
 
   private void writeReplacement(Correction.Replacement replacement) {
     json.putNumber("serial", replacement.serial(), 0);
-    writeOrganization("holder", replacement.holderId());
+    writeParty("holder", replacement.holder());
     writeGoods(replacement.goods(), replacement.quantity());
   }
 }

@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
@@ -97,28 +98,22 @@ final class RecordQueries {
   }
 
   static void getAccount(Request request, JsonObject json) {
-    int bankId = request.arguments().getOrganizationId("bank");
-    int ownerId = request.arguments().getOrganizationId("owner");
-    String currency = request.arguments().getCurrency();
-    String account = request.arguments().getIdentifier("account");
-    String key = GrainKeys.buildAccountKey(bankId, ownerId, currency, account);
-    var _ =
-        request
-            .state()
-            .getValue(
-                key, () -> request.state().describeAccount(bankId, ownerId, currency, account));
-    writeAccount(request.state(), key, json);
+    GrainState state = request.state();
+    Account account = request.arguments().getAccount(request.arguments().getOrganizationId("bank"));
+    String key = account.buildKey();
+    var _ = state.getValue(key, () -> state.describeAccount(account));
+    writeAccount(state, key, json);
   }
 
   static void listAccounts(Request request, JsonObject json) {
     GrainArguments arguments = request.arguments();
-    String currency = arguments.getCurrency();
     String prefix =
-        GrainKeys.buildAccountKey(
-            arguments.getOrganizationId("bank"),
-            arguments.getOrganizationId("owner"),
-            currency,
-            "");
+        new Account(
+                arguments.getOrganizationId("bank"),
+                arguments.getParty("owner", "customer"),
+                arguments.getCurrency(),
+                "")
+            .buildKey();
     Page page = scanPage(request, prefix, prefix + getStartIdentifier(request, "from_account"));
     page.writeEntries(
             json, "accounts", (entry, item) -> writeAccount(request.state(), entry.key(), item))
@@ -151,8 +146,11 @@ final class RecordQueries {
   }
 
   static void writeAccount(GrainState state, String key, JsonObject json) {
+    Account account = Account.parseKey(key);
     new RecordJson(state, json)
-        .writeAccount(KeySegments.parse(key), "balance", state.getSecretReader().findBalance(key));
+        .writeAccount(
+            account, "balance", state.getSecretReader(account.getOwner()).findBalance(key));
+    json.putFlag("frozen", state.isFrozen(account));
   }
 
   record Page(List<StateEntry> entries, Optional<String> nextKey) {

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Title;
 
@@ -17,6 +18,12 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
       String name, Consumer<Request> operation, String... parameterNames) {
     return ContractFunction.ofTransaction(
         name, context -> run(operation, context, false), parameterNames);
+  }
+
+  /** Defines a transaction that starts with {@link #requireOwner}, and thus serves one customer. */
+  static ContractFunction defineOwnerTransaction(
+      String name, Consumer<Request> operation, String... parameterNames) {
+    return defineTransaction(name, operation, parameterNames).withConfinedCallers();
   }
 
   /** No version can remove a function, since ledgers store its index. */
@@ -41,9 +48,25 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
     return Roles.requireRole(context.getCaller(), role);
   }
 
-  /** Returns the caller's organization ID if the caller may dispose of its titles and cash. */
-  int requireOwnerRole() {
-    return Roles.requireOwnerRole(context.getCaller());
+  /** Returns for whom the caller may dispose of titles and cash. */
+  Party requireOwner() {
+    return Roles.requireOwner(context);
+  }
+
+  /**
+   * Returns the party that two arguments name, which must not be the one that the caller acts for.
+   */
+  Party getCounterparty(String memberName, String customerName) {
+    Party counterparty = arguments.getParty(memberName, customerName);
+    if (counterparty.equals(requireOwner())) {
+      throw new ContractRejection(
+          "argument "
+              + memberName
+              + " must be another organization than the caller's, or "
+              + customerName
+              + " another customer");
+    }
+    return counterparty;
   }
 
   /** Returns the organization in argument {@code name}, which must not be the caller's. */

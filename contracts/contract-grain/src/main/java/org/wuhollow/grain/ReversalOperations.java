@@ -6,6 +6,7 @@ import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.ConsentStatus;
 import org.wuhollow.grain.model.Deposit;
 import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Reversal;
 import org.wuhollow.grain.model.SecretMoney;
 
@@ -17,12 +18,7 @@ final class ReversalOperations {
     GrainArguments arguments = request.arguments();
     GrainState state = request.state();
     int bankId = request.requireRole(Roles.BANK);
-    var account =
-        new Account(
-            bankId,
-            arguments.getOrganizationId("owner"),
-            arguments.getCurrency(),
-            arguments.getIdentifier("account"));
+    Account account = arguments.getAccount(bankId);
     String name = arguments.getIdentifier("reversal");
     var reversal =
         new Reversal(
@@ -30,8 +26,9 @@ final class ReversalOperations {
             CashOperations.getAmount(request, account).toStorable(request.context().getSecrets()),
             account.name(),
             arguments.getText("reason", GrainArguments.MAX_TEXT_BYTES),
-            arguments.getOptionalHash("deposit"));
-    state.requireAccount(bankId, account.ownerId(), account.currency(), account.name());
+            arguments.getOptionalHash("deposit"),
+            account.customer());
+    state.requireAccount(account);
     if (!reversal.depositId().isEmpty()
         && findCoveringDeposit(request, account, reversal).isEmpty()) {
       throw new ContractRejection(
@@ -48,10 +45,11 @@ final class ReversalOperations {
   }
 
   static void approveReversal(Request request) {
-    int ownerId = request.requireOwnerRole();
+    Party owner = request.requireOwner();
     int bankId = request.arguments().getOrganizationId("bank");
-    Reversal reversal = closeReversal(request, bankId, ownerId, ConsentStatus.APPROVED);
-    var account = new Account(bankId, ownerId, reversal.amount().currency(), reversal.account());
+    Reversal reversal = closeReversal(request, bankId, owner.memberId(), ConsentStatus.APPROVED);
+    requireCustomer(request, bankId, owner, reversal);
+    Account account = reversal.toAccount(bankId, owner.memberId());
     Deposit deposit = findCoveringDeposit(request, account, reversal).orElse(null);
     if (deposit != null) {
       SecretMoney remainder =
@@ -61,18 +59,29 @@ final class ReversalOperations {
       request
           .context()
           .put(
-              GrainKeys.buildDepositKey(bankId, ownerId, reversal.depositId()),
-              new Deposit(remainder.toStorable(request.context().getSecrets()), account.name())
-                  .encode());
+              account.buildDepositKey(reversal.depositId()),
+              new Deposit(remainder.toStorable(request.context().getSecrets())).encode());
     }
-    request.state().withdrawCash(account, reversal.amount());
+    request.state().withdrawCashDespiteFreeze(account, reversal.amount());
   }
 
   static void cancelReversal(Request request) {
     int bankId = request.arguments().getOrganizationId("bank");
     int ownerId = request.arguments().getOrganizationId("owner");
-    Roles.requireIssuerOrOwner(request.context().getCaller(), bankId, Roles.BANK, ownerId);
-    var _ = closeReversal(request, bankId, ownerId, ConsentStatus.CANCELLED);
+    Optional<Party> owner =
+        Roles.requireIssuerOrOwner(request.context(), bankId, Roles.BANK, ownerId);
+    Reversal reversal = closeReversal(request, bankId, ownerId, ConsentStatus.CANCELLED);
+    owner.ifPresent(party -> requireCustomer(request, bankId, party, reversal));
+  }
+
+  private static void requireCustomer(Request request, int bankId, Party owner, Reversal reversal) {
+    String name = request.arguments().getIdentifier("reversal");
+    request
+        .state()
+        .requireCustomer(
+            owner,
+            reversal.customer(),
+            () -> request.state().describeRecord("reversal", bankId, name));
   }
 
   /** Returns the recorded deposit that the reversal names, and rejects if less of it remains. */
@@ -82,16 +91,7 @@ final class ReversalOperations {
       return Optional.empty();
     }
     Optional<Deposit> found =
-        request
-            .state()
-            .findRecord(
-                GrainKeys.buildDepositKey(
-                    account.bankId(), account.ownerId(), reversal.depositId()),
-                Deposit::decode)
-            .filter(
-                deposit ->
-                    deposit.account().equals(account.name())
-                        && deposit.remainder().currency().equals(account.currency()));
+        request.state().findRecord(account.buildDepositKey(reversal.depositId()), Deposit::decode);
     found.ifPresent(
         deposit ->
             request
@@ -102,9 +102,13 @@ final class ReversalOperations {
                     reversal.amount().amount(),
                     reader ->
                         "the reversal of "
-                            + reversal.amount().describe(reader)
+                            + reversal
+                                .amount()
+                                .describe(GrainState.selectReader(reader, account.getOwner()))
                             + " exceeds the "
-                            + deposit.remainder().describe(reader)
+                            + deposit
+                                .remainder()
+                                .describe(GrainState.selectReader(reader, account.getOwner()))
                             + " that remain of deposit "
                             + reversal.depositId()));
     return found;

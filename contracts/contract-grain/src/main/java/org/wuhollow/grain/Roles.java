@@ -1,7 +1,10 @@
 package org.wuhollow.grain;
 
+import java.util.Optional;
 import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.grain.model.Party;
 
 /** The roles of organizations and client identities. */
 public final class Roles {
@@ -26,35 +29,47 @@ public final class Roles {
   }
 
   /**
-   * Returns the caller's organization ID if the caller may dispose of its titles and cash. That
-   * takes the admin or an identity with the trader role, whatever roles the organization has.
+   * Returns for whom the caller disposes of titles and cash: the argument customer, by default the
+   * member itself, or the customer of a confined identity. Any other caller must be the admin or
+   * have the trader role, whatever roles the organization has.
    */
-  static int requireOwnerRole(Caller caller) {
-    if (!hasOwnerRole(caller)) {
-      throw new ContractRejection(
-          "identity "
-              + caller.identity()
-              + " of "
-              + caller.organization().name()
-              + " does not have the role "
-              + TRADER);
+  static Party requireOwner(ContractContext context) {
+    Caller caller = context.getCaller();
+    String customer = new GrainArguments(context, false).getCustomer("customer");
+    String confinedCustomer = caller.findCustomer().orElse(null);
+    if (confinedCustomer == null) {
+      if (!caller.isAdmin() && !caller.roles().contains(TRADER)) {
+        throw rejectIdentity(caller, "does not have the role " + TRADER);
+      }
+      return new Party(caller.organization().id(), customer);
     }
-    return caller.organization().id();
+    if (!GrainArguments.isIdentifier(confinedCustomer)
+        || !(customer.isEmpty() || customer.equals(confinedCustomer))) {
+      throw rejectIdentity(caller, "can act only for customer " + confinedCustomer);
+    }
+    return new Party(caller.organization().id(), confinedCustomer);
   }
 
-  /** Admits the issuer of a request in {@code issuerRole}, and the owner that it concerns. */
-  static void requireIssuerOrOwner(Caller caller, int issuerId, String issuerRole, int ownerId) {
+  /**
+   * Admits the issuer of a request in {@code issuerRole}, and the owner that it concerns. Returns
+   * that owner, or nothing for the issuer.
+   */
+  static Optional<Party> requireIssuerOrOwner(
+      ContractContext context, int issuerId, String issuerRole, int ownerId) {
+    Caller caller = context.getCaller();
     int callerId = caller.organization().id();
-    if (callerId == ownerId && (callerId != issuerId || hasOwnerRole(caller))) {
-      requireOwnerRole(caller);
-    } else if (callerId == issuerId) {
-      requireRole(caller, issuerRole);
-    } else {
+    if (callerId == ownerId && (callerId != issuerId || !caller.hasRole(issuerRole))) {
+      return Optional.of(requireOwner(context));
+    }
+    if (callerId != issuerId) {
       throw new ContractRejection(caller.organization().name() + " is not a party to the request");
     }
+    requireRole(caller, issuerRole);
+    return Optional.empty();
   }
 
-  private static boolean hasOwnerRole(Caller caller) {
-    return caller.isAdmin() || caller.roles().contains(TRADER);
+  private static ContractRejection rejectIdentity(Caller caller, String reason) {
+    return new ContractRejection(
+        "identity " + caller.identity() + " of " + caller.organization().name() + " " + reason);
   }
 }

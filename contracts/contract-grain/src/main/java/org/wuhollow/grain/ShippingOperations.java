@@ -67,7 +67,7 @@ final class ShippingOperations {
     }
     Title.OfReceipt origin = shipment.origin();
     Receipt receipt = state.getReceipt(origin);
-    state.requireLiveHolder(origin, receipt.holding(), shipment.holding().holderId());
+    state.requireLiveHolder(origin, receipt.holding(), shipment.holding().getHolder());
     state.requireQuantity(origin, receipt, shipment.quantity());
     state.requireGoods(origin, receipt, shipment.goods());
     state.putShipment(title, shipment.withStatus(TitleStatus.LIVE));
@@ -80,10 +80,8 @@ final class ShippingOperations {
     Title.OfShipment title = request.arguments().getShipmentTitle();
     Shipment shipment = state.getShipment(title);
     Roles.requireIssuerOrOwner(
-        request.context().getCaller(),
-        title.shipperId(),
-        Roles.SHIPPER,
-        shipment.holding().holderId());
+            request.context(), title.shipperId(), Roles.SHIPPER, shipment.holding().holderId())
+        .ifPresent(holder -> state.requireHolder(title, shipment.holding(), holder));
     state.requireStatus(title, shipment.holding(), TitleStatus.REQUESTED);
     state.putShipment(title, shipment.withStatus(TitleStatus.CANCELLED));
   }
@@ -94,7 +92,7 @@ final class ShippingOperations {
     GrainState state = request.state();
     Title.OfShipment title = arguments.getShipmentTitle();
     Shipment shipment = state.getShipment(title);
-    state.requireLiveHolder(title, shipment.holding(), request.requireOwnerRole());
+    state.requireLiveHolder(title, shipment.holding(), request.requireOwner());
     if (state.hasRole(shipment.destinationId(), Roles.WAREHOUSE)) {
       throw new ContractRejection(
           state.describeTitle(title)
@@ -113,7 +111,7 @@ final class ShippingOperations {
     GrainState state = request.state();
     Title.OfShipment title = arguments.getShipmentTitle();
     Shipment shipment = state.getShipment(title);
-    state.requireLiveHolder(title, shipment.holding(), request.requireOwnerRole());
+    state.requireLiveHolder(title, shipment.holding(), request.requireOwner());
     Goods delivered = parseDeliveredGoods(request, shipment);
     state.putShipment(
         title,
@@ -139,7 +137,7 @@ final class ShippingOperations {
     state.requireStatus(title, shipment.holding(), TitleStatus.LIVE);
     Goods delivered = parseDeliveredGoods(request, shipment);
     Lot lot =
-        WarehouseOperations.parseLot(arguments, delivered, shipment.holding().holderId(), title);
+        WarehouseOperations.parseLot(arguments, delivered, shipment.holding().getHolder(), title);
     WeightUnit unit = shipment.goods().unit();
     // A conversion to the destination's unit and back must not show a loss.
     long outturnWeight =
@@ -162,7 +160,7 @@ final class ShippingOperations {
               + state.getName(shipment.holding().holderId())
               + " must first accept "
               + describeLoad(lot.net(), delivered.unit(), delivered.grade())
-              + " with accept_outturn"
+              + " as its outturn"
               + describeAcceptedOutturn(shipment));
     }
     WarehouseOperations.receiveLot(request, warehouseId, lot);

@@ -19,6 +19,9 @@ final class SplitOperations {
       GrainKeys.MAX_SERIAL - GrainKeys.FIRST_DERIVED_SERIAL + 1;
   private static final int MAX_SERIAL_COLLISIONS = 8;
 
+  /** 2^64 divided by the golden ratio, which spreads consecutive serials evenly. */
+  private static final long SERIAL_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
   private SplitOperations() {}
 
   static void splitReceipt(Request request) {
@@ -26,15 +29,14 @@ final class SplitOperations {
     Title.OfReceipt title = arguments.getReceiptTitle();
     Receipt parent = request.state().getOwnLiveReceipt(title);
     List<Long> quantities = parseQuantities(request, title, parent);
-    List<Long> serials =
-        chooseSerials(request, "new_serials", title.warehouseId(), quantities.size());
+    List<Long> serials = chooseSerials(request, "new_serials", title, quantities.size());
     request.putReceiptWithNote(title, parent.withStatus(TitleStatus.SPLIT));
     for (int i = 0; i < serials.size(); i++) {
       Receipt child =
           Receipt.ofParents(
               parent.goods(),
               quantities.get(i),
-              parent.holding().holderId(),
+              parent.holding().getHolder(),
               List.of(title.serial()));
       request
           .state()
@@ -69,8 +71,14 @@ final class SplitOperations {
       total = Math.addExact(total, parent.quantity());
       request.state().putReceipt(title, parent.withStatus(TitleStatus.MERGED));
     }
-    long serial = chooseSerials(request, "new_serial", warehouseId, 1).getFirst();
-    Receipt merged = Receipt.ofParents(goods, total, request.requireOwnerRole(), parentSerials);
+    long serial =
+        chooseSerials(
+                request,
+                "new_serial",
+                new Title.OfReceipt(warehouseId, parentSerials.getFirst()),
+                1)
+            .getFirst();
+    Receipt merged = Receipt.ofParents(goods, total, request.requireOwner(), parentSerials);
     request
         .state()
         .createReceipt(new Title.OfReceipt(warehouseId, serial), merged, arguments.getMemo());
@@ -98,9 +106,9 @@ final class SplitOperations {
    * caller.
    */
   private static List<Long> chooseSerials(
-      Request request, String name, int warehouseId, int count) {
+      Request request, String name, Title.OfReceipt parent, int count) {
     if (!request.arguments().isPresent(name)) {
-      List<Long> serials = deriveSerials(request.context(), name, warehouseId, count);
+      List<Long> serials = deriveSerials(request.context(), name, parent, count);
       request.returnJson(json -> json.putTexts("serials", serials));
       return serials;
     }
@@ -124,12 +132,15 @@ final class SplitOperations {
 
   /**
    * Takes unused serials from a point that the transaction ID selects; a counter would be a hot
-   * key.
+   * key. The operations of an atomic transaction share that ID, but no parent.
    */
   private static List<Long> deriveSerials(
-      ContractContext context, String name, int warehouseId, int count) {
+      ContractContext context, String name, Title.OfReceipt parent, int count) {
     long start =
-        Math.floorMod(ByteBuffer.wrap(context.getTransactionId()).getLong(), DERIVED_SERIAL_COUNT);
+        Math.floorMod(
+            ByteBuffer.wrap(context.getTransactionId()).getLong()
+                + parent.serial() * SERIAL_MULTIPLIER,
+            DERIVED_SERIAL_COUNT);
     List<Long> serials = new ArrayList<>();
     for (int offset = 0; serials.size() < count; offset++) {
       if (offset - serials.size() > MAX_SERIAL_COLLISIONS) {
@@ -137,7 +148,7 @@ final class SplitOperations {
             "found no unused serial; submit again, or give the argument " + name);
       }
       long serial = GrainKeys.FIRST_DERIVED_SERIAL + (start + offset) % DERIVED_SERIAL_COUNT;
-      if (context.get(GrainKeys.buildReceiptKey(warehouseId, serial)).isEmpty()) {
+      if (context.get(GrainKeys.buildReceiptKey(parent.warehouseId(), serial)).isEmpty()) {
         serials.add(serial);
       }
     }

@@ -6,11 +6,13 @@ import java.util.stream.Stream;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.Secrets;
+import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Offer;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Title;
@@ -30,7 +32,7 @@ final class TradeOperations {
     // The ledger keeps terms_hash as an argument, so the record need not.
     var _ = request.arguments().getOptionalHash("terms_hash");
     request.putReceiptWithNote(
-        title, receipt.withHolding(Holding.ofHolder(request.getCounterpartyId("to"))));
+        title, receipt.withHolding(Holding.ofHolder(request.getCounterparty("to", "to_customer"))));
   }
 
   static void offerTrade(Request request) {
@@ -41,21 +43,24 @@ final class TradeOperations {
         arguments.isPresent("expires")
             ? arguments.getFutureTimeMs("expires")
             : request.context().getTimestampMs() + DEFAULT_OFFER_DURATION_MS;
-    int buyerId = request.getCounterpartyId("buyer");
+    Party buyer = request.getCounterparty("buyer", "buyer_customer");
     Offer offer =
         new Offer(
-            buyerId,
-            parsePrice(request, receipt, buyerId).toStorable(request.context().getSecrets()),
+            buyer.memberId(),
+            buyer.customer(),
+            parsePrice(request, receipt, buyer.memberId())
+                .toStorable(request.context().getSecrets()),
             arguments.getOrganizationId("bank", Roles.BANK),
             arguments.getIdentifier("account"),
             expiryMs);
     request
         .state()
         .requireAccount(
-            offer.bankId(),
-            receipt.holding().holderId(),
-            offer.price().currency(),
-            offer.account());
+            new Account(
+                offer.bankId(),
+                receipt.holding().getHolder(),
+                offer.price().currency(),
+                offer.account()));
     request.putReceiptWithNote(title, receipt.withOffer(offer));
   }
 
@@ -70,22 +75,22 @@ final class TradeOperations {
 
   static void settleTrade(Request request) {
     GrainState state = request.state();
-    int buyerId = request.requireOwnerRole();
+    Party buyer = request.requireOwner();
     Title.OfReceipt title = request.arguments().getReceiptTitle();
     Receipt receipt = state.getReceipt(title);
     state.requireStatus(title, receipt.holding(), TitleStatus.LIVE);
     Offer offer = receipt.offer();
-    if (offer == null || offer.buyerId() != buyerId) {
+    if (offer == null || !offer.getBuyer().equals(buyer)) {
       throw new ContractRejection(
-          state.describeTitle(title) + " has no open offer to " + state.getName(buyerId));
+          state.describeTitle(title) + " has no open offer to " + state.describeParty(buyer));
     }
     request.requireBefore(
         offer.expiryMs(), () -> "the offer of " + state.describeTitle(title) + " expired at ");
     checkAcceptedGoods(request, title, receipt);
     state.requireIssuerRole(title);
     CorrectionOperations.requireAcknowledgement(request, title, receipt);
-    Payments.payForOffer(request, title, buyerId, receipt.holding().holderId(), offer);
-    request.putReceiptWithNote(title, receipt.withHolding(Holding.ofHolder(buyerId)));
+    Payments.payForOffer(request, title, receipt.holding().getHolder(), offer);
+    request.putReceiptWithNote(title, receipt.withHolding(Holding.ofHolder(buyer)));
   }
 
   static void pledgeReceipt(Request request) {
@@ -93,7 +98,7 @@ final class TradeOperations {
     Receipt receipt = request.state().getOwnLiveReceipt(title);
     int bankId = request.arguments().getOrganizationId("bank", Roles.BANK);
     request.putReceiptWithNote(
-        title, receipt.withHolding(Holding.ofPledge(receipt.holding().holderId(), bankId)));
+        title, receipt.withHolding(Holding.ofPledge(receipt.holding().getHolder(), bankId)));
   }
 
   static void releasePledge(Request request) {
@@ -116,7 +121,7 @@ final class TradeOperations {
           state.describeTitle(title)
               + " secures loan "
               + holding.agreement()
-              + "; repay_loan or enforce_loan ends the pledge");
+              + "; the pledge ends with its repayment or enforcement");
     }
     request.putReceiptWithNote(title, receipt.withStatus(TitleStatus.LIVE));
   }

@@ -8,6 +8,7 @@ import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Lot;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Site;
 import org.wuhollow.grain.model.Tickets;
@@ -53,7 +54,7 @@ final class WarehouseOperations {
     receiveLot(
         request,
         warehouseId,
-        parseLot(arguments, goods, arguments.getOrganizationId("owner"), null));
+        parseLot(arguments, goods, arguments.getParty("owner", "customer"), null));
   }
 
   static void redeemReceipt(Request request) {
@@ -110,7 +111,7 @@ final class WarehouseOperations {
 
   /** Reads the scale ticket's arguments, which issue_receipt and deliver_shipment share. */
   static Lot parseLot(
-      GrainArguments arguments, Goods goods, int ownerId, Title.@Nullable OfShipment shipment) {
+      GrainArguments arguments, Goods goods, Party owner, Title.@Nullable OfShipment shipment) {
     long gross = arguments.getWeight("gross", goods);
     long tare =
         arguments.isPresent("tare")
@@ -140,10 +141,11 @@ final class WarehouseOperations {
         tare,
         moisture,
         cropYear,
-        ownerId,
+        owner.memberId(),
         serial,
         shipment,
-        ticket.equals(Tickets.canonicalize(ticket)) ? "" : ticket);
+        ticket.equals(Tickets.canonicalize(ticket)) ? "" : ticket,
+        owner.customer());
   }
 
   /** Records {@code lot} under the argument ticket, issues its receipt and adds it to the stock. */
@@ -152,7 +154,7 @@ final class WarehouseOperations {
     String ticket = request.arguments().getIdentifier("ticket");
     Lots.createLot(request, warehouseId, ticket, lot);
     Receipt receipt =
-        Receipt.ofLot(lot.goods(), lot.net(), lot.ownerId(), ticket)
+        Receipt.ofLot(lot.goods(), lot.net(), lot.getOwner(), ticket)
             .withMemos(new Receipt.Memos(false, false, request.arguments().getMemo(), ""));
     state.createReceipt(new Title.OfReceipt(warehouseId, lot.serial()), receipt, "");
     state.addStock(warehouseId, lot.goods(), lot.net());

@@ -51,6 +51,12 @@ parameters:
   memo: {description: Every member can read it.}
   limit: {description: "Rows per page. Default: 100."}
   party: {x-member: any, description: "Default: the caller."}
+  customer: {description: "Opaque ID of the member's customer, such as a farmer. Every member can read it. Default: the member itself, or a confined identity's customer."}
+  to_customer: {description: "The recipient's customer. Default: the recipient itself."}
+  buyer_customer: {description: "The buyer's customer, for whom alone it can buy. Default: the buyer itself."}
+  beneficiary_customer: {description: "The beneficiary's customer. Default: the beneficiary itself."}
+  new_customer: {description: "Default: the current customer, or none with a new holder."}
+  withdrawal: {description: Name of the withdrawal.}
   new_holder: {x-member: any, description: "Default: the current holder."}
   kind: {enum: [receipt, shipment]}
   text: {description: A serial or a ticket.}
@@ -130,6 +136,21 @@ functions:
     summary: Withdraw cash
     role: owner
     required: [bank, account, amount]
+  transfer_cash:
+    summary: Make a payment
+    role: owner
+    required: [bank, account, to, to_account, amount]
+    parameters:
+      to_account: {description: "Name of the recipient's account."}
+      to_bank: {x-member: bank, description: "The recipient's bank. Default: the payer's."}
+  request_withdrawal:
+    summary: Request a withdrawal
+    role: owner
+    required: [bank, withdrawal, account, amount]
+  cancel_withdrawal:
+    summary: Cancel a withdrawal request
+    role: owner
+    required: [bank, withdrawal]
   request_loan:
     summary: Request a loan
     role: owner
@@ -188,6 +209,39 @@ functions:
     summary: Deposit cash
     role: bank
     required: [owner, account, amount]
+  freeze_account:
+    summary: Freeze an account
+    role: bank
+    required: [owner, account]
+    parameters:
+      reason: {description: Every member can read it.}
+  unfreeze_account:
+    summary: Unfreeze an account
+    role: bank
+    required: [owner, account]
+  set_withdrawal_policy:
+    summary: Set whether withdrawals need confirmation
+    role: bank
+    required: [confirmation]
+    parameters:
+      confirmation: {enum: [required, none, default], description: "With default, an owner follows the whole bank's policy again."}
+      owner: {description: "Default: all owners without a policy of their own."}
+  confirm_withdrawal:
+    summary: Confirm a withdrawal
+    role: bank
+    required: [owner, withdrawal]
+  decline_withdrawal:
+    summary: Decline a withdrawal
+    role: bank
+    required: [owner, withdrawal]
+  decline_loan:
+    summary: Decline a loan request
+    role: bank
+    required: [borrower, loan]
+  decline_credit:
+    summary: Decline a credit request
+    role: bank
+    required: [applicant, beneficiary, credit]
   release_pledge:
     summary: Release a pledge
     role: bank
@@ -307,6 +361,14 @@ functions:
     summary: An owner's accounts
     required: [bank, owner]
     result: {$ref: "#/components/schemas/AccountPage"}
+  get_withdrawal:
+    summary: A withdrawal request
+    required: [bank, owner, withdrawal]
+    result: {$ref: "#/components/schemas/Withdrawal"}
+  get_withdrawal_policy:
+    summary: Whether a bank must confirm withdrawals
+    required: [bank]
+    result: {$ref: "#/components/schemas/WithdrawalPolicy"}
   get_shipment:
     summary: A bill of lading
     required: [shipper, shipment]
@@ -382,13 +444,13 @@ reports:
     summary: A member's loans and requests
     optional: [party, bank, status]
     parameters:
-      status: {enum: [requested, withdrawn, open, overdue, disputed, repaid, enforced]}
+      status: {enum: [requested, withdrawn, declined, open, overdue, disputed, repaid, enforced]}
     row: {$ref: "#/components/schemas/Loan"}
   credits:
     summary: A member's letters of credit and requests
     optional: [party, bank, status]
     parameters:
-      status: {enum: [requested, withdrawn, open, presented, expired, honored, closed]}
+      status: {enum: [requested, withdrawn, declined, open, presented, expired, honored, closed]}
     row: {$ref: "#/components/schemas/Credit"}
   shipments:
     summary: A member's bills of lading and requests
@@ -434,6 +496,7 @@ schemas:
       loan: {type: string}
       credit: {type: string}
       claimed_holder: {type: string}
+      customer: {type: string}
   Offer:
     type: object
     required: [buyer, price, currency, bank, account, expires]
@@ -444,6 +507,7 @@ schemas:
       bank: {type: string}
       account: {type: string}
       expires: {type: string}
+      buyer_customer: {type: string}
   Receipt:
     type: object
     allOf:
@@ -493,6 +557,7 @@ schemas:
       crop_year: {type: string}
       shipper: {type: string}
       shipment: {type: string}
+      customer: {type: string}
   Title:
     anyOf:
       # Generated clients take the first schema that matches, and a shipment has a receipt's fields.
@@ -515,6 +580,28 @@ schemas:
       balance: {type: [string, "null"], description: Null unless your organization may read it.}
       bank: {type: string}
       owner: {type: string}
+      customer: {type: string}
+      frozen: {type: boolean}
+  Withdrawal:
+    type: object
+    required: [bank, owner, withdrawal, account, amount, currency, status]
+    properties:
+      bank: {type: string}
+      owner: {type: string}
+      customer: {type: string}
+      withdrawal: {type: string}
+      account: {type: string}
+      amount: {type: [string, "null"]}
+      currency: {type: string}
+      status: {type: string, enum: [requested, confirmed, declined, cancelled]}
+      reason: {type: string}
+  WithdrawalPolicy:
+    type: object
+    required: [bank, confirmation]
+    properties:
+      bank: {type: string}
+      owner: {type: string}
+      confirmation: {type: string, enum: [required, none]}
   Collateral:
     type: object
     required: [warehouse, serial, quantity]
@@ -550,7 +637,7 @@ schemas:
       bank: {type: string}
       loan: {type: string}
       borrower: {type: string}
-      status: {type: string, enum: [requested, withdrawn, open, repaid, enforced]}
+      status: {type: string, enum: [requested, withdrawn, declined, open, repaid, enforced]}
       principal: {type: [string, "null"]}
       repayment: {type: [string, "null"]}
       currency: {type: string}
@@ -566,6 +653,7 @@ schemas:
       unprotected: {type: boolean}
       dispute: {$ref: "#/components/schemas/Dispute"}
       amendment: {$ref: "#/components/schemas/Amendment"}
+      customer: {type: string}
   Presentation:
     type: object
     required: [account]
@@ -584,7 +672,7 @@ schemas:
       credit: {type: string}
       applicant: {type: string}
       beneficiary: {type: string}
-      status: {type: string, enum: [requested, withdrawn, open, presented, honored, closed]}
+      status: {type: string, enum: [requested, withdrawn, declined, open, presented, honored, closed]}
       amount: {type: [string, "null"]}
       currency: {type: string}
       commodity: {type: string}
@@ -596,6 +684,8 @@ schemas:
       discrepancies: {type: array, items: {type: string}}
       presentation: {$ref: "#/components/schemas/Presentation"}
       expired: {type: boolean}
+      customer: {type: string}
+      beneficiary_customer: {type: string}
   ReceiptPage:
     type: object
     required: [receipts]
@@ -673,6 +763,7 @@ schemas:
       shipment: {type: string}
       destination: {type: string}
       moisture: {type: string}
+      customer: {type: string}
   DailyPosition:
     type: object
     required: [warehouse, site, commodity, unit, opening, issued, delivered, redeemed, shipped, adjusted, closing]
@@ -724,6 +815,7 @@ schemas:
       quantity: {type: string}
       unit: {type: string}
       bushels: {type: string}
+      customer: {type: string}
   Correction:
     type: object
     required: [warehouse, serial, holder, correction, status, reason]
@@ -735,6 +827,7 @@ schemas:
       status: {type: string}
       reason: {type: string}
       replacement: {$ref: "#/components/schemas/Replacement"}
+      customer: {type: string}
   Reversal:
     type: object
     required: [bank, owner, reversal, account, amount, currency, status, reason]
@@ -748,6 +841,7 @@ schemas:
       status: {type: string}
       reason: {type: string}
       deposit: {type: string}
+      customer: {type: string}
   Correspondent:
     type: object
     required: [bank, correspondent, account, bank_account, limit, currency]

@@ -212,7 +212,8 @@ class CollusionTest extends GrainTestBase {
                 terms.servicing(),
                 amendment,
                 0,
-                null)
+                null,
+                "")
             .encode());
   }
 

@@ -45,7 +45,7 @@ class CorrectionOperationsTest extends GrainTestBase {
             .filter(key -> key.startsWith("deposit/4/2/"))
             .findFirst()
             .orElseThrow()
-            .substring(12);
+            .substring("deposit/4/2/USD/main/".length());
     invoke(bank, "deposit_cash owner=seller account=main amount=5000");
     String request = "request_reversal account=main reason=typo deposit=" + id;
 

@@ -87,6 +87,18 @@ class ForgeryPropertyTest {
           "seller present_documents bank=bank credit=C1 account=main" + AT + 5,
           "seller present_documents bank=bank credit=C3 account=main" + AT + 6,
           "bank decide_credit credit=C3 decision=honor presentation=1",
+          "buyer request_withdrawal bank=bank withdrawal=W1 account=main amount=3",
+          "buyer request_withdrawal bank=bank withdrawal=W2 account=main amount=4",
+          "buyer cancel_withdrawal bank=bank withdrawal=W2",
+          "buyer request_withdrawal bank=bank withdrawal=W3 account=main amount=5",
+          "bank decline_withdrawal owner=buyer withdrawal=W3",
+          "bank freeze_account owner=seller account=main",
+          "bank unfreeze_account owner=seller account=main",
+          "bank set_withdrawal_policy confirmation=required owner=seller",
+          LOAN + " loan=L6 receipts=elevator/9",
+          "bank decline_loan borrower=seller loan=L6",
+          CREDIT + "C4",
+          "bank decline_credit applicant=buyer beneficiary=seller credit=C4",
           "elevator request_correction correction=K1 serial=4 reason=typo new_serial=40 quantity=1",
           "bank request_reversal reversal=R1 owner=buyer account=main amount=1 reason=typo");
 
@@ -99,6 +111,8 @@ class ForgeryPropertyTest {
                       + AT
                       + 1,
                   "buyer withdraw_cash bank=bank account=main amount=1",
+                  "buyer transfer_cash bank=bank account=main to=seller to_account=main amount=1",
+                  "bank confirm_withdrawal owner=buyer withdrawal=W1",
                   "seller cancel_offer" + AT + 1,
                   "seller redeem_receipt quantity=1" + AT + 9,
                   "seller transfer_receipt to=buyer" + AT + 9,
@@ -149,7 +163,7 @@ class ForgeryPropertyTest {
                   "approve_collateral_change 0 [8] [5000.00]",
                   "accept_shipment 0 [3] [5000.00]",
                   "deliver_shipment 0 [B1] [5000.00]"),
-          "buyer", Set.of("decide_credit -20000 [] [5000.00]"),
+          "buyer", Set.of("decide_credit -20000 [] [5000.00]", "confirm_withdrawal -300 [] []"),
           "bank", Set.of("repay_loan 100000 [7] []", "repay_loan 100000 [10] []"));
 
   @ParameterizedTest
@@ -256,7 +270,8 @@ class ForgeryPropertyTest {
                   terms.servicing(),
                   terms.amendment(),
                   terms.requestTimeMs(),
-                  null)
+                  null,
+                  "")
               .encode());
     }
 

@@ -217,12 +217,12 @@ class TradeOperationsTest extends GrainTestBase {
     String setLimit = "set_correspondent bank=other-bank account=nostro bank_account=main limit=";
     invoke(otherBank, "open_account owner=seller account=main");
     invoke(seller, OFFER + " price=100 bank=other-bank");
-    assertRejected(buyer, settle, "bank has not agreed");
+    assertRejected(buyer, settle, "bank does not pay USD at other-bank");
     assertRejected(
         bank, setLimit + "100", "account nostro (USD) of bank at other-bank does not exist");
     invoke(otherBank, "open_account owner=bank account=nostro");
     invoke(bank, setLimit + "99.99");
-    assertRejected(buyer, settle, "bank has not agreed");
+    assertRejected(buyer, settle, "bank does not pay more than 99.99 USD at other-bank");
     invoke(bank, setLimit + "100");
     assertRejected(buyer, settle, "insufficient funds in account nostro");
     invoke(otherBank, "deposit_cash owner=bank account=nostro amount=150");

@@ -1,5 +1,6 @@
 package org.wuhollow.audit;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.audit.TestNetwork.BANK;
 import static org.wuhollow.audit.TestNetwork.ELEVATOR;
 
@@ -17,6 +18,7 @@ import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.HistoryEvent;
 import org.wuhollow.protocol.HistoryHeader;
+import org.wuhollow.protocol.ValidityFlag;
 
 /** Seven blocks, after which seller holds receipt elevator/1, and buyer and bank have cash. */
 abstract class AuditTestBase {
@@ -96,6 +98,20 @@ abstract class AuditTestBase {
     return Auditor.audit(
         AuditOptions.of(cluster)
             .withObservers(List.of(HistoryChecker.load(cluster, List.of(history), _ -> {}))));
+  }
+
+  /**
+   * Commits a falsified transaction that every organization endorses, and expects the audit to name
+   * it.
+   */
+  void assertViolation(TestNetwork.Draft draft, String expectedMessage) throws IOException {
+    assertThat(network.commit(draft)).containsExactly(ValidityFlag.VALID);
+    storePeer("only");
+    assertThat(runAudit().failures())
+        .singleElement()
+        .asString()
+        .startsWith("block " + network.blocks.size() + ": transaction 0")
+        .contains(expectedMessage);
   }
 
   AuditReport runAudit() throws IOException {

@@ -156,7 +156,7 @@ class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
     TestNetwork.Draft deposit =
         network.simulate(BANK, "deposit_cash owner=buyer account=main amount=100");
     network.commit(deposit);
-    String depositId = new String(deposit.keys.getLast().key(), UTF_8).split("/", -1)[3];
+    String depositId = new String(deposit.keys.getLast().key(), UTF_8).split("/", -1)[5];
     for (String name : List.of("R1", "R2")) {
       network.commit(
           BANK,

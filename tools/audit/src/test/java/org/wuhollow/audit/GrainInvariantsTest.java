@@ -45,20 +45,6 @@ abstract class GrainInvariantsTest extends AuditTestBase {
     return Receipt.decode(network.state.get(CONTRACT_ID, RECEIPT_KEY.getBytes(UTF_8)).value());
   }
 
-  /**
-   * Commits a falsified transaction that every organization endorses, and expects the audit to name
-   * it.
-   */
-  void assertViolation(TestNetwork.Draft draft, String expectedMessage) throws IOException {
-    assertThat(network.commit(draft)).containsExactly(ValidityFlag.VALID);
-    storePeer("only");
-    assertThat(runAudit().failures())
-        .singleElement()
-        .asString()
-        .startsWith("block " + network.blocks.size() + ": transaction 0")
-        .contains(expectedMessage);
-  }
-
   void commitLoans() {
     network.commit(SELLER, REQUEST_LOAN + "L0");
     network.commit(SELLER, "withdraw_loan_request bank=bank loan=L0");

@@ -83,6 +83,7 @@ public final class MessageReader {
                     input.readBoolean(),
                     handler,
                     Set.copyOf(readList(this::readText)),
+                    input.readBoolean(),
                     input.readBoolean())));
   }
 

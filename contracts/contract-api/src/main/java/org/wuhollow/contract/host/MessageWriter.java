@@ -97,6 +97,7 @@ public final class MessageWriter {
           output.writeBoolean(function.isQuery());
           writeList(function.secretParameterNames(), this::writeText);
           output.writeBoolean(function.allowsSuspended());
+          output.writeBoolean(function.allowsConfined());
         });
     output.flush();
   }

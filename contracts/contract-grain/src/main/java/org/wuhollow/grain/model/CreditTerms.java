@@ -4,6 +4,8 @@ package org.wuhollow.grain.model;
  * An applicant's request for a sight letter of credit. Only {@code status} ever changes.
  *
  * @param account the applicant's account at the bank
+ * @param customer for whom the applicant acts, or empty
+ * @param beneficiaryCustomer for whom the beneficiary acts, or empty
  */
 public record CreditTerms(
     TermsStatus status,
@@ -13,11 +15,22 @@ public record CreditTerms(
     long quantity,
     int toleranceBasisPoints,
     long expiryMs,
-    String account) {
+    String account,
+    String customer,
+    String beneficiaryCustomer) {
 
   public CreditTerms withStatus(TermsStatus newStatus) {
     return new CreditTerms(
-        newStatus, amount, commodity, unit, quantity, toleranceBasisPoints, expiryMs, account);
+        newStatus,
+        amount,
+        commodity,
+        unit,
+        quantity,
+        toleranceBasisPoints,
+        expiryMs,
+        account,
+        customer,
+        beneficiaryCustomer);
   }
 
   public byte[] encode() {
@@ -30,6 +43,10 @@ public record CreditTerms(
     writer.writeNumber(toleranceBasisPoints);
     writer.writeNumber(expiryMs);
     writer.writeText(account);
+    if (!customer.isEmpty() || !beneficiaryCustomer.isEmpty()) {
+      writer.writeText(customer);
+    }
+    writer.writeTrailingText(beneficiaryCustomer);
     return writer.toBytes();
   }
 
@@ -43,6 +60,8 @@ public record CreditTerms(
         reader.readNumber(),
         reader.readInt(),
         reader.readNumber(),
-        reader.readText());
+        reader.readText(),
+        reader.readTrailingText(),
+        reader.readTrailingText());
   }
 }

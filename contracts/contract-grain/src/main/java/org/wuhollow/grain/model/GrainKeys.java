@@ -1,6 +1,5 @@
 package org.wuhollow.grain.model;
 
-import java.util.Locale;
 import org.wuhollow.contract.GuardRule;
 
 /** Builds the contract's keys. The state key is the contract ID's byte followed by one of these. */
@@ -9,6 +8,9 @@ public final class GrainKeys {
   public static final long FIRST_DERIVED_SERIAL = 100_000_000_000L;
 
   public static final long MAX_SERIAL = 999_999_999_999L;
+
+  /** Sorts after every currency, so a member's own accounts precede those of all its customers. */
+  public static final String CUSTOMER_MARKER = "~";
 
   private GrainKeys() {}
 
@@ -55,6 +57,15 @@ public final class GrainKeys {
 
   public static String buildAccountPrefix(int bankId, int ownerId) {
     return "account/" + bankId + "/" + ownerId + "/";
+  }
+
+  /** For the member itself, the prefix also covers its customers' accounts, which sort last. */
+  public static String buildAccountPrefix(int bankId, Party owner) {
+    return buildAccountPrefix(bankId, owner.memberId()) + buildCustomerSegment(owner.customer());
+  }
+
+  static String buildCustomerSegment(String customer) {
+    return customer.isEmpty() ? "" : CUSTOMER_MARKER + customer + "/";
   }
 
   /** The value is an integer, and there are no stored guards. */
@@ -113,9 +124,13 @@ public final class GrainKeys {
     return "correction/" + warehouseId + "/" + holderId + "/" + correction;
   }
 
-  /** {@code transactionId} is hexadecimal. */
-  public static String buildDepositKey(int bankId, int ownerId, String transactionId) {
-    return "deposit/" + bankId + "/" + ownerId + "/" + transactionId.toLowerCase(Locale.ROOT);
+  public static String buildWithdrawalKey(int bankId, int ownerId, String withdrawal) {
+    return "withdrawal/" + bankId + "/" + ownerId + "/" + withdrawal;
+  }
+
+  /** {@code ownerId} is 0 for the policy of the whole bank. */
+  public static String buildWithdrawalPolicyKey(int bankId, int ownerId) {
+    return "withdrawal-policy/" + bankId + "/" + ownerId;
   }
 
   public static String buildReversalKey(int bankId, int ownerId, String reversal) {

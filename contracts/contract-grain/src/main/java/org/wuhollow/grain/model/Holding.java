@@ -6,10 +6,15 @@ import org.wuhollow.contract.GuardRule;
 /**
  * Who holds a title and who controls it.
  *
+ * @param customer for whom the holder holds it, or empty
  * @param bankId the controlling bank while pledged or presented, and otherwise 0
  * @param agreement the bank's loan or credit, or empty for a plain pledge
  */
-public record Holding(int holderId, TitleStatus status, int bankId, String agreement) {
+public record Holding(
+    int holderId, String customer, TitleStatus status, int bankId, String agreement) {
+  /** Added to the stored status if a customer follows it. */
+  private static final int HAS_CUSTOMER = 64;
+
   public Holding {
     if (status.isControlledByBank() != (bankId != 0)) {
       throw new IllegalArgumentException("status " + status + " does not fit bankId " + bankId);
@@ -17,16 +22,28 @@ public record Holding(int holderId, TitleStatus status, int bankId, String agree
   }
 
   public static Holding ofHolder(int holderId) {
-    return new Holding(holderId, TitleStatus.LIVE, 0, "");
+    return ofHolder(Party.ofMember(holderId));
+  }
+
+  public static Holding ofHolder(Party holder) {
+    return new Holding(holder.memberId(), holder.customer(), TitleStatus.LIVE, 0, "");
   }
 
   public static Holding ofPledge(int holderId, int bankId) {
-    return new Holding(holderId, TitleStatus.PLEDGED, bankId, "");
+    return ofPledge(Party.ofMember(holderId), bankId);
+  }
+
+  public static Holding ofPledge(Party holder, int bankId) {
+    return new Holding(holder.memberId(), holder.customer(), TitleStatus.PLEDGED, bankId, "");
+  }
+
+  public Party getHolder() {
+    return new Party(holderId, customer);
   }
 
   /** Returns the holding of a title that is live or final. */
   public Holding withStatus(TitleStatus newStatus) {
-    return new Holding(holderId, newStatus, 0, "");
+    return new Holding(holderId, customer, newStatus, 0, "");
   }
 
   /**
@@ -58,9 +75,13 @@ public record Holding(int holderId, TitleStatus status, int bankId, String agree
             || (status == TitleStatus.PLEDGED && storedGuards.equals(listPartyGuards(true)));
   }
 
+  @SuppressWarnings("EnumOrdinal")
   void write(ValueWriter writer) {
     writer.writeNumber(holderId);
-    writer.writeEnum(status);
+    writer.writeNumber(status.ordinal() + (customer.isEmpty() ? 0L : HAS_CUSTOMER));
+    if (!customer.isEmpty()) {
+      writer.writeText(customer);
+    }
     if (status.isControlledByBank()) {
       writer.writeNumber(bankId);
       writer.writeText(agreement);
@@ -69,9 +90,15 @@ public record Holding(int holderId, TitleStatus status, int bankId, String agree
 
   static Holding read(ValueReader reader) {
     int holderId = reader.readInt();
-    TitleStatus status = reader.readEnum(TitleStatus.VALUES);
+    int code = reader.readInt();
+    int statusIndex = code & ~HAS_CUSTOMER;
+    if (statusIndex >= TitleStatus.VALUES.size()) {
+      throw new IllegalArgumentException("a title has the unknown status " + statusIndex);
+    }
+    TitleStatus status = TitleStatus.VALUES.get(statusIndex);
+    String customer = code == statusIndex ? "" : reader.readText();
     return status.isControlledByBank()
-        ? new Holding(holderId, status, reader.readInt(), reader.readText())
-        : new Holding(holderId, status, 0, "");
+        ? new Holding(holderId, customer, status, reader.readInt(), reader.readText())
+        : new Holding(holderId, customer, status, 0, "");
   }
 }

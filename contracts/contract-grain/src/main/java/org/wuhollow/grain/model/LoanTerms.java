@@ -19,6 +19,7 @@ import org.wuhollow.contract.SecretAmount;
  * @param collateral in the order in which repayments free it
  * @param requestTimeMs 0 before contract version 3
  * @param protection null before contract version 4
+ * @param customer for whom the borrower acts, or empty
  */
 public record LoanTerms(
     TermsStatus status,
@@ -30,7 +31,8 @@ public record LoanTerms(
     Servicing servicing,
     Amendment amendment,
     long requestTimeMs,
-    @Nullable LoanProtection protection) {
+    @Nullable LoanProtection protection,
+    String customer) {
   private static final long MAX_OPENING_MARGIN_MS = Duration.ofDays(14).toMillis();
   private static final SecretAmount ZERO = SecretAmount.ofPublic(0);
 
@@ -148,6 +150,7 @@ public record LoanTerms(
     return stored.status == TermsStatus.UNTRACKED
         && stored.principal.currency().equals(principal.currency())
         && stored.maturityMs == maturityMs
+        && customer.isEmpty()
         && stored.account.equals(account)
         && stored.collateral.equals(
             collateral.stream().map(item -> item.withoutGoods().withShare(0)).toList());
@@ -168,7 +171,8 @@ public record LoanTerms(
         servicing,
         amendment,
         requestTimeMs,
-        newProtection);
+        newProtection,
+        customer);
   }
 
   public LoanTerms toOpen(String bankAccount) {
@@ -235,7 +239,8 @@ public record LoanTerms(
         newServicing,
         newAmendment,
         requestTimeMs,
-        protection);
+        protection,
+        customer);
   }
 
   /** Writes 0 where earlier versions have the interest and the repaid amount. */
@@ -262,6 +267,7 @@ public record LoanTerms(
     writer.writeAmount(servicing.repaidBeforeShares());
     writer.writeNumber(servicing.freedShare());
     writer.writeOptional(protection, present -> present.write(writer));
+    writer.writeTrailingText(customer);
     return writer.toBytes();
   }
 
@@ -287,7 +293,8 @@ public record LoanTerms(
                 ? new Amendment(reader.readInt(), reader.readList(() -> Collateral.read(reader)))
                 : Amendment.NONE,
             reader.hasMoreFields() ? reader.readNumber() : 0,
-            null);
+            null,
+            "");
     if (reader.hasMoreFields()) {
       terms = terms.mapCollateral(item -> item.readGoods(reader));
     }
@@ -314,7 +321,8 @@ public record LoanTerms(
             reader.readNumber()),
         amendment,
         requestTimeMs,
-        reader.readOptional(() -> LoanProtection.read(reader)));
+        reader.readOptional(() -> LoanProtection.read(reader)),
+        reader.readTrailingText());
   }
 
   private LoanTerms mapCollateral(UnaryOperator<Collateral> mapper) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param serial the receipt that was issued for it
  * @param shipment the shipment that delivered it, if any
  * @param ticketSpelling the ticket as it was given, or empty if its key spells it so
+ * @param customer for whom the owner received it, or empty
  */
 public record Lot(
     Goods goods,
@@ -21,7 +22,12 @@ public record Lot(
     int ownerId,
     long serial,
     Title.@Nullable OfShipment shipment,
-    String ticketSpelling) {
+    String ticketSpelling,
+    String customer) {
+  public Party getOwner() {
+    return new Party(ownerId, customer);
+  }
+
   public Lot withTicketSpelling(String spelling) {
     return new Lot(
         goods,
@@ -33,7 +39,8 @@ public record Lot(
         ownerId,
         serial,
         shipment,
-        spelling);
+        spelling,
+        customer);
   }
 
   public byte[] encode() {
@@ -47,9 +54,10 @@ public record Lot(
     writer.writeNumber(ownerId);
     writer.writeNumber(serial);
     writer.writeOptional(shipment, title -> title.write(writer));
-    if (!ticketSpelling.isEmpty()) {
+    if (!ticketSpelling.isEmpty() || !customer.isEmpty()) {
       writer.writeText(ticketSpelling);
     }
+    writer.writeTrailingText(customer);
     return writer.toBytes();
   }
 
@@ -65,6 +73,7 @@ public record Lot(
         reader.readInt(),
         reader.readNumber(),
         reader.readOptional(() -> Title.OfShipment.read(reader)),
-        reader.hasMoreFields() ? reader.readText() : "");
+        reader.readTrailingText(),
+        reader.readTrailingText());
   }
 }

@@ -48,30 +48,18 @@ public record Receipt(
   }
 
   public static Receipt ofLot(Goods goods, long quantity, int holderId, String ticket) {
+    return ofLot(goods, quantity, Party.ofMember(holderId), ticket);
+  }
+
+  public static Receipt ofLot(Goods goods, long quantity, Party holder, String ticket) {
     return new Receipt(
-        goods,
-        quantity,
-        Holding.ofHolder(holderId),
-        null,
-        false,
-        ticket,
-        List.of(),
-        Memos.NONE,
-        "");
+        goods, quantity, Holding.ofHolder(holder), null, false, ticket, List.of(), Memos.NONE, "");
   }
 
   public static Receipt ofParents(
-      Goods goods, long quantity, int holderId, List<Long> parentSerials) {
+      Goods goods, long quantity, Party holder, List<Long> parentSerials) {
     return new Receipt(
-        goods,
-        quantity,
-        Holding.ofHolder(holderId),
-        null,
-        false,
-        "",
-        parentSerials,
-        Memos.NONE,
-        "");
+        goods, quantity, Holding.ofHolder(holder), null, false, "", parentSerials, Memos.NONE, "");
   }
 
   /** Returns a copy with {@code newHolding} and no offer. */
@@ -136,7 +124,7 @@ public record Receipt(
     goods.write(writer);
     writer.writeNumber(quantity);
     holding.write(writer);
-    writer.writeOptional(offer, present -> present.write(writer));
+    Offer.writeOptional(offer, writer);
     writer.writeNumber(
         (isPartlyRedeemed ? PARTLY_REDEEMED : 0)
             | (memos.hasMemoKey() ? HAS_MEMO_KEY : 0)
@@ -157,7 +145,7 @@ public record Receipt(
     Goods goods = Goods.read(reader);
     long quantity = reader.readNumber();
     Holding holding = Holding.read(reader);
-    Offer offer = reader.readOptional(() -> Offer.read(reader));
+    Offer offer = Offer.readOptional(reader);
     int flags =
         reader.readAtMost(
             PARTLY_REDEEMED | HAS_MEMO_KEY | TEXT_IS_NOTE | MOVED_ORIGINAL | HAS_CORRECTION);

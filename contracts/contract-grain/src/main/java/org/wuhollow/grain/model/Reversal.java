@@ -5,11 +5,21 @@ package org.wuhollow.grain.model;
  * read.
  *
  * @param depositId the hexadecimal transaction ID that the bank states, or empty
+ * @param customer for whom the owner holds the account, or empty
  */
 public record Reversal(
-    ConsentStatus status, SecretMoney amount, String account, String reason, String depositId) {
+    ConsentStatus status,
+    SecretMoney amount,
+    String account,
+    String reason,
+    String depositId,
+    String customer) {
+  public Account toAccount(int bankId, int ownerId) {
+    return new Account(bankId, ownerId, customer, amount.currency(), account);
+  }
+
   public Reversal withStatus(ConsentStatus newStatus) {
-    return new Reversal(newStatus, amount, account, reason, depositId);
+    return new Reversal(newStatus, amount, account, reason, depositId, customer);
   }
 
   public byte[] encode() {
@@ -19,6 +29,7 @@ public record Reversal(
     writer.writeText(account);
     writer.writeText(reason);
     writer.writeText(depositId);
+    writer.writeTrailingText(customer);
     return writer.toBytes();
   }
 
@@ -29,6 +40,7 @@ public record Reversal(
         SecretMoney.read(reader),
         reader.readText(),
         reader.readText(),
-        reader.readText());
+        reader.readText(),
+        reader.readTrailingText());
   }
 }

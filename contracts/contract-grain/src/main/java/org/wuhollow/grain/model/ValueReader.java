@@ -56,6 +56,11 @@ final class ValueReader {
     return length == 0 ? "" : new String(value, offset - length, length, UTF_8);
   }
 
+  /** Returns the empty string if the record has ended. */
+  String readTrailingText() {
+    return hasMoreFields() ? readText() : "";
+  }
+
   byte[] readBytes() {
     int length = skipBytes();
     return Arrays.copyOfRange(value, offset - length, offset);

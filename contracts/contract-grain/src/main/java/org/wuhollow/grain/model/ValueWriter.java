@@ -45,6 +45,13 @@ final class ValueWriter {
     writeBytes(text.getBytes(UTF_8));
   }
 
+  /** Writes a record's last field, which takes no byte if it is empty. */
+  void writeTrailingText(String text) {
+    if (!text.isEmpty()) {
+      writeText(text);
+    }
+  }
+
   void writeBytes(byte[] encoded) {
     writeNumber(encoded.length);
     ensureCapacity(encoded.length);

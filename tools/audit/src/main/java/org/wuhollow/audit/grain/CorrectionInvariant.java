@@ -95,6 +95,9 @@ final class CorrectionInvariant {
     Amount remainder = GrainRecords.decodeDepositRemainder(deposit.after()).amount();
     Integer[] partyIds = {deposit.getOrganizationId(1), deposit.getOrganizationId(2)};
     if (deposit.before() == null) {
+      effects.requireLeg(
+          AccountName.parseSegments(deposit.segments().subList(0, deposit.segments().size() - 1)),
+          1);
       require(
           effects.isFunction("deposit_cash")
               && effects.findSecretArgument("amount", partyIds).equals(Optional.of(remainder)),
@@ -143,14 +146,12 @@ final class CorrectionInvariant {
   private static void checkReversal(Effects effects, Effects.Change request) {
     GrainRecords.Reversal reversal = GrainRecords.decodeReversal(request.after());
     int bankId = request.getOrganizationId(1);
-    int ownerId = request.getOrganizationId(2);
+    var owner = new Party(request.getOrganizationId(2), reversal.customer());
+    require(effects.actsFor(owner), "the reversal is for another customer");
     effects.requireExternalPayment(
-        bankId,
-        ownerId,
-        reversal.amount(),
-        -1,
-        "the account does not fall by the requested amount");
-    effects.requireLeg(bankId, ownerId, reversal.amount().currency(), reversal.account(), -1);
+        bankId, owner, reversal.amount(), -1, "the account does not fall by the requested amount");
+    effects.requireLeg(
+        new AccountName(bankId, owner, reversal.amount().currency(), reversal.account()), -1);
   }
 
   private static void checkRequestedAmount(Effects effects, Effects.Change request) {

@@ -106,6 +106,10 @@ final class CreditInvariant {
     boolean isAllowed =
         switch (after) {
           case WITHDRAWN -> isByApplicant && (wasUntracked || before == TermsStatus.REQUESTED);
+          case DECLINED ->
+              effects.isFunction("decline_credit")
+                  && change.getOrganizationId(1) == effects.proposal.organizationId()
+                  && (wasUntracked || before == TermsStatus.REQUESTED);
           case OPEN -> effects.isFunction("open_credit") && before == TermsStatus.REQUESTED;
           case PAID ->
               effects.isFunction("decide_credit")
@@ -130,7 +134,9 @@ final class CreditInvariant {
     CreditTerms terms = readTerms(bankId, name, credit);
     Credit before = change.before() == null ? null : GrainRecords.decodeCredit(change.before());
     require(
-        terms.status() != TermsStatus.WITHDRAWN && terms.status() != TermsStatus.REQUESTED,
+        terms.status() != TermsStatus.WITHDRAWN
+            && terms.status() != TermsStatus.DECLINED
+            && terms.status() != TermsStatus.REQUESTED,
         "the credit's terms are withdrawn, or were never opened");
     require(
         before == null
@@ -203,30 +209,32 @@ final class CreditInvariant {
   private void checkDecision(int bankId, String name, Credit credit, CreditTerms terms) {
     require(effects.titleChanges.size() == 1, "it does not change exactly one title");
     Effects.TitleChange title = effects.titleChanges.getFirst();
+    var beneficiary = new Party(credit.beneficiaryId(), terms.beneficiaryCustomer());
     GrainRecords.Title presented = title.before();
     require(
         presented != null
             && presented.status() == TitleStatus.PRESENTED
-            && presented.holderId() == credit.beneficiaryId()
+            && presented.getHolder().equals(beneficiary)
             && presented.agreement().equals(name),
         "the title is not presented under the credit");
-    int holderId = title.after().holderId();
+    Party holder = title.after().getHolder();
     if (credit.status() == CreditStatus.HONORED) {
       require(
-          holderId == credit.applicantId() || holderId == bankId,
+          holder.equals(new Party(credit.applicantId(), terms.customer()))
+              || holder.equals(Party.ofMember(bankId)),
           "the title goes to neither the applicant nor the bank");
-      if (holderId != bankId) {
+      if (!holder.equals(Party.ofMember(bankId))) {
         requireTermsChange();
       }
       effects.requirePayment(
           bankId,
-          holderId,
-          credit.beneficiaryId(),
+          holder,
+          beneficiary,
           terms.amount(),
           "the title's new holder does not pay the beneficiary the credit's amount");
     } else {
       require(
-          holderId == credit.beneficiaryId() && effects.cashDeltas.isEmpty(),
+          holder.equals(beneficiary) && effects.cashDeltas.isEmpty(),
           "a refusal moves the title or cash");
     }
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -54,10 +55,10 @@ final class Effects {
   }
 
   /**
-   * One owner's accounts in one currency at one bank. A change counts multiples of {@code unit}, so
+   * One party's accounts in one currency at one bank. A change counts multiples of {@code unit}, so
    * that it needs no decryption.
    */
-  record CashPosition(int bankId, int ownerId, String currency, Amount unit) {}
+  record CashPosition(int bankId, Party owner, String currency, Amount unit) {}
 
   private static final List<String> AGREEMENT_KEY_PREFIXES =
       List.of("loan", "credit", "presentation", "dispute", "arbitration", "ruling");
@@ -127,7 +128,7 @@ final class Effects {
       addCash(
           cashDeltas,
           position.bankId,
-          position.ownerId,
+          position.owner,
           new GrainRecords.SecretMoney(position.currency, payment.amount()),
           leg.isDebit() ? -1 : 1);
     }
@@ -163,23 +164,52 @@ final class Effects {
     return proposal.findArgument(function, name);
   }
 
+  /** A confined identity omits the argument customer, so only a given one is compared. */
+  boolean actsFor(Party party) {
+    return party.memberId() == proposal.organizationId()
+        && findArgument("customer").orElse(party.customer()).equals(party.customer());
+  }
+
+  /** Returns the member that an argument names, by name or by ID. */
+  int getArgumentMemberId(String name) {
+    String text = findArgument(name).orElse("");
+    return members.stream()
+        .filter(member -> member.getName().equals(text))
+        .map(Organization::getId)
+        .findFirst()
+        .orElseGet(() -> Integer.parseInt(text));
+  }
+
+  Party getArgumentParty(String memberName, String customerName) {
+    return new Party(getArgumentMemberId(memberName), findArgument(customerName).orElse(""));
+  }
+
+  /** Returns the account of {@code owner} that the arguments currency and account name. */
+  AccountName getArgumentAccount(int bankId, Party owner) {
+    return new AccountName(
+        bankId,
+        owner,
+        findArgument("currency").orElse("USD").toUpperCase(Locale.ROOT),
+        findArgument("account").orElse(""));
+  }
+
   /** Checks that the cash changes are exactly one payment between two owners at a bank. */
   void requirePayment(
-      int bankId, int payerId, int payeeId, GrainRecords.SecretMoney amount, String message) {
-    requirePayment(bankId, payerId, bankId, payeeId, amount, message);
+      int bankId, Party payer, Party payee, GrainRecords.SecretMoney amount, String message) {
+    requirePayment(bankId, payer, bankId, payee, amount, message);
   }
 
   /** Checks that the cash changes are exactly {@code sign} times {@code amount} for one owner. */
   void requireExternalPayment(
-      int bankId, int ownerId, GrainRecords.SecretMoney amount, int sign, String message) {
+      int bankId, Party owner, GrainRecords.SecretMoney amount, int sign, String message) {
     Map<CashPosition, Long> expected = new HashMap<>();
-    addCash(expected, bankId, ownerId, amount, sign);
+    addCash(expected, bankId, owner, amount, sign);
     require(cashDeltas.equals(expected), message);
   }
 
   /** Checks the name of an account that a payment changes. Earlier versions made no payments. */
-  void requireLeg(int bankId, int ownerId, String currency, String account, int sign) {
-    String key = "account/" + bankId + "/" + ownerId + "/" + currency + "/" + account;
+  void requireLeg(AccountName account, int sign) {
+    String key = account.buildKey("account");
     ByteString accountKey = ByteString.copyFromUtf8(key);
     List<Secrets.Payment> payments = result.secrets().payments();
     if (!payments.isEmpty()
@@ -215,18 +245,18 @@ final class Effects {
    */
   void requirePayment(
       int payerBankId,
-      int payerId,
+      Party payer,
       int payeeBankId,
-      int payeeId,
+      Party payee,
       GrainRecords.SecretMoney amount,
       String message) {
     Map<CashPosition, Long> expected = new HashMap<>();
-    addCash(expected, payerBankId, payerId, amount, -1);
+    addCash(expected, payerBankId, payer, amount, -1);
     if (payerBankId != payeeBankId) {
-      addCash(expected, payerBankId, payerBankId, amount, 1);
-      addCash(expected, payeeBankId, payerBankId, amount, -1);
+      addCash(expected, payerBankId, Party.ofMember(payerBankId), amount, 1);
+      addCash(expected, payeeBankId, Party.ofMember(payerBankId), amount, -1);
     }
-    addCash(expected, payeeBankId, payeeId, amount, 1);
+    addCash(expected, payeeBankId, payee, amount, 1);
     require(cashDeltas.equals(expected), message);
   }
 
@@ -278,28 +308,22 @@ final class Effects {
   private static void addCash(
       Map<CashPosition, Long> deltas,
       int bankId,
-      int ownerId,
+      Party owner,
       GrainRecords.SecretMoney money,
       int sign) {
     switch (money.amount()) {
       case Amount.Public(long units) ->
           addDelta(
-              deltas,
-              new CashPosition(bankId, ownerId, money.currency(), MINOR_UNIT),
-              sign * units);
+              deltas, new CashPosition(bankId, owner, money.currency(), MINOR_UNIT), sign * units);
       case Amount.Malformed _ -> throw new BadDataException("a stored secret is malformed");
       case SecretValue secret ->
-          addDelta(deltas, new CashPosition(bankId, ownerId, money.currency(), secret), sign);
+          addDelta(deltas, new CashPosition(bankId, owner, money.currency(), secret), sign);
     }
   }
 
   private static CashPosition parsePosition(List<String> segments) {
-    require(segments.size() == 5, "its key is malformed");
-    return new CashPosition(
-        Integer.parseInt(segments.get(1)),
-        Integer.parseInt(segments.get(2)),
-        segments.get(3),
-        MINOR_UNIT);
+    AccountName account = AccountName.parseSegments(segments);
+    return new CashPosition(account.bankId(), account.owner(), account.currency(), MINOR_UNIT);
   }
 
   private void addTitleChange(Change change) {

@@ -128,7 +128,9 @@ final class GrainInvariants implements ContractInvariants {
       findings.addFailure(validated, SUBJECT, "the grain contract has no function " + functionId);
       return;
     }
-    boolean needsState = Effects.needsState(validated.changes());
+    boolean needsState =
+        Effects.needsState(validated.changes())
+            || AccountControlInvariant.needsState(Objects.requireNonNull(transaction.result()));
     var effects =
         new Effects(
             transaction.proposal(),
@@ -243,6 +245,7 @@ final class GrainInvariants implements ContractInvariants {
     CorrectionInvariant.check(effects);
     LoanInvariant.check(effects);
     CreditInvariant.check(effects);
+    AccountControlInvariant.check(effects);
   }
 
   private void checkOpeningRecord(byte[] encodedKey, StateValue value) {

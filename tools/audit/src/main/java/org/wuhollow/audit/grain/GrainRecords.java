@@ -19,6 +19,8 @@ final class GrainRecords {
   private static final int MAX_TOLERANCE_BASIS_POINTS = 500;
   private static final int MAX_RECEIPT_FLAGS = 31;
   private static final int CORRECTION_FLAG = 16;
+  private static final int CUSTOMER_FLAG = 64;
+  private static final int OFFER_TO_CUSTOMER = 2;
   private static final int MAX_UNIT = 1;
   private static final List<String> COMMODITIES =
       List.of("corn", "soybeans", "wheat", "sorghum", "barley", "oats", "rye", "canola", "rice");
@@ -53,7 +55,21 @@ final class GrainRecords {
     REQUESTED,
     OPEN,
     PAID,
-    CONFIRMED
+    CONFIRMED,
+    DECLINED
+  }
+
+  enum WithdrawalStatus {
+    REQUESTED,
+    CONFIRMED,
+    DECLINED,
+    CANCELLED
+  }
+
+  enum WithdrawalPolicy {
+    NONE,
+    REQUIRED,
+    DEFAULT
   }
 
   enum ConsentStatus {
@@ -85,21 +101,38 @@ final class GrainRecords {
   /** Money that version 4 of the contract encrypts. */
   record SecretMoney(String currency, Amount amount) {}
 
-  record Reversal(SecretMoney amount, String account) {}
+  record Reversal(SecretMoney amount, String account, String customer) {}
+
+  record Withdrawal(WithdrawalStatus status, SecretMoney amount, String customer, String account) {}
 
   record Correspondent(long limit, String account, String bankAccount) {}
 
-  record Offer(int buyerId, SecretMoney price, int bankId, String account, long expiryMs) {}
+  record Offer(
+      int buyerId,
+      String buyerCustomer,
+      SecretMoney price,
+      int bankId,
+      String account,
+      long expiryMs) {
+    Party getBuyer() {
+      return new Party(buyerId, buyerCustomer);
+    }
+  }
 
   /** A receipt or a bill of lading. {@code bankId} is 0 unless a bank controls it. */
   record Title(
       Goods goods,
       long quantity,
       int holderId,
+      String customer,
       TitleStatus status,
       int bankId,
       String agreement,
       @Nullable Offer offer) {
+    Party getHolder() {
+      return new Party(holderId, customer);
+    }
+
     long getLiveQuantity() {
       return status.isInForce() ? quantity : 0;
     }
@@ -160,7 +193,8 @@ final class GrainRecords {
       List<Collateral> collateral,
       LoanProgress progress,
       LoanShares shares,
-      LoanProtection protection) {}
+      LoanProtection protection,
+      String customer) {}
 
   record LoanShares(List<Long> current, long freed, Amount repaidBefore) {}
 
@@ -192,7 +226,12 @@ final class GrainRecords {
 
   record Loan(LoanStatus status, int borrowerId) {}
 
-  record CreditTerms(TermsStatus status, SecretMoney amount, long expiryMs) {}
+  record CreditTerms(
+      TermsStatus status,
+      SecretMoney amount,
+      long expiryMs,
+      String customer,
+      String beneficiaryCustomer) {}
 
   record Credit(CreditStatus status, int applicantId, int beneficiaryId) {}
 
@@ -231,7 +270,10 @@ final class GrainRecords {
     Goods goods = readGoods(decoder);
     long quantity = decoder.readUvarint();
     int holderId = decoder.readInt();
-    TitleStatus status = readConstant(decoder, TitleStatus.VALUES);
+    int code = decoder.readInt();
+    require((code & ~CUSTOMER_FLAG) < TitleStatus.VALUES.size(), "it holds an unknown constant");
+    TitleStatus status = TitleStatus.VALUES.get(code & ~CUSTOMER_FLAG);
+    String customer = (code & CUSTOMER_FLAG) == 0 ? "" : decoder.readText();
     int bankId = status.isControlledByBank() ? decoder.readInt() : 0;
     require(bankId != 0 || !status.isControlledByBank(), "its controlling bank has the ID 0");
     String agreement = status.isControlledByBank() ? decoder.readText() : "";
@@ -239,10 +281,11 @@ final class GrainRecords {
         goods,
         quantity,
         holderId,
+        customer,
         status,
         bankId,
         agreement,
-        isReceipt && readAtMost(decoder, 1) == 1 ? readOffer(decoder) : null);
+        isReceipt ? readOffer(decoder) : null);
   }
 
   static Lot decodeLot(StateValue value) {
@@ -292,7 +335,16 @@ final class GrainRecords {
       }
     }
     return new LoanTerms(
-        status, principal, interest, maturityMs, account, collateral, progress, shares, protection);
+        status,
+        principal,
+        interest,
+        maturityMs,
+        account,
+        collateral,
+        progress,
+        shares,
+        protection,
+        readTrailingText(decoder));
   }
 
   private static LoanProgress readLoanProgress(Decoder decoder) {
@@ -351,26 +403,55 @@ final class GrainRecords {
     decoder.readInt(); // status
     long serial = decoder.readUvarint();
     long quantity = decoder.readUvarint();
-    return decoder.readInt() == 0
-        ? new Correction(serial, quantity, 0, null)
-        : new Correction(
-            serial,
-            quantity,
-            decoder.readUvarint(),
-            new Title(
-                readGoods(decoder),
-                decoder.readUvarint(),
-                decoder.readInt(),
-                TitleStatus.LIVE,
-                0,
-                "",
-                null));
+    if (decoder.readInt() == 0) {
+      return new Correction(serial, quantity, 0, null);
+    }
+    long newSerial = decoder.readUvarint();
+    Goods goods = readGoods(decoder);
+    long newQuantity = decoder.readUvarint();
+    int holderId = decoder.readInt();
+    decoder.skipBytes(); // reason
+    var _ = readTrailingText(decoder); // customer of the voided receipt
+    return new Correction(
+        serial,
+        quantity,
+        newSerial,
+        new Title(
+            goods,
+            newQuantity,
+            holderId,
+            readTrailingText(decoder),
+            TitleStatus.LIVE,
+            0,
+            "",
+            null));
   }
 
   static Reversal decodeReversal(StateValue value) {
     Decoder decoder = openValue(value);
     decoder.readInt(); // status
-    return new Reversal(readSecretMoney(decoder), decoder.readText());
+    SecretMoney amount = readSecretMoney(decoder);
+    String account = decoder.readText();
+    decoder.skipBytes(); // reason
+    decoder.skipBytes(); // deposit
+    return new Reversal(amount, account, readTrailingText(decoder));
+  }
+
+  static Withdrawal decodeWithdrawal(StateValue value) {
+    Decoder decoder = openValue(value);
+    return new Withdrawal(
+        readConstant(decoder, List.of(WithdrawalStatus.values())),
+        readSecretMoney(decoder),
+        decoder.readText(),
+        decoder.readText());
+  }
+
+  static WithdrawalPolicy decodeWithdrawalPolicy(StateValue value) {
+    return readConstant(openValue(value), List.of(WithdrawalPolicy.values()));
+  }
+
+  static boolean isFrozen(StateValue freeze) {
+    return readAtMost(openValue(freeze), 1) == 1;
   }
 
   static SecretMoney decodeDepositRemainder(StateValue value) {
@@ -414,7 +495,10 @@ final class GrainRecords {
     decoder.readInt(); // unit
     decoder.readUvarint(); // quantity
     decoder.readInt(); // tolerance
-    return new CreditTerms(status, amount, decoder.readUvarint());
+    long expiryMs = decoder.readUvarint();
+    decoder.skipBytes(); // account
+    return new CreditTerms(
+        status, amount, expiryMs, readTrailingText(decoder), readTrailingText(decoder));
   }
 
   /** Returns the ID of the warehouse or shipper whose title is presented under {@code credit}. */
@@ -465,11 +549,21 @@ final class GrainRecords {
         : new SecretMoney(currency, new Amount.Public(decoder.readUvarint()));
   }
 
-  private static Offer readOffer(Decoder decoder) {
+  private static String readTrailingText(Decoder decoder) {
+    return decoder.hasRemaining() ? decoder.readText() : "";
+  }
+
+  private static @Nullable Offer readOffer(Decoder decoder) {
+    int kind = readAtMost(decoder, OFFER_TO_CUSTOMER);
+    if (kind == 0) {
+      return null;
+    }
     int buyerId = decoder.readInt();
+    String buyerCustomer = kind == OFFER_TO_CUSTOMER ? decoder.readText() : "";
     SecretMoney price = readSecretMoney(decoder);
     int bankId = decoder.readInt();
-    return new Offer(buyerId, price, bankId, decoder.readText(), decoder.readUvarint());
+    return new Offer(
+        buyerId, buyerCustomer, price, bankId, decoder.readText(), decoder.readUvarint());
   }
 
   private static Collateral readCollateral(Decoder decoder) {

@@ -75,7 +75,11 @@ final class LoanInvariant {
     dispute.checkChange(change);
     requireTermsTransition(TermsStatus.OPEN, before.status());
     checkCollateral(
-        after.collateral(), dispute.isReleased() ? List.of() : after.collateral(), borrowerId);
+        after.collateral(), dispute.isReleased() ? List.of() : after.collateral(), getBorrower());
+  }
+
+  private Party getBorrower() {
+    return new Party(borrowerId, after.customer());
   }
 
   private void checkFixedTerms() {
@@ -84,6 +88,7 @@ final class LoanInvariant {
             && isUnchanged(before.principal().amount(), after.principal().amount())
             && isUnchanged(before.interest(), after.interest())
             && after.maturityMs() == before.maturityMs()
+            && after.customer().equals(before.customer())
             && after.account().equals(before.account()),
         "it changes the loan's amounts, maturity or account");
     require(
@@ -137,10 +142,14 @@ final class LoanInvariant {
     int callerId = effects.proposal.organizationId();
     boolean isForBank =
         effects.isFunction(
-                "open_loan", "enforce_loan", "collect_repayment", "approve_collateral_change")
+                "open_loan",
+                "decline_loan",
+                "enforce_loan",
+                "collect_repayment",
+                "approve_collateral_change")
             || (effects.isFunction("protect_loan") && callerId != borrowerId);
     require(
-        callerId == (isForBank ? bankId : borrowerId),
+        isForBank ? callerId == bankId : effects.actsFor(getBorrower()),
         "the caller is not entitled to change the loan");
     checkListedCollateral();
     switch (effects.function.getName()) {
@@ -172,7 +181,11 @@ final class LoanInvariant {
         "request_loan neither creates terms nor confirms those of version 1");
     requireTermsTransition(
         TermsStatus.REQUESTED,
-        effects.isFunction("request_loan") ? TermsStatus.REQUESTED : TermsStatus.WITHDRAWN);
+        switch (effects.function.getName()) {
+          case "request_loan" -> TermsStatus.REQUESTED;
+          case "decline_loan" -> TermsStatus.DECLINED;
+          default -> TermsStatus.WITHDRAWN;
+        });
   }
 
   private void checkOpening() {
@@ -182,8 +195,12 @@ final class LoanInvariant {
     requireTermsTransition(TermsStatus.REQUESTED, TermsStatus.OPEN);
     requireStatusTransition(LoanStatus.OPEN);
     effects.requirePayment(
-        bankId, bankId, borrowerId, after.principal(), "the bank does not pay the principal");
-    checkCollateral(List.of(), after.collateral(), borrowerId);
+        bankId,
+        Party.ofMember(bankId),
+        getBorrower(),
+        after.principal(),
+        "the bank does not pay the principal");
+    checkCollateral(List.of(), after.collateral(), getBorrower());
   }
 
   private void checkRepayment() {
@@ -197,7 +214,8 @@ final class LoanInvariant {
     List<Collateral> remaining = isPaid ? List.of() : after.collateral();
     new RepaymentInvariant(effects, bankId, borrowerId, before, after)
         .checkPayment(before.collateral().size() - remaining.size());
-    checkCollateral(dispute.isReleased() ? remaining : before.collateral(), remaining, borrowerId);
+    checkCollateral(
+        dispute.isReleased() ? remaining : before.collateral(), remaining, getBorrower());
   }
 
   private void checkProtection() {
@@ -224,7 +242,7 @@ final class LoanInvariant {
     } else {
       tender.checkEnforcement();
     }
-    checkCollateral(after.collateral(), List.of(), bankId);
+    checkCollateral(after.collateral(), List.of(), Party.ofMember(bankId));
   }
 
   private void checkAmendment() {
@@ -237,7 +255,7 @@ final class LoanInvariant {
                 require(
                     new BigDecimal(number).intValueExact() == before.progress().amendmentNumber(),
                     "it approves another amendment than it names"));
-    checkCollateral(before.collateral(), after.collateral(), borrowerId);
+    checkCollateral(before.collateral(), after.collateral(), getBorrower());
   }
 
   private void requireTermsTransition(TermsStatus expectedBefore, TermsStatus expectedAfter) {
@@ -270,7 +288,7 @@ final class LoanInvariant {
   }
 
   private void checkCollateral(
-      List<Collateral> oldItems, List<Collateral> newItems, int newHolderId) {
+      List<Collateral> oldItems, List<Collateral> newItems, Party newHolder) {
     Set<String> newKeys = buildKeys(newItems);
     Set<String> priorPledges = buildKeys(before.progress().priorPledges());
     Set<String> securingKeys = new HashSet<>(buildKeys(oldItems));
@@ -285,10 +303,11 @@ final class LoanInvariant {
           pledged != null
               && pledged.status() == TitleStatus.PLEDGED
               && pledged.bankId() == bankId
-              && pledged.holderId() == borrowerId
+              && pledged.getHolder().equals(getBorrower())
               && pledged.agreement().equals(name),
           "a receipt is not pledged for the loan");
-      require(change.after().holderId() == newHolderId, "the collateral goes to the wrong holder");
+      require(
+          change.after().getHolder().equals(newHolder), "the collateral goes to the wrong holder");
       boolean staysPledged = priorPledges.contains(key) && !effects.isFunction("enforce_loan");
       require(
           isAdded

@@ -212,6 +212,7 @@ public final class QueryAnswers {
     if (!receipt.parentSerials().isEmpty()) {
       receipt.parentSerials().stream().map(String::valueOf).forEach(json.putArray("parents")::add);
     }
+    putNonEmpty(json, "customer", title.customer());
     putNonEmpty(json, "correction", receipt.correction());
     putNonEmpty(json, "ticket", receipt.ticket());
     putNonEmpty(json, receipt.isTextANote() ? "note" : stored.memoField(), receipt.text());
@@ -229,6 +230,7 @@ public final class QueryAnswers {
         .put("bank", getName(offer.bankId()))
         .put("account", offer.account())
         .put("expires", Instant.ofEpochMilli(offer.expiryMs()).toString());
+    putNonEmpty(json, "buyer_customer", offer.buyerCustomer());
   }
 
   /** Returns null if the caller is no reader. */

@@ -36,8 +36,8 @@ record RepaymentInvariant(
             : payments.getFirst().amount();
     effects.requirePayment(
         bankId,
-        borrowerId,
-        bankId,
+        new Party(borrowerId, after.customer()),
+        Party.ofMember(bankId),
         new GrainRecords.SecretMoney(after.principal().currency(), paid),
         WRONG_PAYMENT);
     if (total.isPresent() && increase.isPresent()) {

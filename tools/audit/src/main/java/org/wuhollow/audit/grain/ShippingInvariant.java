@@ -53,7 +53,15 @@ final class ShippingInvariant {
         effects.proposal.organizationId() == shipment.change().getOrganizationId(1),
         "the caller is not the shipper");
     var shipped =
-        new Title(bill.goods(), bill.quantity(), bill.holderId(), TitleStatus.SHIPPED, 0, "", null);
+        new Title(
+            bill.goods(),
+            bill.quantity(),
+            bill.holderId(),
+            bill.customer(),
+            TitleStatus.SHIPPED,
+            0,
+            "",
+            null);
     require(
         bill.status() == TitleStatus.LIVE
             && effects.titleChanges.size() == 2
@@ -75,7 +83,16 @@ final class ShippingInvariant {
                 .findChange("lot")
                 .orElseThrow(() -> new BadDataException("it records no lot"))
                 .after());
-    var receipt = new Title(lot.goods(), lot.net(), bill.holderId(), TitleStatus.LIVE, 0, "", null);
+    var receipt =
+        new Title(
+            lot.goods(),
+            lot.net(),
+            bill.holderId(),
+            bill.customer(),
+            TitleStatus.LIVE,
+            0,
+            "",
+            null);
     require(
         lot.goods().commodity().equals(bill.goods().commodity())
             && (lot.goods().unit() != bill.goods().unit() || lot.net() == outturn)

@@ -77,6 +77,10 @@ final class TitleInvariant {
               .get(1)
               .equals(Integer.toString(effects.proposal.organizationId())),
           "it is not issued by its warehouse");
+      require(
+          !effects.isFunction("issue_receipt")
+              || change.after().customer().equals(effects.findArgument("customer").orElse("")),
+          "it is issued for another customer than the call names");
     } else {
       require(
           change.isReceipt()
@@ -84,8 +88,12 @@ final class TitleInvariant {
               : effects.isFunction("ship_lot"),
           "this function must not create it");
       require(
-          change.after().holderId() == effects.proposal.organizationId(),
+          effects.actsFor(change.after().getHolder()),
           "it is created for another holder than the caller");
+      require(
+          effects.titleChanges.stream()
+              .allMatch(other -> other.after().customer().equals(change.after().customer())),
+          "it mixes the titles of several customers");
     }
   }
 
@@ -122,10 +130,14 @@ final class TitleInvariant {
       require(after.quantity() == before.quantity(), "it is redeemed while a bank controls it");
     }
     require(
-        after.holderId() == before.holderId()
+        after.getHolder().equals(before.getHolder())
             || effects.isFunction(
                 "transfer_receipt", "settle_trade", "enforce_loan", "decide_credit"),
         "its holder changes");
+    require(
+        !effects.isFunction("transfer_receipt")
+            || after.customer().equals(effects.findArgument("to_customer").orElse("")),
+        "it goes to another customer than the call names");
   }
 
   private static void checkEntitlement(Effects effects, Effects.TitleChange change, Title before) {
@@ -137,7 +149,7 @@ final class TitleInvariant {
           // LoanInvariant checks these against the borrower's terms.
           case "decide_dispute", "protect_loan" -> true;
           case "open_loan" -> callerId == after.bankId();
-          case "repay_loan", "reclaim_documents" -> callerId == before.holderId();
+          case "repay_loan", "reclaim_documents" -> effects.actsFor(before.getHolder());
           case "approve_collateral_change" ->
               callerId == before.bankId() || callerId == after.bankId();
           // ShippingInvariant checks the shipper, and the receipt against the request.
@@ -156,7 +168,7 @@ final class TitleInvariant {
           case "enforce_loan", "collect_repayment", "decide_credit" -> callerId == before.bankId();
           // The caller is the warehouse that issues the new receipt, and the holder stays.
           case "deliver_shipment" -> after.status() == TitleStatus.DELIVERED;
-          default -> callerId == before.holderId() && before.status() == TitleStatus.LIVE;
+          default -> effects.actsFor(before.getHolder()) && before.status() == TitleStatus.LIVE;
         };
     require(isEntitled, "the caller is not entitled to change it");
   }
@@ -164,12 +176,12 @@ final class TitleInvariant {
   private static boolean isSettled(Effects effects, Title before, Title after) {
     GrainRecords.Offer offer = before.offer();
     if (offer == null
-        || offer.buyerId() != effects.proposal.organizationId()
-        || after.holderId() != offer.buyerId()) {
+        || !effects.actsFor(offer.getBuyer())
+        || !after.getHolder().equals(offer.getBuyer())) {
       return false;
     }
     require(effects.proposal.timestampMs() < offer.expiryMs(), "its offer has expired");
-    TradeInvariant.checkPayment(effects, offer, before.holderId());
+    TradeInvariant.checkPayment(effects, offer, before.getHolder());
     return true;
   }
 }

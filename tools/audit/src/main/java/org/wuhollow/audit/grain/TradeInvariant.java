@@ -2,6 +2,7 @@ package org.wuhollow.audit.grain;
 
 import static org.wuhollow.audit.format.BadDataException.require;
 
+import java.util.List;
 import java.util.Optional;
 import org.wuhollow.audit.grain.GrainRecords.Offer;
 import org.wuhollow.audit.grain.GrainRecords.SecretMoney;
@@ -34,7 +35,7 @@ final class TradeInvariant {
   /**
    * The buyer encrypts the price anew for the banks, so only a key shows that the two are equal.
    */
-  static void checkPayment(Effects effects, Offer offer, int sellerId) {
+  static void checkPayment(Effects effects, Offer offer, Party seller) {
     int buyerBankId = offer.bankId();
     for (Effects.CashPosition position : effects.cashDeltas.keySet()) {
       buyerBankId = position.bankId() == offer.bankId() ? buyerBankId : position.bankId();
@@ -44,18 +45,21 @@ final class TradeInvariant {
         new SecretMoney(
             currency,
             effects
-                .findSecretArgument("price", offer.buyerId(), sellerId, buyerBankId, offer.bankId())
+                .findSecretArgument(
+                    "price", offer.buyerId(), seller.memberId(), buyerBankId, offer.bankId())
                 .orElse(offer.price().amount()));
     CashInvariant.requireScale(paid);
     // A bank that buys for itself needs no standing consent of its own.
-    if (buyerBankId != offer.bankId() && buyerBankId != offer.buyerId()) {
-      checkCorrespondent(effects, buyerBankId, offer.bankId(), paid);
+    if (buyerBankId != offer.bankId() && !Party.ofMember(buyerBankId).equals(offer.getBuyer())) {
+      var _ = checkCorrespondent(effects, buyerBankId, offer.bankId(), paid);
     }
     effects.requirePayment(
-        buyerBankId, offer.buyerId(), offer.bankId(), sellerId, paid, WRONG_PRICE);
+        buyerBankId, offer.getBuyer(), offer.bankId(), seller, paid, WRONG_PRICE);
     effects.requireLeg(
-        buyerBankId, offer.buyerId(), currency, effects.findArgument("account").orElse(""), -1);
-    effects.requireLeg(offer.bankId(), sellerId, currency, offer.account(), 1);
+        new AccountName(
+            buyerBankId, offer.getBuyer(), currency, effects.findArgument("account").orElse("")),
+        -1);
+    effects.requireLeg(new AccountName(offer.bankId(), seller, currency, offer.account()), 1);
     Optional<Long> offeredUnits = effects.opener.findUnits(offer.price().amount());
     Optional<Long> paidUnits = effects.opener.findUnits(paid.amount());
     require(
@@ -63,7 +67,8 @@ final class TradeInvariant {
         WRONG_PRICE);
   }
 
-  private static void checkCorrespondent(
+  /** Returns the bank's account that the payer credits, and the one that pays at the other bank. */
+  static List<AccountName> checkCorrespondent(
       Effects effects, int buyerBankId, int sellerBankId, SecretMoney paid) {
     GrainRecords.Correspondent correspondent =
         GrainRecords.decodeCorrespondent(
@@ -72,7 +77,11 @@ final class TradeInvariant {
     require(
         effects.opener.findUnits(paid.amount()).orElse(0L) <= correspondent.limit(),
         "the price exceeds the limit of the buyer's bank");
-    effects.requireLeg(buyerBankId, buyerBankId, paid.currency(), correspondent.bankAccount(), 1);
-    effects.requireLeg(sellerBankId, buyerBankId, paid.currency(), correspondent.account(), -1);
+    Party bank = Party.ofMember(buyerBankId);
+    var credited = new AccountName(buyerBankId, bank, paid.currency(), correspondent.bankAccount());
+    var debited = new AccountName(sellerBankId, bank, paid.currency(), correspondent.account());
+    effects.requireLeg(credited, 1);
+    effects.requireLeg(debited, -1);
+    return List.of(credited, debited);
   }
 }
