@@ -54,14 +54,26 @@ final class AuditCommand implements Callable<Integer> {
           "Continue from the checkpoint in this directory, if it has one, and write a new one if the audit passes.")
   private @Nullable Path checkpointDirectory;
 
+  @Option(
+      names = "--keys",
+      paramLabel = "B",
+      description = "Also decrypt with the keys in this key backup. Repeatable.")
+  private List<Path> keyDirectories = new ArrayList<>();
+
+  @Option(
+      names = "--write-amounts",
+      paramLabel = "F",
+      description = "Write the decrypted amounts and balances to this new file, as lines of JSON.")
+  private @Nullable Path amountsFile;
+
   @Mixin private Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
     if (summaryOutputFile != null) {
-      if (!summaryFiles.isEmpty() || !historyFiles.isEmpty() || checkpointDirectory != null) {
+      if (!summaryFiles.isEmpty() || !historyFiles.isEmpty() || checkpointDirectory != null || !keyDirectories.isEmpty() || amountsFile != null) {
         throw new UsageException(
-            "--write-summary audits nothing; omit --checkpoint, --summary and --history");
+            "--write-summary audits nothing; omit --checkpoint, --summary, --history, --keys and --write-amounts");
       }
       Auditor.writeSummary(directory, summaryOutputFile);
       output.printResult(
@@ -74,6 +86,8 @@ final class AuditCommand implements Callable<Integer> {
             AuditOptions.of(directory)
                 .withSummaryFiles(summaryFiles)
                 .withCheckpointDirectory(checkpointDirectory)
+                .withKeyDirectories(keyDirectories)
+                .withAmountsFile(amountsFile)
                 .withObservers(loadHistories())
                 .withProgress(output::printProgress));
     output.printResult(report, report.formatText());

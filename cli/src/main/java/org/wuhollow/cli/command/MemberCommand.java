@@ -1,5 +1,6 @@
 package org.wuhollow.cli.command;
 
+import org.wuhollow.governance.MemberBundle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -174,6 +175,61 @@ final class MemberCommand {
       @Mixin Output output)
       throws IOException {
     printKeyEffects(output, new EncryptionKeys(clientOptions.loadMember()).restoreKeys(backup));
+  }
+
+  @Command(
+      name = "wrap-keys",
+      description =
+          "Encrypts the private encryption keys for an auditor or a successor, who can then read all of the organization's amounts.")
+  void wrapKeys(
+      @Mixin ClientOptions clientOptions,
+      @Option(names = "--for", paramLabel = "ORG", description = "A member as the recipient.")
+          @Nullable String recipient,
+      @Option(
+              names = "--for-bundle",
+              paramLabel = "BUNDLE",
+              description = "The result of any recipient's 'member init', instead of --for.")
+          @Nullable Path bundleFile,
+      @Option(
+              names = "--output",
+              required = true,
+              paramLabel = "F",
+              description = "The file to create.")
+          Path file,
+      @Mixin Output output)
+      throws IOException, InterruptedException {
+    if ((recipient == null) == (bundleFile == null)) {
+      throw new UsageException("give either --for or --for-bundle");
+    }
+    Member member = clientOptions.loadMember();
+    NetworkConfiguration configuration = member.fetchConfiguration(0);
+    var keys = new EncryptionKeys(member);
+    String effect =
+        UsageException.callWithArguments(
+            () ->
+                bundleFile == null
+                    ? keys.wrapKeysForMember(configuration, Objects.requireNonNull(recipient), file)
+                    : keys.wrapKeysForBundle(configuration, MemberBundle.read(bundleFile), file));
+    printKeyEffects(output, List.of(effect));
+  }
+
+  @Command(
+      name = "unwrap-keys",
+      description =
+          "Decrypts the keys that another organization has wrapped for this one, for 'audit --keys' or 'restore-keys'. Needs no network.")
+  void unwrapKeys(
+      @Parameters(paramLabel = "FILE", description = "The result of 'wrap-keys'.") Path file,
+      @Mixin ClientOptions clientOptions,
+      @Option(
+              names = "--to",
+              required = true,
+              paramLabel = "B",
+              description = "Directory of the key backup to write. Keys that it already holds stay.")
+          Path backup,
+      @Mixin Output output)
+      throws IOException {
+    var keys = new EncryptionKeys(clientOptions.loadMember());
+    printKeyEffects(output, UsageException.callWithArguments(() -> keys.unwrapKeys(file, backup)));
   }
 
   private static void printKeyEffects(Output output, List<String> effects) throws IOException {

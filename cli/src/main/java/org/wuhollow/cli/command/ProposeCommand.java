@@ -81,6 +81,11 @@ final class ProposeCommand {
       @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
     options.proposeChange((draft, proposer) -> draft.setSuccessor(proposer.getName(), name));
+    if (name != null) {
+      options.printProgress(
+          "%s can move your cash only with your encryption keys; run 'wuhollow member wrap-keys --for %s', and leave the file with a third party"
+              .formatted(name, name));
+    }
   }
 
   @Command(name = "roles", description = "Sets an organization's roles.")
@@ -176,7 +181,7 @@ final class ProposeCommand {
             draft.requireEncryptionRules();
             draft.addEncryptionKey(proposer.getName(), rotation.prepareEncryptionKey());
             options.printProgress(
-                "Wrote a key to %s; before you submit, copy it to each peer on another host, and run 'wuhollow member backup-keys'"
+                "Wrote a key to %s; before you submit, copy it to each peer on another host, and run 'wuhollow member backup-keys'. Afterwards repeat 'member wrap-keys' for a successor or an auditor"
                     .formatted(
                         proposer
                             .organization()

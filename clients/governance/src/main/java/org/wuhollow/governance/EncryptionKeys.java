@@ -1,5 +1,8 @@
 package org.wuhollow.governance;
 
+import java.util.HexFormat;
+import java.nio.file.Files;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,6 +57,65 @@ public final class EncryptionKeys {
       effects.addAll(distributeKeys(configuration));
     }
     return effects;
+  }
+
+  /** Writes all keys to {@code file}, encrypted for the newest key of another member. */
+  public String wrapKeysForMember(NetworkConfiguration configuration, String recipient, Path file)
+      throws IOException {
+    Organization entry = configuration.findOrganization(recipient);
+    if (entry == null || entry.getEncryptionKeysCount() == 0) {
+      throw new IllegalArgumentException(recipient + " is no member with an encryption key");
+    }
+    return wrapKeys(configuration, recipient, entry.getEncryptionKeysList().getLast(), file);
+  }
+
+  /** Like {@link #wrapKeysForMember}, for a recipient that need not be a member. */
+  public String wrapKeysForBundle(
+      NetworkConfiguration configuration, MemberBundle recipient, Path file) throws IOException {
+    if (recipient.encryptionKey().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the bundle of " + recipient.name() + " has no encryption key");
+    }
+    return wrapKeys(
+        configuration, recipient.name(), ByteString.fromHex(recipient.encryptionKey()), file);
+  }
+
+  /** Adds the keys that {@code file} wraps for this member to the key backup {@code backup}. */
+  public List<String> unwrapKeys(Path file, Path backup) throws IOException {
+    // The member's peers would load them, and its key backups would then be refused.
+    if (Files.exists(backup) && Files.isSameFile(backup, member.getPath())) {
+      throw new IllegalArgumentException("--to must be another directory than --dir");
+    }
+    return describeFiles(
+        EncryptionKeyFiles.addKeys(
+            backup, WrappedKeys.unwrapFile(file, EncryptionKeyFiles.readKeys(member.getPath()))));
+  }
+
+  /** Omits a key that only a pending proposal lists, since a rotation ends a recipient's access. */
+  private String wrapKeys(
+      NetworkConfiguration configuration, String recipient, ByteString recipientKey, Path file)
+      throws IOException {
+    Optional<String> warning = describeMissingKeys(member.getPath(), configuration);
+    if (warning.isPresent()) {
+      throw new IOException(warning.get());
+    }
+    List<ByteString> publicKeys =
+        configuration.getEncryptionKeys(member.organization().getOrganizationId(configuration));
+    if (publicKeys.isEmpty()) {
+      throw new IOException("the configuration lists no encryption key of " + member.getName());
+    }
+    List<EncryptionKey> keys =
+        EncryptionKeyFiles.readKeys(member.getPath()).stream()
+            .filter(key -> publicKeys.contains(key.getPublicKey()))
+            .toList();
+    WrappedKeys.wrapKeys(member.getName(), keys, recipient, recipientKey).writeFile(file);
+    return "Wrote %s: the encryption keys 0 to %s of %s, for %s's key %s"
+        .formatted(
+            file,
+            publicKeys.size() - 1,
+            member.getName(),
+            recipient,
+            HexFormat.of().formatHex(recipientKey.toByteArray()));
   }
 
   /** Gives the member's keys to its peers here, and returns a line for each effect. */

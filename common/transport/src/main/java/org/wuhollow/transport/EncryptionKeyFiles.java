@@ -28,9 +28,21 @@ public final class EncryptionKeyFiles {
   /** Stores a new key, and returns its public key. */
   public static ByteString generateKey(Path directory) throws IOException {
     EncryptionKey key = EncryptionKey.generate();
-    PemFiles.writeSections(
-        getKeyFile(directory, key), false, new PemObject(PemFiles.PRIVATE_KEY, key.toPkcs8()));
+    addKeys(directory, List.of(key));
     return key.getPublicKey();
+  }
+
+  /** Adds {@code keys} to {@code directory}, and returns the new files. */
+  public static List<Path> addKeys(Path directory, List<EncryptionKey> keys) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (EncryptionKey key : keys) {
+      Path file = getKeyFile(directory, key);
+      if (Files.notExists(file)) {
+        PemFiles.writeSections(file, false, new PemObject(PemFiles.PRIVATE_KEY, key.toPkcs8()));
+        files.add(file);
+      }
+    }
+    return files;
   }
 
   /** Returns the keys in no particular order. Throws if a file is damaged. */

@@ -56,6 +56,7 @@ class BalanceRecoveryTest {
     createLedger();
     assertBankKnowsEverything();
     assertProofsRevealNothing();
+    assertAuditorReadsOnlyUpToTheRotation();
 
     recoverFromKeyBackup();
     assertBankKnowsEverything();
@@ -86,6 +87,7 @@ class BalanceRecoveryTest {
         "issue_receipt site=ames ticket=T1 serial=1 owner=warehouse1 commodity=corn grade=2 gross=1000");
     commit(
         "warehouse1", "offer_trade buyer=trader1 price=642.77 bank=bank1 account=main " + RECEIPT);
+    wrapKeysForAuditor();
     rotateKey();
     commit(BANK, DEPOSIT + "1000.11");
     commit(
@@ -99,6 +101,40 @@ class BalanceRecoveryTest {
         .extracting(row -> row.at("/arguments/price").toString())
         .containsExactly("\"642.77\"", "null", "");
     assertThat(runReport("trader1", HISTORY).at("/1/arguments/price").asText()).isEqualTo("642.77");
+  }
+
+  private void wrapKeysForAuditor() throws IOException {
+    Path bundles = directory.resolve("public");
+    CommandResult.runCommand(
+            List.of("member", "init", "auditor", "--roles", "auditor", "--dir", directory.resolve("auditor").toString(), "--public", bundles.toString()))
+        .assertSuccess();
+    cluster
+        .runCommand(
+            "member wrap-keys --as bank1 --for-bundle",
+            bundles.resolve("auditor.member.json").toString(),
+            "--output",
+            directory.resolve("wrapped.json").toString())
+        .assertSuccess();
+  }
+
+  /** The auditor is no member, and gets its blocks from a backup, which holds no key. */
+  private void assertAuditorReadsOnlyUpToTheRotation() throws IOException {
+    String keys = directory.resolve("auditor-keys").toString();
+    String blocks = directory.resolve("auditor-blocks").toString();
+    Path amounts = directory.resolve("amounts.jsonl");
+    CommandResult.runCommand(
+            List.of("member", "unwrap-keys", directory.resolve("wrapped.json").toString(), "--dir", directory.resolve("auditor").toString(), "--to", keys))
+        .assertSuccess();
+    CommandResult.runCommand(
+            List.of("backup", "--dir", getNode(PEERS.getFirst()).path().toString(), "--to", blocks))
+        .assertSuccess();
+    CommandResult.runCommand(
+            List.of("audit", "--dir", blocks, "--keys", keys, "--write-amounts", amounts.toString()))
+        .assertSuccess();
+    assertThat(Files.readAllLines(amounts))
+        .singleElement()
+        .asString()
+        .contains("\"amount\":\"1000.07\"", "\"balance_units\":\"100007\"");
   }
 
   private void rotateKey() throws IOException {

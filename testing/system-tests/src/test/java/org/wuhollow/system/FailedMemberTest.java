@@ -1,5 +1,6 @@
 package org.wuhollow.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,10 +28,10 @@ class FailedMemberTest {
           .runPropose("cedar", "move-node cedar-peer1 grain_node_1:7051", "bad-host")
           .assertInvalidRequest("host 'grain_node_1' must be");
       consortium.applyChange("successor birch", "cedar", "alder");
-      String keyBackup = root.resolve("cedar-keys").toString();
+      String wrappedKeys = root.resolve("cedar-keys.json").toString();
       consortium
           .getMember("cedar")
-          .runCommand("member backup-keys --to", keyBackup)
+          .runCommand("member wrap-keys --for birch --output", wrappedKeys)
           .assertSuccess();
       long depositHeight =
           consortium
@@ -47,7 +48,25 @@ class FailedMemberTest {
           .assertInvalidRequest("cedar is suspended");
       consortium.getMember("cedar").runCommand("cluster down").assertSuccess();
 
+      String keyBackup = root.resolve("cedar-keys").toString();
+      consortium
+          .getMember("dogwood")
+          .runCommand("member unwrap-keys", wrappedKeys, "--to", keyBackup)
+          .assertFailure("of birch, which --dir lacks");
+      consortium
+          .getMember("birch")
+          .runCommand("member unwrap-keys", wrappedKeys, "--to", keyBackup)
+          .assertSuccess();
       replaceKeysOfCedar(consortium, keyBackup);
+      assertThat(
+              consortium
+                  .getMember("cedar")
+                  .runCommand("report --json --as cedar grain accounts")
+                  .assertSuccess()
+                  .parseJson()
+                  .findValuesAsText("balance"))
+          .as("the successor reads the balance with the confidential deposit")
+          .anyMatch(balance -> balance.endsWith("1.00"));
       String transactionId =
           consortium
               .getMember("cedar")

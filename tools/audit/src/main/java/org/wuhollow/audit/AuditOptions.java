@@ -17,6 +17,8 @@ import org.wuhollow.audit.check.AuditObserver;
  * @param checkpointDirectory the audit continues from the checkpoint here, if there is one, and
  *     writes a new one if it passes
  * @param maxPassHeapBytes changed keys move from the heap to a file when they take this much
+ * @param keyDirectories key backups, whose private keys count like those in {@code directory}
+ * @param amountsFile a new file for the decrypted amounts and balances of the validated blocks
  */
 public record AuditOptions(
     Path directory,
@@ -24,39 +26,50 @@ public record AuditOptions(
     List<AuditObserver> observers,
     Consumer<String> progress,
     @Nullable Path checkpointDirectory,
-    long maxPassHeapBytes) {
+    long maxPassHeapBytes,
+    List<Path> keyDirectories,
+    @Nullable Path amountsFile) {
   public AuditOptions {
     summaryFiles = List.copyOf(summaryFiles);
     observers = List.copyOf(observers);
+    keyDirectories = List.copyOf(keyDirectories);
   }
 
   public static AuditOptions of(Path directory) {
     return new AuditOptions(
-        directory, List.of(), List.of(), _ -> {}, null, Runtime.getRuntime().maxMemory() / 4);
+        directory, List.of(), List.of(), _ -> {}, null, Runtime.getRuntime().maxMemory() / 4, List.of(), null);
   }
 
   public AuditOptions withSummaryFiles(List<Path> files) {
     return new AuditOptions(
-        directory, files, observers, progress, checkpointDirectory, maxPassHeapBytes);
+        directory, files, observers, progress, checkpointDirectory, maxPassHeapBytes, keyDirectories, amountsFile);
   }
 
   public AuditOptions withObservers(List<AuditObserver> newObservers) {
     return new AuditOptions(
-        directory, summaryFiles, newObservers, progress, checkpointDirectory, maxPassHeapBytes);
+        directory, summaryFiles, newObservers, progress, checkpointDirectory, maxPassHeapBytes, keyDirectories, amountsFile);
   }
 
   public AuditOptions withProgress(Consumer<String> newProgress) {
     return new AuditOptions(
-        directory, summaryFiles, observers, newProgress, checkpointDirectory, maxPassHeapBytes);
+        directory, summaryFiles, observers, newProgress, checkpointDirectory, maxPassHeapBytes, keyDirectories, amountsFile);
   }
 
   public AuditOptions withCheckpointDirectory(@Nullable Path checkpoint) {
     return new AuditOptions(
-        directory, summaryFiles, observers, progress, checkpoint, maxPassHeapBytes);
+        directory, summaryFiles, observers, progress, checkpoint, maxPassHeapBytes, keyDirectories, amountsFile);
   }
 
   public AuditOptions withMaxPassHeapBytes(long byteCount) {
     return new AuditOptions(
-        directory, summaryFiles, observers, progress, checkpointDirectory, byteCount);
+        directory, summaryFiles, observers, progress, checkpointDirectory, byteCount, keyDirectories, amountsFile);
+  }
+
+  public AuditOptions withKeyDirectories(List<Path> directories) {
+    return new AuditOptions(directory, summaryFiles, observers, progress, checkpointDirectory, maxPassHeapBytes, directories, amountsFile);
+  }
+
+  public AuditOptions withAmountsFile(@Nullable Path file) {
+    return new AuditOptions(directory, summaryFiles, observers, progress, checkpointDirectory, maxPassHeapBytes, keyDirectories, file);
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.audit;
 
+import org.wuhollow.audit.secret.AmountsFile;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -81,6 +82,11 @@ public final class Auditor {
   public static AuditReport audit(AuditOptions options) throws IOException {
     Auditor auditor = new Auditor(options);
     auditor.requirePeer();
+    for (Path keys : options.keyDirectories()) {
+      if (!Files.isDirectory(keys.resolve("keys/encryption"))) {
+        throw new IOException(keys + " is no key backup: it lacks keys/encryption");
+      }
+    }
     Path checkpointDirectory = options.checkpointDirectory();
     try (var _ = auditor.states;
         var _ =
@@ -91,8 +97,9 @@ public final class Auditor {
         var reportIndexes =
             new ReportIndexComparison(
                 auditor.model, auditor.networkId, auditor.findings, options.maxPassHeapBytes());
+        var amounts = options.amountsFile() == null ? null : new AmountsFile(options.amountsFile());
         ExecutorService executor = createExecutor()) {
-      return auditor.runChecks(store, delegationStore, balanceStore, reportIndexes, executor);
+      return auditor.runChecks(store, delegationStore, balanceStore, reportIndexes, amounts, executor);
     } catch (UncheckedIOException e) {
       IOException cause = Objects.requireNonNull(e.getCause());
       throw checkpointDirectory == null
@@ -160,6 +167,7 @@ public final class Auditor {
       RunStore delegationStore,
       RunStore balanceStore,
       ReportIndexComparison reportIndexes,
+      @Nullable AmountsFile amounts,
       Executor executor)
       throws IOException {
     List<LedgerSummary.Peer> remotePeers = new ArrayList<>();
@@ -177,8 +185,8 @@ public final class Auditor {
     compareGenesisCopies();
     checkBackups();
     Path checkpointDirectory = options.checkpointDirectory();
-    var opener = new SecretOpener(networkId, options.directory());
-    var secrets = new SecretChecker(opener, balanceStore, findings);
+    var opener = new SecretOpener(networkId, options.directory(), options.keyDirectories());
+    var secrets = new SecretChecker(opener, balanceStore, findings, amounts);
     var invariants = model.createInvariants(opener);
     Checkpoint checkpoint =
         checkpointDirectory == null

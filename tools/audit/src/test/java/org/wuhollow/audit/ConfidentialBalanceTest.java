@@ -1,5 +1,6 @@
 package org.wuhollow.audit;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.wuhollow.audit.TestNetwork.ALL_IDS;
@@ -45,6 +46,30 @@ class ConfidentialBalanceTest extends AuditTestBase {
             failure ->
                 assertThat(failure)
                     .hasToString("block 9: transaction 0: it overdraws account/4/3/USD/main"));
+  }
+
+  @Test
+  void writesOnlyTheAmountsThatAKeyBackupDecrypts() throws IOException {
+    network.commit(BUYER, WITHDRAW + "120.05");
+    network.commit(BANK, "deposit_cash owner=bank account=main amount=7.77");
+    storePeer("only");
+    Path backup = cluster.resolve("key-backup");
+    network.secrets.storePrivateKey(backup, BUYER);
+    Path file = cluster.resolve("amounts.jsonl");
+
+    AuditReport report =
+        Auditor.audit(
+            AuditOptions.of(cluster).withKeyDirectories(List.of(backup)).withAmountsFile(file));
+
+    assertThat(report.decryptedMembers()).containsExactly("buyer");
+    assertThat(Files.readAllLines(file))
+        .hasSize(2)
+        .last()
+        .asString()
+        .contains(
+            "\"organization\":\"buyer\",\"contract\":\"grain\",\"function\":\"withdraw_cash\"",
+            "\"amount\":\"120.05\"",
+            "{\"account\":\"account/4/3/USD/main\",\"units\":\"-12005\",\"balance_units\":\"37995\"}");
   }
 
   @Test

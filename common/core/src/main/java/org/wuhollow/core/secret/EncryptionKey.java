@@ -1,5 +1,13 @@
 package org.wuhollow.core.secret;
 
+import org.wuhollow.core.crypto.X25519Points;
+import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
+import org.bouncycastle.crypto.hpke.HPKE;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import com.google.common.primitives.Bytes;
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import java.security.SecureRandom;
 import org.bouncycastle.math.ec.rfc7748.X25519;
@@ -49,6 +57,48 @@ public final class EncryptionKey {
 
   public ByteString getPublicKey() {
     return publicKey;
+  }
+
+  /** Encrypts {@code keys} for the holder of {@code recipientKey}, with HPKE (RFC 9180). */
+  public static byte[] wrapKeys(List<EncryptionKey> keys, ByteString recipientKey, byte[] info) {
+    if (!X25519Points.isPublicKey(recipientKey)) {
+      throw new MalformedDataException("the recipient's key is not an X25519 public key");
+    }
+    HPKE hpke = createHpke();
+    HPKEContextWithEncapsulation context =
+        hpke.setupBaseS(hpke.deserializePublicKey(recipientKey.toByteArray()), info);
+    byte[] scalars = Bytes.concat(keys.stream().map(key -> key.scalar).toArray(byte[][]::new));
+    try {
+      return Bytes.concat(context.getEncapsulation(), context.seal(new byte[0], scalars));
+    } catch (InvalidCipherTextException e) {
+      throw new IllegalStateException("AES-GCM failed to encrypt", e);
+    }
+  }
+
+  /** Reverses {@link #wrapKeys}. Throws {@link MalformedDataException}. */
+  public List<EncryptionKey> unwrapKeys(byte[] wrapped, byte[] info) {
+    if (wrapped.length < BYTES || !X25519Points.isPublicKey(ByteString.copyFrom(wrapped, 0, BYTES))) {
+      throw new MalformedDataException("the ciphertext does not start with an X25519 public key");
+    }
+    HPKE hpke = createHpke();
+    try {
+      byte[] scalars =
+          hpke.setupBaseR(
+                  Arrays.copyOf(wrapped, BYTES),
+                  hpke.deserializePrivateKey(scalar, publicKey.toByteArray()),
+                  info)
+              .open(new byte[0], Arrays.copyOfRange(wrapped, BYTES, wrapped.length));
+      return IntStream.range(0, scalars.length / BYTES)
+          .mapToObj(i -> new EncryptionKey(Arrays.copyOfRange(scalars, i * BYTES, (i + 1) * BYTES)))
+          .toList();
+    } catch (InvalidCipherTextException e) {
+      throw new MalformedDataException("the ciphertext fails its authentication");
+    }
+  }
+
+  private static HPKE createHpke() {
+    return new HPKE(
+        HPKE.mode_base, HPKE.kem_X25519_SHA256, HPKE.kdf_HKDF_SHA256, HPKE.aead_AES_GCM256);
   }
 
   byte[] computeSharedSecret(ByteString otherPublicKey) {

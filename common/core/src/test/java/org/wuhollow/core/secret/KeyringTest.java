@@ -1,5 +1,6 @@
 package org.wuhollow.core.secret;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,6 +83,31 @@ class KeyringTest {
       assertThat(tryDecode(altered).flatMap(copy -> keyring.openValue(NETWORK, copy)))
           .as("bit %d", bit)
           .isEmpty();
+    }
+  }
+
+  @Test
+  void onlyTheRecipientUnwrapsUnchangedKeys() {
+    List<EncryptionKey> keys = List.of(EncryptionKey.generate(), EncryptionKey.generate());
+    EncryptionKey recipient = EncryptionKey.generate();
+    byte[] info = {1};
+    byte[] wrapped = EncryptionKey.wrapKeys(keys, recipient.getPublicKey(), info);
+
+    assertThat(recipient.unwrapKeys(wrapped, info))
+        .extracting(EncryptionKey::getPublicKey)
+        .containsExactly(keys.getFirst().getPublicKey(), keys.getLast().getPublicKey());
+    assertThatThrownBy(() -> keys.getFirst().unwrapKeys(wrapped, info))
+        .isInstanceOf(MalformedDataException.class);
+    assertThatThrownBy(() -> recipient.unwrapKeys(wrapped, new byte[] {2}))
+        .isInstanceOf(MalformedDataException.class);
+    for (int index = 0; index < wrapped.length; index++) {
+      byte[] changed = wrapped.clone();
+      changed[index] ^= 1;
+      byte[] truncated = Arrays.copyOf(wrapped, index);
+      assertThatThrownBy(() -> recipient.unwrapKeys(changed, info))
+          .isInstanceOf(MalformedDataException.class);
+      assertThatThrownBy(() -> recipient.unwrapKeys(truncated, info))
+          .isInstanceOf(MalformedDataException.class);
     }
   }
 

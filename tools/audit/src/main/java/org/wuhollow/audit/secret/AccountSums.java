@@ -1,5 +1,6 @@
 package org.wuhollow.audit.secret;
 
+import org.wuhollow.audit.state.StateView;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.List;
@@ -13,6 +14,13 @@ import org.wuhollow.audit.state.StateValue;
  * cannot decrypt. {@code rows} is separate from the ledger's state.
  */
 record AccountSums(ReplayState rows) {
+  static BigInteger readOpeningBalance(StateView state, int contractId, ByteString accountKey) {
+    StateValue account = state.get(contractId, accountKey.toByteArray());
+    return account != null && account.value().length == Long.BYTES
+        ? new BigInteger(account.value())
+        : BigInteger.ZERO;
+  }
+
   /** Returns nothing if the sum is unknown. */
   Optional<BigInteger> findSum(int contractId, ByteString accountKey) {
     StateValue row = rows.get(contractId, accountKey.toByteArray());

@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import javax.crypto.KeyAgreement;
 
-/** The X25519 private keys in a cluster's, a member's or a peer's directory. Immutable. */
+/** The X25519 private keys in a cluster's, a member's or a peer's directory, and in key backups. Immutable. */
 final class PrivateKeys {
   private static final String ALGORITHM = "X25519";
   private static final ByteString X509_PREFIX = ByteString.fromHex("302a300506032b656e032100");
@@ -28,8 +28,9 @@ final class PrivateKeys {
   private final List<String> readErrors = new ArrayList<>();
 
   /** Skips what it cannot read, since an auditor need not have access to any key. */
-  PrivateKeys(Path directory) {
+  PrivateKeys(Path directory, List<Path> keyDirectories) {
     List<Path> ownerDirectories = new ArrayList<>(List.of(directory));
+    ownerDirectories.addAll(keyDirectories);
     ownerDirectories.addAll(listChildren(directory.resolve("organizations")));
     ownerDirectories.addAll(listChildren(directory.resolve("nodes")));
     for (Path ownerDirectory : ownerDirectories) {

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.secret;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -47,6 +48,7 @@ public final class SecretChecker implements AuditObserver {
 
   private final SecretOpener opener;
   private final RunStore store;
+  private final @Nullable AmountsFile amounts;
   private final AccountSums sums;
   private final Findings findings;
   private final BalanceComparison comparison;
@@ -62,7 +64,8 @@ public final class SecretChecker implements AuditObserver {
   private StateView state = ReplayState.createEmpty();
 
   /** {@code store} takes the accounts' sums that do not fit the heap, and those of a checkpoint. */
-  public SecretChecker(SecretOpener opener, RunStore store, Findings findings) {
+  public SecretChecker(SecretOpener opener, RunStore store, Findings findings, @Nullable AmountsFile amounts) {
+    this.amounts = amounts;
     this.opener = opener;
     this.store = store;
     this.findings = findings;
@@ -166,6 +169,10 @@ public final class SecretChecker implements AuditObserver {
             checkBalances(validated, contract.getId(), openingBalances);
           });
     }
+    if (amounts != null) {
+      paymentChecks.submitCheck(
+          amounts.prepareLine(validated, contract, members, state, opener, sums));
+    }
   }
 
   @Override
@@ -229,12 +236,8 @@ public final class SecretChecker implements AuditObserver {
     for (Secrets.Payment payment : payments) {
       for (Secrets.Leg leg : payment.legs()) {
         if (leg.isDebit()) {
-          StateValue account = state.get(contractId, leg.accountKey().toByteArray());
           openingBalances.put(
-              leg.accountKey(),
-              account != null && account.value().length == Long.BYTES
-                  ? new BigInteger(account.value())
-                  : BigInteger.ZERO);
+              leg.accountKey(), AccountSums.readOpeningBalance(state, contractId, leg.accountKey()));
         }
       }
     }

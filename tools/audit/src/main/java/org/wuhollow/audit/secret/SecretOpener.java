@@ -45,8 +45,13 @@ public final class SecretOpener {
 
   /** {@code directory} is a cluster's, a member's or a peer's, and need not hold any key. */
   public SecretOpener(ByteString networkId, Path directory) {
+    this(networkId, directory, List.of());
+  }
+
+  /** Also uses the key backups {@code keyDirectories}. */
+  public SecretOpener(ByteString networkId, Path directory, List<Path> keyDirectories) {
     this.networkId = networkId;
-    privateKeys = new PrivateKeys(directory);
+    privateKeys = new PrivateKeys(directory, keyDirectories);
   }
 
   /** Call this with every configuration, before its blocks. */
