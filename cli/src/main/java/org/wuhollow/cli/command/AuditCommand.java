@@ -71,7 +71,11 @@ final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (summaryOutputFile != null) {
-      if (!summaryFiles.isEmpty() || !historyFiles.isEmpty() || checkpointDirectory != null || !keyDirectories.isEmpty() || amountsFile != null) {
+      if (!summaryFiles.isEmpty()
+          || !historyFiles.isEmpty()
+          || checkpointDirectory != null
+          || !keyDirectories.isEmpty()
+          || amountsFile != null) {
         throw new UsageException(
             "--write-summary audits nothing; omit --checkpoint, --summary, --history, --keys and --write-amounts");
       }

@@ -1,6 +1,5 @@
 package org.wuhollow.cli.command;
 
-import org.wuhollow.governance.MemberBundle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.governance.EncryptionKeys;
 import org.wuhollow.governance.KeyRotation;
 import org.wuhollow.governance.Member;
+import org.wuhollow.governance.MemberBundle;
 import org.wuhollow.governance.NetworkInstaller;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.transport.CertificateAuthority;
@@ -224,7 +224,8 @@ final class MemberCommand {
               names = "--to",
               required = true,
               paramLabel = "B",
-              description = "Directory of the key backup to write. Keys that it already holds stay.")
+              description =
+                  "Directory of the key backup to write. Keys that it already holds stay.")
           Path backup,
       @Mixin Output output)
       throws IOException {

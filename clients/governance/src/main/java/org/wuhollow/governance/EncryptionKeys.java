@@ -1,11 +1,11 @@
 package org.wuhollow.governance;
 
-import java.util.HexFormat;
-import java.nio.file.Files;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import org.wuhollow.core.config.NetworkConfiguration;

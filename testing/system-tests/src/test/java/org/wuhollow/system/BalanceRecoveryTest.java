@@ -106,7 +106,16 @@ class BalanceRecoveryTest {
   private void wrapKeysForAuditor() throws IOException {
     Path bundles = directory.resolve("public");
     CommandResult.runCommand(
-            List.of("member", "init", "auditor", "--roles", "auditor", "--dir", directory.resolve("auditor").toString(), "--public", bundles.toString()))
+            List.of(
+                "member",
+                "init",
+                "auditor",
+                "--roles",
+                "auditor",
+                "--dir",
+                directory.resolve("auditor").toString(),
+                "--public",
+                bundles.toString()))
         .assertSuccess();
     cluster
         .runCommand(
@@ -123,13 +132,21 @@ class BalanceRecoveryTest {
     String blocks = directory.resolve("auditor-blocks").toString();
     Path amounts = directory.resolve("amounts.jsonl");
     CommandResult.runCommand(
-            List.of("member", "unwrap-keys", directory.resolve("wrapped.json").toString(), "--dir", directory.resolve("auditor").toString(), "--to", keys))
+            List.of(
+                "member",
+                "unwrap-keys",
+                directory.resolve("wrapped.json").toString(),
+                "--dir",
+                directory.resolve("auditor").toString(),
+                "--to",
+                keys))
         .assertSuccess();
     CommandResult.runCommand(
             List.of("backup", "--dir", getNode(PEERS.getFirst()).path().toString(), "--to", blocks))
         .assertSuccess();
     CommandResult.runCommand(
-            List.of("audit", "--dir", blocks, "--keys", keys, "--write-amounts", amounts.toString()))
+            List.of(
+                "audit", "--dir", blocks, "--keys", keys, "--write-amounts", amounts.toString()))
         .assertSuccess();
     assertThat(Files.readAllLines(amounts))
         .singleElement()

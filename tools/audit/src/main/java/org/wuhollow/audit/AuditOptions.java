@@ -37,39 +37,97 @@ public record AuditOptions(
 
   public static AuditOptions of(Path directory) {
     return new AuditOptions(
-        directory, List.of(), List.of(), _ -> {}, null, Runtime.getRuntime().maxMemory() / 4, List.of(), null);
+        directory,
+        List.of(),
+        List.of(),
+        _ -> {},
+        null,
+        Runtime.getRuntime().maxMemory() / 4,
+        List.of(),
+        null);
   }
 
   public AuditOptions withSummaryFiles(List<Path> files) {
     return new AuditOptions(
-        directory, files, observers, progress, checkpointDirectory, maxPassHeapBytes, keyDirectories, amountsFile);
+        directory,
+        files,
+        observers,
+        progress,
+        checkpointDirectory,
+        maxPassHeapBytes,
+        keyDirectories,
+        amountsFile);
   }
 
   public AuditOptions withObservers(List<AuditObserver> newObservers) {
     return new AuditOptions(
-        directory, summaryFiles, newObservers, progress, checkpointDirectory, maxPassHeapBytes, keyDirectories, amountsFile);
+        directory,
+        summaryFiles,
+        newObservers,
+        progress,
+        checkpointDirectory,
+        maxPassHeapBytes,
+        keyDirectories,
+        amountsFile);
   }
 
   public AuditOptions withProgress(Consumer<String> newProgress) {
     return new AuditOptions(
-        directory, summaryFiles, observers, newProgress, checkpointDirectory, maxPassHeapBytes, keyDirectories, amountsFile);
+        directory,
+        summaryFiles,
+        observers,
+        newProgress,
+        checkpointDirectory,
+        maxPassHeapBytes,
+        keyDirectories,
+        amountsFile);
   }
 
   public AuditOptions withCheckpointDirectory(@Nullable Path checkpoint) {
     return new AuditOptions(
-        directory, summaryFiles, observers, progress, checkpoint, maxPassHeapBytes, keyDirectories, amountsFile);
+        directory,
+        summaryFiles,
+        observers,
+        progress,
+        checkpoint,
+        maxPassHeapBytes,
+        keyDirectories,
+        amountsFile);
   }
 
   public AuditOptions withMaxPassHeapBytes(long byteCount) {
     return new AuditOptions(
-        directory, summaryFiles, observers, progress, checkpointDirectory, byteCount, keyDirectories, amountsFile);
+        directory,
+        summaryFiles,
+        observers,
+        progress,
+        checkpointDirectory,
+        byteCount,
+        keyDirectories,
+        amountsFile);
   }
 
   public AuditOptions withKeyDirectories(List<Path> directories) {
-    return new AuditOptions(directory, summaryFiles, observers, progress, checkpointDirectory, maxPassHeapBytes, directories, amountsFile);
+    return new AuditOptions(
+        directory,
+        summaryFiles,
+        observers,
+        progress,
+        checkpointDirectory,
+        maxPassHeapBytes,
+        directories,
+        amountsFile);
   }
 
   public AuditOptions withAmountsFile(@Nullable Path file) {
-    return new AuditOptions(directory, summaryFiles, observers, progress, checkpointDirectory, maxPassHeapBytes, keyDirectories, file);
+    return new AuditOptions(
+        directory,
+        summaryFiles,
+        observers,
+        progress,
+        checkpointDirectory,
+        maxPassHeapBytes,
+        keyDirectories,
+        file);
   }
 }

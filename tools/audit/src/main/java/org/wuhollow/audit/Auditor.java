@@ -1,6 +1,5 @@
 package org.wuhollow.audit;
 
-import org.wuhollow.audit.secret.AmountsFile;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -31,6 +30,7 @@ import org.wuhollow.audit.index.ReportIndexComparison;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.log.StoredNode;
 import org.wuhollow.audit.model.ContractModel;
+import org.wuhollow.audit.secret.AmountsFile;
 import org.wuhollow.audit.secret.SecretChecker;
 import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.state.ReplayState;
@@ -97,9 +97,11 @@ public final class Auditor {
         var reportIndexes =
             new ReportIndexComparison(
                 auditor.model, auditor.networkId, auditor.findings, options.maxPassHeapBytes());
-        var amounts = options.amountsFile() == null ? null : new AmountsFile(options.amountsFile());
+        var amounts =
+            options.amountsFile() == null ? null : new AmountsFile(options.amountsFile());
         ExecutorService executor = createExecutor()) {
-      return auditor.runChecks(store, delegationStore, balanceStore, reportIndexes, amounts, executor);
+      return auditor.runChecks(
+          store, delegationStore, balanceStore, reportIndexes, amounts, executor);
     } catch (UncheckedIOException e) {
       IOException cause = Objects.requireNonNull(e.getCause());
       throw checkpointDirectory == null

@@ -1,17 +1,17 @@
 package org.wuhollow.core.secret;
 
-import org.wuhollow.core.crypto.X25519Points;
-import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
-import org.bouncycastle.crypto.hpke.HPKE;
-import org.bouncycastle.crypto.InvalidCipherTextException;
 import com.google.common.primitives.Bytes;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import org.bouncycastle.crypto.hpke.HPKE;
+import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.crypto.X25519Points;
 
 /** An X25519 private key of a member. Immutable. */
 public final class EncryptionKey {
@@ -77,7 +77,8 @@ public final class EncryptionKey {
 
   /** Reverses {@link #wrapKeys}. Throws {@link MalformedDataException}. */
   public List<EncryptionKey> unwrapKeys(byte[] wrapped, byte[] info) {
-    if (wrapped.length < BYTES || !X25519Points.isPublicKey(ByteString.copyFrom(wrapped, 0, BYTES))) {
+    if (wrapped.length < BYTES
+        || !X25519Points.isPublicKey(ByteString.copyFrom(wrapped, 0, BYTES))) {
       throw new MalformedDataException("the ciphertext does not start with an X25519 public key");
     }
     HPKE hpke = createHpke();

@@ -1,6 +1,5 @@
 package org.wuhollow.audit.secret;
 
-import org.wuhollow.audit.state.StateView;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
+import org.wuhollow.audit.state.StateView;
 
 /**
  * The sum of each account's valid payments. It is unknown from the first payment that the audit

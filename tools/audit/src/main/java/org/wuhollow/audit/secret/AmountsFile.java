@@ -19,8 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.wuhollow.audit.format.Secrets;
-import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.state.StateView;
+import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
@@ -62,8 +62,10 @@ public final class AmountsFile implements Closeable {
       }
     }
     return () -> {
-      if (secrets.values().stream().allMatch(value -> opener.findPlaintext(value.secret()).isEmpty())
-          && secrets.payments().stream().allMatch(payment -> opener.findUnits(payment.amount()).isEmpty())) {
+      if (secrets.values().stream()
+              .allMatch(value -> opener.findPlaintext(value.secret()).isEmpty())
+          && secrets.payments().stream()
+              .allMatch(payment -> opener.findUnits(payment.amount()).isEmpty())) {
         return;
       }
       ObjectNode line = describeCall(validated, contract, members, opener);
@@ -74,7 +76,9 @@ public final class AmountsFile implements Closeable {
           BigInteger openingBalance = Objects.requireNonNull(openingBalances.get(leg.accountKey()));
           legs.addObject()
               .put("account", leg.accountKey().toStringUtf8())
-              .put("units", units.map(known -> Long.toString(leg.isDebit() ? -known : known)).orElse(null))
+              .put(
+                  "units",
+                  units.map(known -> Long.toString(leg.isDebit() ? -known : known)).orElse(null))
               .put(
                   "balance_units",
                   sums.findSum(contract.getId(), leg.accountKey())
@@ -125,8 +129,14 @@ public final class AmountsFile implements Closeable {
       secrets
           .findArgument(index)
           .ifPresentOrElse(
-              value -> arguments.put(name, opener.findPlaintext(value).map(ByteString::toStringUtf8).orElse(null)),
-              () -> transaction.proposal().findArgument(function, name).ifPresent(text -> arguments.put(name, text)));
+              value ->
+                  arguments.put(
+                      name, opener.findPlaintext(value).map(ByteString::toStringUtf8).orElse(null)),
+              () ->
+                  transaction
+                      .proposal()
+                      .findArgument(function, name)
+                      .ifPresent(text -> arguments.put(name, text)));
     }
     return line;
   }

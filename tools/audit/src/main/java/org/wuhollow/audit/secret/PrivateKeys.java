@@ -18,7 +18,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import javax.crypto.KeyAgreement;
 
-/** The X25519 private keys in a cluster's, a member's or a peer's directory, and in key backups. Immutable. */
+/**
+ * The X25519 private keys in a cluster's, a member's or a peer's directory, and in key backups.
+ * Immutable.
+ */
 final class PrivateKeys {
   private static final String ALGORITHM = "X25519";
   private static final ByteString X509_PREFIX = ByteString.fromHex("302a300506032b656e032100");

@@ -1,6 +1,5 @@
 package org.wuhollow.audit.secret;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -17,6 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.CheckQueue;
 import org.wuhollow.audit.check.Findings;
@@ -30,7 +30,6 @@ import org.wuhollow.audit.format.Secrets;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.RunStore;
-import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.StatelessValidator;
 import org.wuhollow.audit.validate.Transaction;
@@ -64,7 +63,8 @@ public final class SecretChecker implements AuditObserver {
   private StateView state = ReplayState.createEmpty();
 
   /** {@code store} takes the accounts' sums that do not fit the heap, and those of a checkpoint. */
-  public SecretChecker(SecretOpener opener, RunStore store, Findings findings, @Nullable AmountsFile amounts) {
+  public SecretChecker(
+      SecretOpener opener, RunStore store, Findings findings, @Nullable AmountsFile amounts) {
     this.amounts = amounts;
     this.opener = opener;
     this.store = store;
@@ -237,7 +237,8 @@ public final class SecretChecker implements AuditObserver {
       for (Secrets.Leg leg : payment.legs()) {
         if (leg.isDebit()) {
           openingBalances.put(
-              leg.accountKey(), AccountSums.readOpeningBalance(state, contractId, leg.accountKey()));
+              leg.accountKey(),
+              AccountSums.readOpeningBalance(state, contractId, leg.accountKey()));
         }
       }
     }
