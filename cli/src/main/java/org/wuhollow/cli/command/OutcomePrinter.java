@@ -1,20 +1,32 @@
 package org.wuhollow.cli.command;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.OperationResults;
 
 /** Prints how an operation ended. Each method returns the exit code. */
 final class OutcomePrinter {
   private final Output output;
   private final String reference;
+  private final @Nullable Operation atomicOperation;
 
   /** The reference is empty for an operation without one. */
   OutcomePrinter(Output output, String reference) {
     this.output = output;
     this.reference = reference;
+    atomicOperation = null;
+  }
+
+  OutcomePrinter(Output output, Operation operation) {
+    this.output = output;
+    reference = operation.reference();
+    atomicOperation = operation.isAtomic() ? operation : null;
   }
 
   int printOutcome(Outcome outcome) throws IOException {
@@ -82,20 +94,37 @@ final class OutcomePrinter {
 
   private int printCommit(String prefix, ObjectNode document, ByteString returnValue)
       throws IOException {
-    String value = returnValue.toStringUtf8();
-    if (!returnValue.isValidUtf8()) {
-      document.put("return_value_base64", returnValue.toByteArray());
+    var text = new StringBuilder();
+    if (atomicOperation == null) {
+      putReturnValue(document, returnValue, "", text);
+    } else {
+      ArrayNode results = document.putArray("results");
+      for (ByteString value : atomicOperation.splitReturnValue(returnValue)) {
+        String label = "operations[" + results.size() + "]: ";
+        putReturnValue(results.addObject(), value, label, text);
+      }
     }
     output.printResult(
-        document.put("return_value", value),
+        document,
         "%s %s at height %s, index %s%s"
             .formatted(
                 prefix,
                 document.path("transaction_id").asText(),
                 document.path("height"),
                 document.path("index"),
-                value.isEmpty() ? "" : System.lineSeparator() + value));
+                text));
     return ExitCodes.SUCCESS;
+  }
+
+  private static void putReturnValue(
+      ObjectNode document, ByteString value, String label, StringBuilder text) {
+    if (!value.isValidUtf8()) {
+      document.put("return_value_base64", value.toByteArray());
+    }
+    document.put("return_value", value.toStringUtf8());
+    if (!value.isEmpty()) {
+      text.append(System.lineSeparator()).append(label).append(value.toStringUtf8());
+    }
   }
 
   private int printUnsettled(
@@ -113,6 +142,8 @@ final class OutcomePrinter {
   }
 
   private void printFailure(ObjectNode document, String message) throws IOException {
+    OperationResults.findOperationIndex(message)
+        .ifPresent(index -> document.put("operation_index", index));
     output.printResult(document.put("message", message), "");
     output.printProgress(
         "error: "

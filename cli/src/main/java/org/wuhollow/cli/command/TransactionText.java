@@ -3,6 +3,7 @@ package org.wuhollow.cli.command;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
+import java.util.stream.Collectors;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.gateway.api.TransactionDocuments;
@@ -13,14 +14,19 @@ final class TransactionText {
   private TransactionText() {}
 
   static String formatCall(TransactionContent content) {
+    String calls =
+        content.operations().stream()
+            .filter(operation -> !operation.isNested())
+            .map(
+                operation ->
+                    "%s.%s %s"
+                        .formatted(
+                            operation.contract(),
+                            operation.function(),
+                            Output.JSON.valueToTree(operation.arguments())))
+            .collect(Collectors.joining("; "));
     return ControlCharacters.escapeLine(
-        "%s (%s) %s.%s %s"
-            .formatted(
-                content.organization(),
-                content.identity(),
-                content.contract(),
-                content.function(),
-                Output.JSON.valueToTree(content.arguments())));
+        "%s (%s) %s".formatted(content.organization(), content.identity(), calls));
   }
 
   static String formatEvent(LedgerEvent event) {

@@ -41,6 +41,7 @@ public final class WuhollowCommand {
           PeerCommand.class,
           OrdererCommand.class,
           InvokeCommand.class,
+          InvokeAllCommand.class,
           CancelCommand.class,
           QueryCommand.class,
           ReportCommand.class,

@@ -16,6 +16,7 @@ import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.LedgerEvent;
+import org.wuhollow.client.reader.OperationContent;
 import org.wuhollow.client.reader.RevealedSecrets;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.core.crypto.Hash;
@@ -129,8 +130,11 @@ final class ForeignOutputTest {
             List.of(),
             "",
             List.of(),
-            List.of(new TransactionContent.ContractEvent("name", bytes)),
+            List.of(new TransactionContent.ContractEvent("identity", "name", bytes)),
             bytes,
-            RevealedSecrets.NONE));
+            RevealedSecrets.NONE,
+            List.of(
+                new OperationContent(
+                    "identity", "enroll", Map.of("memo", text), List.of(), 0, false, bytes))));
   }
 }

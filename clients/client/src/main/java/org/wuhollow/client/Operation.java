@@ -1,15 +1,39 @@
 package org.wuhollow.client;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.wuhollow.core.transaction.AtomicCalls;
+import org.wuhollow.core.transaction.OperationResults;
 
 /** One business action, however many transactions it takes. It is immutable. */
 public final class Operation {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-  private record Call(
-      ClientIdentity identity, String contract, String function, Map<String, String> arguments) {}
+  /** The most operations and permits of one transaction. */
+  public static final int MAX_CALL_COUNT = AtomicCalls.MAX_CALL_COUNT;
+
+  /** In a permit, lets the contract choose the argument. */
+  public static final String ANY_ARGUMENT = "*";
+
+  /** An operation's function, or a permit of the operation before it. */
+  public record Part(
+      String contract, String function, Map<String, String> arguments, boolean isPermit) {
+    public Part {
+      arguments = Map.copyOf(arguments);
+    }
+
+    /** Omits the values of the arguments, which can be secret. */
+    @Override
+    public String toString() {
+      return contract + "." + function + arguments.keySet();
+    }
+  }
+
+  private record Call(ClientIdentity identity, List<Part> parts, boolean isAtomic) {}
 
   private final Call call;
   private final String reference;
@@ -30,8 +54,50 @@ public final class Operation {
 
   public static Operation of(
       ClientIdentity identity, String contract, String function, Map<String, String> arguments) {
-    Call call = new Call(identity, contract, function, Map.copyOf(arguments));
+    Call call = new Call(identity, List.of(new Part(contract, function, arguments, false)), false);
     return new Operation(call, "", DEFAULT_TIMEOUT, 0, AttemptListener.NONE);
+  }
+
+  /**
+   * Returns one operation that applies all of {@code operations}, in order, or none. Each sees the
+   * changes of the earlier ones. Set the reference and the other options on the result.
+   *
+   * @throws IllegalArgumentException unless there is at least one, all have one identity, and none
+   *     has a reference
+   */
+  public static Operation ofAll(List<Operation> operations) {
+    if (operations.isEmpty()) {
+      throw new IllegalArgumentException("operations is empty");
+    }
+    ClientIdentity identity = operations.getFirst().identity();
+    List<Part> parts = new ArrayList<>();
+    long minHeight = 0;
+    for (Operation operation : operations) {
+      if (!operation.identity().name().equals(identity.name()) || !operation.reference.isEmpty()) {
+        throw new IllegalArgumentException(
+            "the operations of a transaction need one identity and no reference of their own, unlike "
+                + operation);
+      }
+      parts.addAll(operation.parts());
+      minHeight = Math.max(minHeight, operation.minHeight);
+    }
+    return new Operation(
+        new Call(identity, List.copyOf(parts), true),
+        "",
+        DEFAULT_TIMEOUT,
+        minHeight,
+        AttemptListener.NONE);
+  }
+
+  /**
+   * Lets the contract of the last operation call this function once for the caller, with exactly
+   * these arguments, except that it chooses those that are {@link #ANY_ARGUMENT}.
+   */
+  public Operation withPermit(String contract, String function, Map<String, String> arguments) {
+    List<Part> parts = new ArrayList<>(parts());
+    parts.add(new Part(contract, function, arguments, true));
+    return new Operation(
+        new Call(identity(), List.copyOf(parts), true), reference, timeout, minHeight, listener);
   }
 
   /**
@@ -65,16 +131,32 @@ public final class Operation {
     return call.identity();
   }
 
+  /** Returns whether it comes from {@link #ofAll} or {@link #withPermit}. */
+  public boolean isAtomic() {
+    return call.isAtomic();
+  }
+
+  public List<Part> parts() {
+    return call.parts();
+  }
+
+  /** Returns the return value of each operation, given that of its outcome. */
+  public List<ByteString> splitReturnValue(ByteString returnValue) {
+    return OperationResults.splitReturnValue(
+        returnValue, (int) parts().stream().filter(part -> !part.isPermit()).count());
+  }
+
+  /** Like {@link #function} and {@link #arguments}, this is that of the first part. */
   public String contract() {
-    return call.contract();
+    return parts().getFirst().contract();
   }
 
   public String function() {
-    return call.function();
+    return parts().getFirst().function();
   }
 
   public Map<String, String> arguments() {
-    return call.arguments();
+    return parts().getFirst().arguments();
   }
 
   /** Returns "" if the operation has no reference. */
@@ -97,7 +179,7 @@ public final class Operation {
   /** Omits the values of the arguments, which can be secret. */
   @Override
   public String toString() {
-    return "%s.%s%s by %s, reference \"%s\""
-        .formatted(contract(), function(), arguments().keySet(), identity(), reference);
+    return "%s by %s, reference \"%s\""
+        .formatted(isAtomic() ? parts() : parts().getFirst(), identity(), reference);
   }
 }

@@ -1,7 +1,9 @@
 package org.wuhollow.client;
 
 import com.google.protobuf.ByteString;
+import java.util.OptionalInt;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.OperationResults;
 
 /**
  * How a call ended. With a reference, a {@link Settled} outcome holds for every call under that
@@ -42,7 +44,14 @@ public sealed interface Outcome {
    * its reference was cancelled. That block records it.
    */
   record Rejected(String message, long height, boolean isCancellation, int orderedAttemptCount)
-      implements Settled {}
+      implements Settled {
+    /**
+     * Returns the index of the rejected operation of an atomic transaction, if one is the cause.
+     */
+    public OptionalInt findOperationIndex() {
+      return OperationResults.findOperationIndex(message);
+    }
+  }
 
   /**
    * The request is wrong: {@code INVALID_REQUEST}, {@code UNAUTHORIZED} or {@code

@@ -2,6 +2,7 @@ package org.wuhollow.contract;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -99,6 +100,18 @@ public interface ContractContext {
    * @throws IllegalArgumentException if no time satisfies all calls
    */
   void requireBlockTime(long notBeforeMs, long notAfterMs);
+
+  /**
+   * Runs a function of another contract within this invocation, under that contract's policy and
+   * guards. If it fails, so does the whole transaction, even if the caller catches the rejection. A
+   * query may call only queries, and no call may return to a contract that is running.
+   *
+   * <p>A transaction that asks for {@link #getCaller} runs only under a <i>permit</i>: a call that
+   * the caller signed with the operation. It serves once. Each of {@code arguments} must be the
+   * permit's, or be {@code *} there, and the permit supplies the others, such as all secret ones. A
+   * query that a transaction calls reveals no secret.
+   */
+  CallResult callContract(String contract, String function, Map<String, String> arguments);
 
   void emitEvent(String name, byte[] payload);
 

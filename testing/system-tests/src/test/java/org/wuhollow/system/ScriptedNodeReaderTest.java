@@ -221,6 +221,7 @@ final class ScriptedNodeReaderTest {
       assertThat(stream.pollEvent(TestCluster.TIMEOUT)).isPresent();
       var deposit =
           new TransactionContent.KeyChange(
+              "grain",
               GrainKeys.buildAccountKey(1, leaverId, "USD", "main"),
               TransactionContent.KeyChange.Kind.ADD,
               ByteString.EMPTY,
@@ -238,7 +239,8 @@ final class ScriptedNodeReaderTest {
               List.of(deposit),
               List.of(),
               ByteString.EMPTY,
-              RevealedSecrets.NONE);
+              RevealedSecrets.NONE,
+              List.of());
       assertThat(
               TransactionDocuments.createDecoding(laterReader::getConfiguration)
                   .describeContent(content)

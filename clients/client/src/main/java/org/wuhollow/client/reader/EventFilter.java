@@ -33,8 +33,11 @@ public record EventFilter(
   }
 
   boolean matches(TransactionContent content) {
-    return (contracts.isEmpty() || contracts.contains(content.contract()))
-        && (functions.isEmpty() || functions.contains(content.function()))
+    return content.operations().stream()
+            .anyMatch(
+                call ->
+                    (contracts.isEmpty() || contracts.contains(call.contract()))
+                        && (functions.isEmpty() || functions.contains(call.function())))
         && (organizations.isEmpty() || organizations.contains(content.organization()))
         && (keyPrefixes.isEmpty()
             || content.changes().stream()

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.reader.TransactionContent.KeyChange;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
@@ -21,10 +22,8 @@ import org.wuhollow.core.transaction.TransactionResult;
  * Lists what a result changes. Payments appear as additions to their accounts, instead of the debit
  * keys and zero deltas by which validators check them.
  */
-final class KeyChanges {
-  private KeyChanges() {}
-
-  static List<KeyChange> listChanges(TransactionResult result, RevealedSecrets secrets) {
+record KeyChanges(NetworkConfiguration configuration) {
+  List<KeyChange> listChanges(TransactionResult result, RevealedSecrets secrets) {
     Map<ByteString, List<KeyChange>> changesByKey =
         new TreeMap<>(ByteString.unsignedLexicographicalComparator());
     BitSet legIndexes = new BitSet();
@@ -77,6 +76,7 @@ final class KeyChanges {
         changes.set(
             changes.size() - 1,
             new KeyChange(
+                last.contract(),
                 last.key(),
                 last.kind(),
                 last.value(),
@@ -87,19 +87,38 @@ final class KeyChanges {
     }
   }
 
-  private static KeyChange convertChange(ByteString stateKey, Change change) {
+  private KeyChange convertChange(ByteString stateKey, Change change) {
     return switch (change) {
       case Change.Write write ->
-          new KeyChange(formatKey(stateKey), KeyChange.Kind.WRITE, write.value(), 0L);
+          new KeyChange(
+              getContractName(stateKey),
+              formatKey(stateKey),
+              KeyChange.Kind.WRITE,
+              write.value(),
+              0L);
       case Change.Delete unused ->
-          new KeyChange(formatKey(stateKey), KeyChange.Kind.DELETE, ByteString.EMPTY, 0L);
+          new KeyChange(
+              getContractName(stateKey),
+              formatKey(stateKey),
+              KeyChange.Kind.DELETE,
+              ByteString.EMPTY,
+              0L);
       case Change.Add add ->
           createAddition(stateKey, add.deltas().stream().mapToLong(Delta::amount).sum());
     };
   }
 
-  private static KeyChange createAddition(ByteString stateKey, @Nullable Long amount) {
-    return new KeyChange(formatKey(stateKey), KeyChange.Kind.ADD, ByteString.EMPTY, amount);
+  private KeyChange createAddition(ByteString stateKey, @Nullable Long amount) {
+    return new KeyChange(
+        getContractName(stateKey),
+        formatKey(stateKey),
+        KeyChange.Kind.ADD,
+        ByteString.EMPTY,
+        amount);
+  }
+
+  private String getContractName(ByteString stateKey) {
+    return configuration.getContractName(StateKeys.getContractId(stateKey));
   }
 
   private static String formatKey(ByteString stateKey) {

@@ -20,6 +20,7 @@ import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.transaction.FunctionCall;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ContractDefinition;
@@ -177,32 +178,34 @@ public final class ProofVerifier {
             transaction.getResult(),
             RevealedSecrets.NONE);
     Proposal proposal = Proposal.decode(transaction.getProposal());
+    TransactionResult result = TransactionResult.decode(proposal, transaction.getResult());
     boolean isIdentityCall =
-        proposal.contractId() == ConfigurationDefaults.IDENTITY_CONTRACT.getId();
+        proposal.contractId() == ConfigurationDefaults.IDENTITY_CONTRACT.getId()
+            && result.composition().isEmpty();
     if (isIdentityCall) {
       IdentityResultVerifier.verifyResult(proposal.organizationId(), content);
     }
     List<String> endorsers =
-        TransactionResult.decode(proposal, transaction.getResult())
-            .requiredOrganizations()
-            .toList()
-            .stream()
+        result.requiredOrganizations().toList().stream()
             .map(configuration::getOrganizationName)
             .toList();
     // Release 0.1.0, whose statements have no chain, checked no result.
     boolean isResultChecked =
-        isIdentityCall || (transaction.hasChain() && isCheckedByPeers(proposal, configuration));
+        isIdentityCall
+            || (transaction.hasChain()
+                && result.listCalls(proposal).stream()
+                    .allMatch(call -> isCheckedByPeers(call.function(), configuration)));
     return new VerifiedProof.ValidTransaction(
         transaction.getIndex(), content, endorsers, isResultChecked, isSignatureChecked);
   }
 
   /** Peers check the result of a bundled contract's transaction function before they attest it. */
-  private static boolean isCheckedByPeers(Proposal proposal, NetworkConfiguration configuration) {
-    ContractDefinition contract = configuration.findContract(proposal.contractId());
+  private static boolean isCheckedByPeers(FunctionCall call, NetworkConfiguration configuration) {
+    ContractDefinition contract = configuration.findContract(call.contractId());
     return contract != null
         && contract.getCodeHash().isEmpty()
-        && proposal.functionId() < contract.getFunctionsCount()
-        && !contract.getFunctions(proposal.functionId()).getIsQuery();
+        && call.functionId() < contract.getFunctionsCount()
+        && !contract.getFunctions(call.functionId()).getIsQuery();
   }
 
   private static VerifiedProof.Claim decodeClaim(

@@ -1,23 +1,22 @@
 package org.wuhollow.client.reader;
 
 import com.google.protobuf.ByteString;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.secret.SecretValue;
+import org.wuhollow.core.transaction.Event;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
-import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.TransactionResult;
-import org.wuhollow.protocol.ContractDefinition;
-import org.wuhollow.protocol.FunctionDefinition;
 
 /**
  * What a transaction asked for, and what it changed or, if it is invalid, would have changed.
  *
+ * @param contract empty if there are several operations, as are the function and the arguments
+ * @param operations every function that ran, in the order of completion; at least one
  * @param arguments the value of a secret one is null unless the reader's organization may read it
  * @param secretArguments the names of the arguments that are encrypted
  * @param reference empty if it has none
@@ -35,15 +34,17 @@ public record TransactionContent(
     List<KeyChange> changes,
     List<ContractEvent> events,
     ByteString returnValue,
-    RevealedSecrets secrets) {
+    RevealedSecrets secrets,
+    List<OperationContent> operations) {
   /**
-   * The change of one of the contract's keys.
+   * The change of one of a contract's keys.
    *
    * @param value empty unless the kind is {@code WRITE}
    * @param amount the sum of the deltas and payments if the kind is {@code ADD}, and otherwise 0.
    *     It is null for payments that the reader's organization may not read.
    */
-  public record KeyChange(String key, Kind kind, ByteString value, @Nullable Long amount) {
+  public record KeyChange(
+      String contract, String key, Kind kind, ByteString value, @Nullable Long amount) {
     /** How the key changed. */
     public enum Kind {
       WRITE,
@@ -53,7 +54,7 @@ public record TransactionContent(
   }
 
   /** A message that the contract emitted. */
-  public record ContractEvent(String name, ByteString payload) {}
+  public record ContractEvent(String contract, String name, ByteString payload) {}
 
   /** Throws {@link MalformedDataException}. An empty {@code resultBytes} is a cancellation. */
   static TransactionContent decode(
@@ -63,70 +64,49 @@ public record TransactionContent(
       ByteString resultBytes,
       RevealedSecrets secrets) {
     Proposal proposal = Proposal.decode(proposalBytes);
-    ContractDefinition contract = configuration.findContract(proposal.contractId());
-    FunctionDefinition function =
-        contract != null && proposal.functionId() < contract.getFunctionsCount()
-            ? contract.getFunctions(proposal.functionId())
-            : FunctionDefinition.newBuilder().setName("#" + proposal.functionId()).build();
     TransactionResult result =
         resultBytes.isEmpty() ? null : TransactionResult.decode(proposal, resultBytes);
-    Map<String, @Nullable String> secretArguments =
-        revealArguments(
-            proposal, function, result == null ? ResultSecrets.NONE : result.secrets(), secrets);
-    Map<String, @Nullable String> arguments =
-        new LinkedHashMap<>(proposal.getNamedArguments(function));
-    arguments.putAll(secretArguments);
+    List<OperationContent> operations =
+        OperationContent.decodeAll(configuration, proposal, result, secrets);
+    OperationContent last = operations.getLast();
+    boolean isSingle = last.operationIndex() == 0;
     return new TransactionContent(
         Proposal.computeTransactionId(
             configuration.getNetworkId(), Proposal.computeNonce(salt), proposalBytes),
         configuration.getOrganizationName(proposal.organizationId()),
         proposal.identity(),
-        contract == null ? "#" + proposal.contractId() : contract.getName(),
-        proposal.isReferenceCall() ? "cancel_reference" : function.getName(),
-        arguments,
-        List.copyOf(secretArguments.keySet()),
+        isSingle ? last.contract() : "",
+        isSingle ? last.function() : "",
+        isSingle ? last.arguments() : Map.of(),
+        isSingle ? last.secretArguments() : List.of(),
         proposal.reference().toStringUtf8(),
         // The deltas of a rejection are its conditions.
         result == null || result.kind() != ResultKind.EXECUTION
             ? List.of()
-            : listChanges(result, secrets),
-        result == null
-            ? List.of()
-            : result.events().stream()
-                .map(event -> new ContractEvent(event.name().toStringUtf8(), event.payload()))
-                .toList(),
+            : listChanges(configuration, result, secrets),
+        result == null ? List.of() : listEvents(configuration, proposal, result),
         result == null ? ByteString.EMPTY : result.returnValue(),
-        secrets);
+        secrets,
+        operations);
   }
 
-  /** Returns the changes of a result, such as that of a simulation, without its secret amounts. */
-  public static List<KeyChange> listChanges(TransactionResult result) {
-    return listChanges(result, RevealedSecrets.NONE);
+  /**
+   * Returns the changes of a result, such as that of a simulation. {@code secrets} come from {@link
+   * LedgerReader#revealSecrets}, or are {@link RevealedSecrets#NONE}.
+   */
+  public static List<KeyChange> listChanges(
+      NetworkConfiguration configuration, TransactionResult result, RevealedSecrets secrets) {
+    return new KeyChanges(configuration).listChanges(result, secrets);
   }
 
-  /** {@code secrets} come from {@link LedgerReader#revealSecrets}. */
-  public static List<KeyChange> listChanges(TransactionResult result, RevealedSecrets secrets) {
-    return KeyChanges.listChanges(result, secrets);
-  }
-
-  private static Map<String, @Nullable String> revealArguments(
-      Proposal proposal,
-      FunctionDefinition function,
-      ResultSecrets values,
-      RevealedSecrets secrets) {
-    Map<String, @Nullable String> arguments = new LinkedHashMap<>();
-    for (int index = 0;
-        index < Math.min(proposal.arguments().size(), function.getParameterNamesCount());
-        index++) {
-      if (proposal.arguments().get(index).filter(SecretValue::isSecretArgument).isPresent()) {
-        arguments.put(
-            function.getParameterNames(index),
-            values
-                .findArgument(index)
-                .flatMap(value -> secrets.findText(value.encode()))
-                .orElse(null));
-      }
+  private static List<ContractEvent> listEvents(
+      NetworkConfiguration configuration, Proposal proposal, TransactionResult result) {
+    List<ContractEvent> events = new ArrayList<>(result.events().size());
+    for (Event event : result.events()) {
+      String contract =
+          configuration.getContractName(result.getEventContractId(events.size(), proposal));
+      events.add(new ContractEvent(contract, event.name().toStringUtf8(), event.payload()));
     }
-    return arguments;
+    return events;
   }
 }

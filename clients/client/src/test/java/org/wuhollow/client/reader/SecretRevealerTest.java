@@ -130,7 +130,7 @@ class SecretRevealerTest {
   }
 
   private List<KeyChange> listChanges(TransactionResult result) {
-    return TransactionContent.listChanges(result, revealer.revealResult(NETWORK, result));
+    return TransactionContent.listChanges(NETWORK, result, revealer.revealResult(NETWORK, result));
   }
 
   private RevealResponse answerRequest(RevealRequest request) {

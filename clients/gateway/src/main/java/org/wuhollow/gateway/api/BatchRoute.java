@@ -79,7 +79,7 @@ final class BatchRoute {
       if (item.isQuery()) {
         calls.evaluateQuery(call, consumer);
       } else {
-        calls.submitTransaction(call, consumer);
+        calls.submitTransaction(call.toSubmission(), consumer);
       }
     } catch (RuntimeException e) {
       consumer.accept(Problem.fromFailure(e).toResponse());

@@ -36,8 +36,16 @@ final class ContractCalls {
       String function,
       Map<String, String> arguments,
       CallOptions options) {
+    Submission toSubmission() {
+      return new Submission(
+          caller, Operation.of(caller.identity(), contract, function, arguments), options);
+    }
+  }
+
+  /** A transaction to submit or preview. */
+  record Submission(Caller caller, Operation operation, CallOptions options) {
     Operation toOperation() {
-      return Operation.of(caller.identity(), contract, function, arguments)
+      return operation
           .withTimeout(options.getTimeout(Operation.DEFAULT_TIMEOUT))
           .withMinHeight(options.minHeight());
     }
@@ -76,6 +84,14 @@ final class ContractCalls {
         "POST",
         "/v1/contracts/{contract}/previews/{name}",
         (request, caller) -> admitArguments(request, caller, this::previewTransaction));
+    router.addRoute(
+        "POST",
+        "/v1/transactions",
+        (request, caller) -> admitOperations(request, caller, this::submitTransaction));
+    router.addRoute(
+        "POST",
+        "/v1/previews",
+        (request, caller) -> admitOperations(request, caller, this::previewTransaction));
     router.addRoute("GET", "/v1/contracts/{contract}/queries/{name}", this::admitQuery);
     router.addRoute(
         "POST", "/v1/batch", new BatchRoute(this, authenticator, requestMemory)::admitBatch);
@@ -108,7 +124,7 @@ final class ContractCalls {
   }
 
   /** Either throws, or passes exactly one response to {@code consumer}. */
-  void submitTransaction(Call call, Consumer<Response> consumer) {
+  void submitTransaction(Submission call, Consumer<Response> consumer) {
     long startNanos = System.nanoTime();
     checkWritable(call.caller());
     String callerKey = call.options().idempotencyKey();
@@ -127,7 +143,7 @@ final class ContractCalls {
           metrics.recordTransaction(outcome, System.nanoTime() - startNanos);
           return condition != null && condition.isViolated()
               ? OutcomeResponses.describeChangedEffects(key)
-              : OutcomeResponses.describeOutcome(key, outcome);
+              : OutcomeResponses.describeOutcome(operation, outcome);
         },
         consumer);
   }
@@ -158,7 +174,7 @@ final class ContractCalls {
             Json.createObject().put("height", Long.toString(result.height())), result.value()));
   }
 
-  private void previewTransaction(Call call, Consumer<Response> consumer) {
+  private void previewTransaction(Submission call, Consumer<Response> consumer) {
     Operation operation = call.toOperation();
     respondWhenDone(
         checkTokenAfter(
@@ -175,7 +191,8 @@ final class ContractCalls {
   private ObjectNode describePreview(Operation operation, Simulation simulation) {
     return documents
         .describePreview(
-            operation.contract(),
+            client.getConfiguration(),
+            operation,
             simulation,
             revealer.revealSecrets(operation, simulation.result()))
         .put("digest", PreviewCondition.computeDigest(operation, simulation.result()));
@@ -191,7 +208,7 @@ final class ContractCalls {
   }
 
   private static Endpoint.Admission admitArguments(
-      Request request, Caller caller, BiConsumer<Call, Consumer<Response>> starter) {
+      Request request, Caller caller, BiConsumer<Submission, Consumer<Response>> starter) {
     Parameters.parse(request);
     RequestBodies.checkMediaType(request);
     String contract = request.getPathParameter("contract");
@@ -201,7 +218,22 @@ final class ContractCalls {
         RequestBodies.MAX_BODY_BYTES,
         (body, responder) ->
             starter.accept(
-                new Call(caller, contract, function, RequestBodies.parseArguments(body), options),
+                new Call(caller, contract, function, RequestBodies.parseArguments(body), options)
+                    .toSubmission(),
+                responder::sendResponse));
+  }
+
+  private static Endpoint.Admission admitOperations(
+      Request request, Caller caller, BiConsumer<Submission, Consumer<Response>> starter) {
+    Parameters.parse(request);
+    RequestBodies.checkMediaType(request);
+    CallOptions options = CallOptions.parse(request);
+    return new Endpoint.Admission(
+        OperationList.MAX_BODY_BYTES,
+        (body, responder) ->
+            starter.accept(
+                new Submission(
+                    caller, OperationList.parseOperations(body, caller.identity()), options),
                 responder::sendResponse));
   }
 

@@ -2,9 +2,12 @@ package org.wuhollow.gateway.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import java.util.function.BiFunction;
 import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.OperationResults;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
@@ -15,25 +18,44 @@ final class OutcomeResponses {
   private OutcomeResponses() {}
 
   static Response describeOutcome(String key, Outcome outcome) {
+    return describeOutcome(key, outcome, Json::putResult);
+  }
+
+  static Response describeOutcome(Operation operation, Outcome outcome) {
+    return describeOutcome(
+        operation.reference(),
+        outcome,
+        (json, value) -> TransactionDocuments.putReturnValue(json, operation, value));
+  }
+
+  private static Response describeOutcome(
+      String key, Outcome outcome, BiFunction<ObjectNode, ByteString, ObjectNode> resultWriter) {
     ObjectNode json =
         Json.createObject()
             .put("idempotency_key", key)
             .put("attempts", outcome.orderedAttemptCount());
     return switch (outcome) {
       case Outcome.Committed(Hash id, long height, int index, ByteString returnValue, _) ->
-          Response.ofJson(putCommit(json.put("replayed", false), id, height, index, returnValue));
+          Response.ofJson(
+              resultWriter.apply(
+                  putCommit(json.put("replayed", false), id, height, index), returnValue));
       case Outcome.AlreadyCommitted(Hash id, long height, int index, ByteString returnValue, _) ->
-          Response.ofJson(putCommit(json.put("replayed", true), id, height, index, returnValue));
+          Response.ofJson(
+              resultWriter.apply(
+                  putCommit(json.put("replayed", true), id, height, index), returnValue));
       case Outcome.Rejected(String message, long height, boolean isCancellation, _) ->
           describeProblem(
               new Problem(isCancellation ? ProblemCode.CANCELLED : ProblemCode.REJECTED, message)
                   .addExtension("height", height),
-              json.put("settled", true));
+              putOperationIndex(json, message).put("settled", true));
       case Outcome.Failed(ErrorCode code, String message, _) ->
           describeProblem(
-              new Problem(ProblemCode.fromErrorCode(code), message), json.put("settled", false));
+              new Problem(ProblemCode.fromErrorCode(code), message),
+              putOperationIndex(json, message).put("settled", false));
       case Outcome.Unsettled unsettled ->
-          describeProblem(createUnsettledProblem(unsettled), json.put("settled", false));
+          describeProblem(
+              createUnsettledProblem(unsettled),
+              putOperationIndex(json, unsettled.message()).put("settled", false));
     };
   }
 
@@ -51,7 +73,8 @@ final class OutcomeResponses {
     return switch (outcome) {
       case Outcome.AlreadyCommitted(Hash id, long height, int index, ByteString returnValue, _) ->
           Response.ofJson(
-              putCommit(json.put("outcome", "committed"), id, height, index, returnValue));
+              Json.putResult(
+                  putCommit(json.put("outcome", "committed"), id, height, index), returnValue));
       case Outcome.Rejected(String message, long height, boolean isCancellation, _) ->
           Response.ofJson(
               json.put("outcome", isCancellation ? "cancelled" : "rejected")
@@ -64,12 +87,16 @@ final class OutcomeResponses {
     };
   }
 
-  private static ObjectNode putCommit(
-      ObjectNode json, Hash transactionId, long height, int index, ByteString returnValue) {
-    json.put("transaction_id", transactionId.toHex())
+  private static ObjectNode putCommit(ObjectNode json, Hash transactionId, long height, int index) {
+    return json.put("transaction_id", transactionId.toHex())
         .put("height", Long.toString(height))
         .put("index", index);
-    return Json.putResult(json, returnValue);
+  }
+
+  private static ObjectNode putOperationIndex(ObjectNode json, String message) {
+    OperationResults.findOperationIndex(message)
+        .ifPresent(index -> json.put("operation_index", index));
+    return json;
   }
 
   private static Problem createUnsettledProblem(Outcome.Unsettled outcome) {

@@ -2,6 +2,7 @@ package org.wuhollow.gateway.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -141,12 +142,14 @@ final class PreviewCondition implements AttemptListener {
   }
 
   private static ByteString encodeCall(Operation operation) {
-    ObjectNode call =
-        Json.createObject()
-            .put("contract", operation.contract())
-            .put("function", operation.function());
-    new TreeMap<>(operation.arguments()).forEach(call.putObject("arguments")::put);
-    return ByteString.copyFromUtf8(call.toString());
+    ArrayNode calls = Json.MAPPER.createArrayNode();
+    for (Operation.Part part : operation.parts()) {
+      ObjectNode call =
+          calls.addObject().put("contract", part.contract()).put("function", part.function());
+      new TreeMap<>(part.arguments())
+          .forEach(call.putObject(part.isPermit() ? "permit" : "arguments")::put);
+    }
+    return ByteString.copyFromUtf8(calls.toString());
   }
 
   /** Omits absent keys, which can derive from the ID. One that appears later adds a read. */

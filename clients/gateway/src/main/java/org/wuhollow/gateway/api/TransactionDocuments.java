@@ -15,8 +15,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.Operation;
 import org.wuhollow.client.Simulation;
 import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.OperationContent;
 import org.wuhollow.client.reader.RevealedSecrets;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.contract.OrganizationNames;
@@ -87,45 +89,91 @@ public final class TransactionDocuments {
         Json.createObject()
             .put("transaction_id", content.id().toHex())
             .put("organization", content.organization())
-            .put("identity", content.identity())
-            .put("contract", content.contract())
-            .put("function", content.function());
-    content.arguments().forEach(json.putObject("arguments")::put);
-    if (!content.secretArguments().isEmpty()) {
-      content.secretArguments().forEach(json.putArray("secret_arguments")::add);
+            .put("identity", content.identity());
+    putCall(
+        json,
+        content.contract(),
+        content.function(),
+        content.arguments(),
+        content.secretArguments());
+    if (content.operations().size() > 1) {
+      ArrayNode items = json.putArray("operations");
+      content.operations().forEach(operation -> describeOperation(operation, items.addObject()));
     }
     if (!content.reference().isEmpty()) {
       json.put("reference", content.reference());
     }
-    putChanges(json, content.contract(), content.changes(), content.secrets());
+    putChanges(json, content.changes(), content.secrets());
     // A tree of all events could take a hundred times the size of the transaction.
     json.putPOJO(
         "events",
         Lists.transform(
             content.events(),
             event ->
-                Json.putResult(Json.createObject().put("name", event.name()), event.payload())));
-    return Json.putResult(json, content.returnValue());
+                Json.putResult(
+                    Json.createObject().put("contract", event.contract()).put("name", event.name()),
+                    event.payload())));
+    return content.contract().isEmpty() ? json : Json.putResult(json, content.returnValue());
   }
 
-  ObjectNode describePreview(String contract, Simulation simulation, RevealedSecrets secrets) {
+  private static void describeOperation(OperationContent operation, ObjectNode json) {
+    putCall(
+        json,
+        operation.contract(),
+        operation.function(),
+        operation.arguments(),
+        operation.secretArguments());
+    Json.putResult(
+        json.put(operation.isNested() ? "called_by" : "index", operation.operationIndex()),
+        operation.returnValue());
+  }
+
+  private static void putCall(
+      ObjectNode json,
+      String contract,
+      String function,
+      Map<String, @Nullable String> arguments,
+      List<String> secretArguments) {
+    arguments.forEach(
+        json.put("contract", contract).put("function", function).putObject("arguments")::put);
+    if (!secretArguments.isEmpty()) {
+      secretArguments.forEach(json.putArray("secret_arguments")::add);
+    }
+  }
+
+  /** Adds {@code result}, or for an atomic operation {@code results}, with one object per part. */
+  public static ObjectNode putReturnValue(
+      ObjectNode json, Operation operation, ByteString returnValue) {
+    if (!operation.isAtomic()) {
+      return Json.putResult(json, returnValue);
+    }
+    ArrayNode items = json.putArray("results");
+    operation
+        .splitReturnValue(returnValue)
+        .forEach(value -> Json.putResult(items.addObject(), value));
+    return json;
+  }
+
+  ObjectNode describePreview(
+      NetworkConfiguration configuration,
+      Operation operation,
+      Simulation simulation,
+      RevealedSecrets secrets) {
     ObjectNode json = Json.createObject().put("height", Long.toString(simulation.height()));
     putChanges(
-        json, contract, TransactionContent.listChanges(simulation.result(), secrets), secrets);
-    return Json.putResult(json, simulation.result().returnValue());
+        json, TransactionContent.listChanges(configuration, simulation.result(), secrets), secrets);
+    return putReturnValue(json, operation, simulation.result().returnValue());
   }
 
   private void putChanges(
-      ObjectNode json,
-      String contract,
-      List<TransactionContent.KeyChange> changes,
-      RevealedSecrets secrets) {
-    RecordFormatter formatter = formatterLookup.apply(contract);
+      ObjectNode json, List<TransactionContent.KeyChange> changes, RevealedSecrets secrets) {
     ArrayNode items = json.putArray("changes");
     for (TransactionContent.KeyChange change : changes) {
+      RecordFormatter formatter = formatterLookup.apply(change.contract());
       ObjectNode item =
           items
               .addObject()
+              .put("contract", change.contract())
               .put("key", change.key())
               .put("kind", Json.formatConstant(change.kind()));
       Consumer<String> valueSetter = value -> item.putRawValue("value", new RawValue(value));

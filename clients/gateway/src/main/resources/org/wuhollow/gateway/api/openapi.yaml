@@ -115,6 +115,40 @@ paths:
         "200":
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
+  /v1/transactions:
+    post:
+      operationId: submit_transaction
+      summary: Several operations as one transaction. All apply, in order, or none.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/PreviewDigest"
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperationList"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: {allOf: [$ref: "#/components/schemas/Commit", $ref: "#/components/schemas/Results"]}
+  /v1/previews:
+    post:
+      operationId: preview_operations
+      summary: What several operations would change now. Nothing is submitted.
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperationList"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: {allOf: [$ref: "#/components/schemas/Preview", $ref: "#/components/schemas/Results"]}
   /v1/batch:
     post:
       operationId: submit_batch
@@ -300,6 +334,7 @@ components:
             effects_changed, too_large, unsupported_media_type, rejected, cancelled, idempotency_key_reused,
             internal_error, not_implemented, contract_failed, funds_unavailable, overloaded, unavailable, unresolved]
         detail: {type: string}
+        operation_index: {type: integer, description: "The operation of an atomic transaction that is the cause, from 0."}
         idempotency_key: {type: string}
         settled: {type: boolean, description: "For a transaction: whether this is its key's final outcome."}
         attempts: {$ref: "#/components/schemas/AttemptCount"}
@@ -340,6 +375,35 @@ components:
             transaction_id: {$ref: "#/components/schemas/Hash"}
             index: {type: integer}
             detail: {type: string, description: The reason for a rejection.}
+    Permit:
+      type: object
+      required: [contract, function]
+      additionalProperties: false
+      description: One call that the operation's contract may make for you. It chooses the arguments that are *.
+      properties:
+        contract: {type: string}
+        function: {type: string}
+        arguments: {type: object, additionalProperties: {type: string}}
+    Operation:
+      type: object
+      required: [contract, function]
+      additionalProperties: false
+      properties:
+        contract: {type: string}
+        function: {type: string}
+        arguments: {type: object, additionalProperties: {type: string}}
+        permits: {type: array, items: {$ref: "#/components/schemas/Permit"}}
+    OperationList:
+      type: object
+      required: [operations]
+      additionalProperties: false
+      properties:
+        operations: {type: array, minItems: 1, maxItems: 256, items: {$ref: "#/components/schemas/Operation"}}
+    Results:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, description: One per operation., items: {$ref: "#/components/schemas/ReturnValue"}}
     BatchItem:
       type: object
       required: [contract]
@@ -530,8 +594,9 @@ components:
         content: {$ref: "#/components/schemas/TransactionContent"}
     Change:
       type: object
-      required: [key, kind]
+      required: [contract, key, kind]
       properties:
+        contract: {type: string}
         key: {type: string}
         kind: {type: string, enum: [write, delete, add]}
         value:
@@ -550,15 +615,12 @@ components:
           properties:
             digest: {$ref: "#/components/schemas/Hash"}
             changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
-    TransactionContent:
+    FunctionCall:
       allOf:
         - $ref: "#/components/schemas/ReturnValue"
         - type: object
-          required: [transaction_id, organization, identity, contract, function, arguments, changes, events]
+          required: [contract, function, arguments]
           properties:
-            transaction_id: {$ref: "#/components/schemas/Hash"}
-            organization: {type: string}
-            identity: {type: string}
             contract: {type: string}
             function: {type: string}
             arguments:
@@ -566,6 +628,26 @@ components:
               description: A secret argument is null unless your organization may read it.
               additionalProperties: {type: [string, "null"]}
             secret_arguments: {type: array, items: {type: string}, description: The names of the encrypted arguments.}
+    ExecutedCall:
+      allOf:
+        - $ref: "#/components/schemas/FunctionCall"
+        - type: object
+          properties:
+            index: {type: integer, description: Its index among the signed operations.}
+            called_by: {type: integer, description: "Instead, the operation whose contract called it."}
+    TransactionContent:
+      allOf:
+        - $ref: "#/components/schemas/FunctionCall"
+        - type: object
+          required: [transaction_id, organization, identity, changes, events]
+          properties:
+            transaction_id: {$ref: "#/components/schemas/Hash"}
+            organization: {type: string}
+            identity: {type: string}
+            operations:
+              type: array
+              description: Every function that ran, if there are several. With several signed ones, contract and function are empty.
+              items: {$ref: "#/components/schemas/ExecutedCall"}
             reference: {type: string}
             changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
             events:
@@ -573,7 +655,7 @@ components:
               items:
                 allOf:
                   - $ref: "#/components/schemas/ReturnValue"
-                  - {type: object, required: [name], properties: {name: {type: string}}}
+                  - {type: object, required: [contract, name], properties: {contract: {type: string}, name: {type: string}}}
     Event:
       allOf:
         - $ref: "#/components/schemas/Position"

@@ -461,6 +461,12 @@ public final class NetworkConfiguration {
     return contractsByName.get(name);
   }
 
+  /** Returns {@code #} and the ID for an unknown contract. */
+  public String getContractName(int contractId) {
+    ContractDefinition contract = findContract(contractId);
+    return contract == null ? "#" + contractId : contract.getName();
+  }
+
   public GuardRules getGuardRules(int contractId) {
     return Objects.requireNonNull(guardRules[contractId], "contractId is not in the configuration");
   }

@@ -104,6 +104,8 @@ public record Composition(List<Part> parts, List<ExecutedCall> calls) {
         || composition.sumCounts(Part::rangeCount) != result.ranges().size()
         || composition.sumCounts(Part::eventCount) != eventCount
         || paymentCount != result.secrets().payments().size()
+        || composition.parts.stream()
+            .anyMatch(part -> part.eventCount != composition.countCallEvents(part.contractId))
         || !composition.hasCallForEachChange(result)
         || !composition.hasCallsOf(result.kind() == ResultKind.EXECUTION ? operations.size() : 0)) {
       throw new MalformedDataException(
@@ -159,6 +161,13 @@ public record Composition(List<Part> parts, List<ExecutedCall> calls) {
       }
     }
     return true;
+  }
+
+  private long countCallEvents(int contractId) {
+    return calls.stream()
+        .filter(call -> call.function().contractId() == contractId)
+        .mapToLong(ExecutedCall::eventCount)
+        .sum();
   }
 
   private long sumCounts(ToIntFunction<Part> counter) {

@@ -1,6 +1,7 @@
 package org.wuhollow.core.transaction;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
@@ -15,18 +16,27 @@ public final class OperationResults {
 
   private OperationResults() {}
 
-  public static ByteString encodeReturnValues(List<ByteString> values) {
-    return new ByteWriter()
-        .writeList(values, (value, writer) -> writer.writeBytes(value))
-        .toByteString();
+  /** Returns the transaction's return value. That of a single operation is its own. */
+  public static ByteString joinReturnValues(List<ByteString> values) {
+    return values.size() == 1
+        ? values.getFirst()
+        : new ByteWriter()
+            .writeList(values, (value, writer) -> writer.writeBytes(value))
+            .toByteString();
   }
 
-  /** Returns one value per operation. Throws {@link MalformedDataException}. */
-  public static List<ByteString> decodeReturnValues(ByteString returnValue) {
-    var reader = new ByteReader(returnValue);
-    List<ByteString> values = reader.readList(ByteReader::readBytes);
-    reader.requireEnd();
-    return values;
+  /** Returns one value per operation; all are empty unless {@code returnValue} has that many. */
+  public static List<ByteString> splitReturnValue(ByteString returnValue, int operationCount) {
+    if (operationCount == 1) {
+      return List.of(returnValue);
+    }
+    List<ByteString> empty = Collections.nCopies(operationCount, ByteString.EMPTY);
+    try {
+      List<ByteString> values = new ByteReader(returnValue).readList(ByteReader::readBytes);
+      return values.size() == operationCount ? values : empty;
+    } catch (MalformedDataException e) {
+      return empty;
+    }
   }
 
   /** Returns {@code message} after the index and the function of its operation. */

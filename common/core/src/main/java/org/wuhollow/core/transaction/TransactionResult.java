@@ -193,7 +193,9 @@ public record TransactionResult(
     var function =
         new FunctionCall(
             proposal.contractId(), proposal.functionId(), 0, proposal.arguments(), false);
-    return List.of(new ExecutedCall(function, 0, false, keyIndexes, secrets.payments().size()));
+    return List.of(
+        ExecutedCall.ofOperation(
+            function, 0, keyIndexes, secrets.payments().size(), events.size()));
   }
 
   public int getEventContractId(int eventIndex, ProposalFields proposal) {

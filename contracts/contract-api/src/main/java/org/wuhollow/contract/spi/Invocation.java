@@ -20,10 +20,36 @@ public record Invocation(
     byte[] transactionId,
     OrganizationDirectory organizations,
     int maxRangeRows,
-    SecretVault secrets) {
+    SecretVault secrets,
+    ContractCalls calls) {
   /** The caller of an attested report, whose answer must not depend on who asked for it. */
   public static final Caller NO_CALLER =
       new Caller(new Organization(0, "", Set.of()), "", Set.of());
+
+  /** No identity can have this name. */
+  static final String HIDDEN_IDENTITY = "(hidden)";
+
+  static final String NO_PERMIT_MESSAGE = "the function acts for its caller, who gave no permit";
+
+  /** Creates an invocation that can call no other contract. */
+  public Invocation(
+      Caller caller,
+      List<? extends @Nullable String> arguments,
+      long timestampMs,
+      byte[] transactionId,
+      OrganizationDirectory organizations,
+      int maxRangeRows,
+      SecretVault secrets) {
+    this(
+        caller,
+        arguments,
+        timestampMs,
+        transactionId,
+        organizations,
+        maxRangeRows,
+        secrets,
+        ContractCalls.NONE);
+  }
 
   /** Creates an invocation without access to secrets. */
   public Invocation(
@@ -41,5 +67,12 @@ public record Invocation(
         organizations,
         maxRangeRows,
         SecretVault.NONE);
+  }
+
+  /**
+   * Returns the caller of a function that a contract calls without a permit, which it may not see.
+   */
+  public static Caller createHiddenCaller(Organization organization) {
+    return new Caller(organization, HIDDEN_IDENTITY, Set.of());
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.DeltaRejection;
@@ -17,6 +18,9 @@ import org.wuhollow.contract.spi.SimulationResult.ReadBounds;
 /** One key within a simulation: its row in the snapshot and the transaction's change so far. */
 final class KeyState {
   private static final Integer MAJORITY_ID = GuardRule.MAJORITY_ID;
+
+  /** What a later call of the transaction sees as the version of a changed key. */
+  private static final long PENDING_VERSION = Long.MAX_VALUE;
 
   private final String key;
   private final StateReader.@Nullable Row row;
@@ -43,6 +47,55 @@ final class KeyState {
   /** Returns the entry after the change so far, without recording a read. */
   Optional<StateEntry> peekEntry() {
     return value == null ? Optional.empty() : Optional.of(new StateEntry(key, value, guards));
+  }
+
+  /** Like {@link #peekEntry}. */
+  StateReader.@Nullable Row peekRow(byte[] encodedKey) {
+    if (change == null) {
+      return row;
+    }
+    return value == null ? null : new StateReader.Row(encodedKey, PENDING_VERSION, guards, value);
+  }
+
+  /** Adds the access of a call that saw {@link #peekRow}. */
+  void mergeAccess(SimulationResult.KeyAccess access) {
+    ReadBounds bounds = access.readBounds();
+    if (access.readVersion() != SimulationResult.NOT_READ
+        || (bounds != null && change != null && !(change instanceof Change.Add))) {
+      recordRead(!isIndependentOfSnapshot());
+    } else if (bounds != null) {
+      long sum = copyDeltas().stream().mapToLong(Change.Delta::amount).sum();
+      readBounds =
+          new ReadBounds(
+                  bounds.minimum() == Long.MIN_VALUE
+                      ? Long.MIN_VALUE
+                      : computeLimit(bounds.minimum(), sum, 0),
+                  bounds.maximum() == Long.MAX_VALUE
+                      ? Long.MAX_VALUE
+                      : computeLimit(bounds.maximum(), sum, 0))
+              .intersect(readBounds);
+    }
+    if (access.change() instanceof Change.Write write) {
+      write(write.value(), write.guards());
+    } else if (access.change() instanceof Change.Add add) {
+      add.deltas().forEach(this::add);
+    } else if (access.change() != null) {
+      delete();
+    }
+  }
+
+  /**
+   * Returns the access of each key, and adds the guards that must endorse to {@code requiredIds}.
+   */
+  static List<SimulationResult.KeyAccess> listAccesses(
+      SortedMap<byte[], KeyState> keyStates, Set<Integer> requiredIds) {
+    List<SimulationResult.KeyAccess> keys = new ArrayList<>(keyStates.size());
+    keyStates.forEach(
+        (key, keyState) -> {
+          keys.add(keyState.toAccess(key));
+          keyState.collectGuards(requiredIds);
+        });
+    return keys;
   }
 
   Optional<StateEntry> readEntry() {
@@ -108,7 +161,7 @@ final class KeyState {
   }
 
   /** Adds the old and new stored guards that no majority can replace, if the key is changed. */
-  void collectGuards(Set<Integer> organizationIds) {
+  private void collectGuards(Set<Integer> organizationIds) {
     if (change == null || staysOverridable()) {
       return;
     }
@@ -149,7 +202,7 @@ final class KeyState {
     return hasMajorityId(ids) ? ids.stream().filter(id -> !id.equals(MAJORITY_ID)).toList() : ids;
   }
 
-  SimulationResult.KeyAccess toAccess(byte[] encodedKey) {
+  private SimulationResult.KeyAccess toAccess(byte[] encodedKey) {
     long version = row == null ? 0 : row.version();
     return new SimulationResult.KeyAccess(
         encodedKey,

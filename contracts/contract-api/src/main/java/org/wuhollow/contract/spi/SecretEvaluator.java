@@ -15,8 +15,8 @@ import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
 
 /**
- * Evaluates the secret steps of one transaction at one endorser, and skips what that endorser
- * cannot read. It runs outside an installed contract's process, and trusts nothing from there.
+ * Evaluates the secret steps of one call at one endorser, and skips what that endorser cannot read.
+ * It runs outside an installed contract's process, and trusts nothing from there.
  */
 public final class SecretEvaluator implements SecretVault {
   /**
@@ -47,14 +47,27 @@ public final class SecretEvaluator implements SecretVault {
   private final List<Payment> payments = new ArrayList<>();
 
   /** What the transfers so far add to the accounts whose amounts the endorser can read. */
-  private final Map<String, BigInteger> changesByAccountKey = new HashMap<>();
+  private final Map<String, BigInteger> changesByAccountKey;
 
-  private final Map<String, Outflow> outflowsByAccountKey = new HashMap<>();
+  private final Map<String, Outflow> outflowsByAccountKey;
   private @Nullable RuntimeException failure;
   private boolean hasEncodedOutOfRange;
   private boolean hasFailedStep;
 
   public SecretEvaluator(int callerId, List<String> parameterNames, SecretCipher cipher) {
+    this(callerId, parameterNames, cipher, null);
+  }
+
+  /**
+   * Continues the balances and outflows of {@code previous}, an earlier call of the same contract.
+   */
+  public SecretEvaluator(
+      int callerId,
+      List<String> parameterNames,
+      SecretCipher cipher,
+      @Nullable SecretEvaluator previous) {
+    changesByAccountKey = previous == null ? new HashMap<>() : previous.changesByAccountKey;
+    outflowsByAccountKey = previous == null ? new HashMap<>() : previous.outflowsByAccountKey;
     this.callerId = callerId;
     this.cipher = cipher;
     amounts = new AmountResolver(callerId, parameterNames, cipher);

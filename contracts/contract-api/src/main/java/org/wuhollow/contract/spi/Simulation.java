@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +17,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Arguments;
+import org.wuhollow.contract.CallResult;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
@@ -101,6 +103,9 @@ public final class Simulation implements ContractContext {
       throw new ContractRejection(
           "the answer depends on the caller, which a proof does not show; name the organization in one of the arguments "
               + function.parameterNames());
+    }
+    if (invocation.caller().identity().equals(Invocation.HIDDEN_IDENTITY)) {
+      throw new ContractRejection(Invocation.NO_PERMIT_MESSAGE);
     }
     return invocation.caller();
   }
@@ -318,6 +323,12 @@ public final class Simulation implements ContractContext {
   }
 
   @Override
+  public CallResult callContract(
+      String contract, String functionName, Map<String, String> namedArguments) {
+    return invocation.calls().callFunction(contract, functionName, Map.copyOf(namedArguments));
+  }
+
+  @Override
   public void emitEvent(String name, byte[] payload) {
     requireTransaction();
     events.add(new SimulationResult.Event(name, payload.clone()));
@@ -347,12 +358,7 @@ public final class Simulation implements ContractContext {
       return new SimulationResult(List.of(), List.of(), List.of(), List.of(), returnValue);
     }
     requiredOrganizations.add(invocation.caller().organization().id());
-    List<SimulationResult.KeyAccess> keys = new ArrayList<>(keyStates.size());
-    keyStates.forEach(
-        (key, keyState) -> {
-          keys.add(keyState.toAccess(key));
-          keyState.collectGuards(requiredOrganizations);
-        });
+    List<SimulationResult.KeyAccess> keys = KeyState.listAccesses(keyStates, requiredOrganizations);
     return new SimulationResult(
         keys, ranges, events, List.copyOf(requiredOrganizations), returnValue, timeBounds);
   }

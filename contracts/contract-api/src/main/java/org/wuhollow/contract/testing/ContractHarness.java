@@ -2,19 +2,15 @@ package org.wuhollow.contract.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.Contract;
-import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
@@ -25,10 +21,10 @@ import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Report;
 import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.contract.spi.CallSequence;
 import org.wuhollow.contract.spi.Change;
+import org.wuhollow.contract.spi.FunctionTarget;
 import org.wuhollow.contract.spi.Invocation;
-import org.wuhollow.contract.spi.OrganizationDirectory;
-import org.wuhollow.contract.spi.SecretEvaluator;
 import org.wuhollow.contract.spi.SecretVault;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
@@ -41,41 +37,38 @@ public final class ContractHarness {
   /** The name of {@link GuardRule#MAJORITY_ID}. */
   public static final String MAJORITY_NAME = "(majority)";
 
-  private static final int MAX_RANGE_ROWS = 10_000;
-  private static final int TRANSACTION_ID_BYTES = 32;
   private static final long INITIAL_VERSION = 1;
-  private static final Pattern ORGANIZATION_ID =
-      Pattern.compile("[1-9][0-9]{0,8}|" + GuardRule.MAJORITY_ID);
 
   /**
    * A committed transaction.
    *
    * @param requiredEndorsers names of the organizations that must endorse it; the contract's policy
    *     can ask for more. {@link #MAJORITY_NAME} stands for a majority.
+   * @param result what it read and changed in this harness's contract, or else in the first that
+   *     ran
    * @param overridableEndorsers names of the others that must endorse unless a majority does
    */
   public record Outcome(
       Set<String> requiredEndorsers, Set<String> overridableEndorsers, SimulationResult result) {}
 
-  private final ContractDescriptor descriptor;
-  private final Contract contract;
-  private final MemoryState state = new MemoryState();
-  private final MemorySecrets secrets;
-  private final List<Organization> organizations = new ArrayList<>();
-  private final List<Organization> formerOrganizations = new ArrayList<>();
-  private final List<Integer> suspendedIds = new ArrayList<>();
-  private MinimumPeriods minimumPeriods = MinimumPeriods.UNSET;
-  private Instant time = Instant.parse("2030-01-01T00:00:00Z");
-  private long invocationCount;
+  private final MemoryNetwork network;
+  private final MemoryContract contract;
 
   public ContractHarness(Contract contract) {
-    this(contract, false);
+    this(new MemoryNetwork(), contract, false);
   }
 
-  private ContractHarness(Contract contract, boolean isOpeningState) {
-    this.descriptor = contract.getDescriptor();
-    this.contract = contract;
-    secrets = new MemorySecrets(state, this::deriveGuards, isOpeningState);
+  private ContractHarness(MemoryNetwork network, Contract contract, boolean isOpeningState) {
+    this.network = network;
+    this.contract = network.addContract(contract, isOpeningState);
+  }
+
+  /**
+   * Returns a harness of a further contract. The two share members and time, and can call each
+   * other.
+   */
+  public ContractHarness addContract(Contract other) {
+    return new ContractHarness(network, other, false);
   }
 
   /**
@@ -83,33 +76,34 @@ public final class ContractHarness {
    * stores amounts as public ones, and adds payments to the opening balances.
    */
   public static ContractHarness createForOpeningState(Contract contract) {
-    return new ContractHarness(contract, true);
+    return new ContractHarness(new MemoryNetwork(), contract, true);
   }
 
   /** Adds an organization with the next ID, starting at 1, and returns its admin. */
   public Caller addOrganization(String name, String... roles) {
-    Organization organization = new Organization(organizations.size() + 1, name, Set.of(roles));
-    organizations.add(organization);
+    Organization organization =
+        new Organization(network.organizations.size() + 1, name, Set.of(roles));
+    network.organizations.add(organization);
     return new Caller(organization, Caller.ADMIN_IDENTITY, Set.of());
   }
 
   /** Makes the caller's organization a former member, which can endorse nothing. */
   public void removeOrganization(Caller caller) {
-    formerOrganizations.add(caller.organization());
+    network.formerOrganizations.add(caller.organization());
   }
 
   /** Suspends the caller's organization, but still lets it transact. */
   public void suspendOrganization(Caller caller) {
-    suspendedIds.add(caller.organization().id());
+    network.suspendedIds.add(caller.organization().id());
   }
 
   public void setMinimumPeriods(MinimumPeriods minimumPeriods) {
-    this.minimumPeriods = minimumPeriods;
+    network.minimumPeriods = minimumPeriods;
   }
 
   /** Sets the timestamp of later invocations. It starts at 2030-01-01T00:00:00Z. */
   public void setTime(Instant time) {
-    this.time = time;
+    network.time = time;
   }
 
   /**
@@ -121,50 +115,54 @@ public final class ContractHarness {
    *     Contract#checkEffects} refuses the result
    */
   public Outcome invoke(Caller caller, String functionName, String... arguments) {
-    ContractFunction function = getFunction(functionName, false);
-    int callerId = caller.organization().id();
-    var evaluator =
-        new SecretEvaluator(
-            callerId,
-            function.parameterNames(),
-            secrets.createCipher(callerId, orderArguments(function, arguments)));
-    SimulationResult result =
-        evaluator.runSimulation(
-            () -> runFunction(caller, function, arguments, MAX_RANGE_ROWS, evaluator));
-    Set<Integer> required = new TreeSet<>(result.requiredOrganizations());
+    return invokeAll(caller, HarnessCall.of(contract.descriptor.name(), functionName, arguments));
+  }
+
+  /** Like {@link #invoke}, for operations and their permits as one transaction. */
+  public Outcome invokeAll(Caller caller, HarnessCall... calls) {
+    var run = new MemoryRun(network, caller, false);
+    CallSequence.Outcome outcome = run.runCalls(List.of(calls));
+    boolean hasSecretEffects =
+        run.listCompletedCalls().stream().anyMatch(call -> call.evaluator().hasSecretEffects());
+    Set<Integer> required = new TreeSet<>();
     Set<Integer> overridable = new TreeSet<>();
-    for (SimulationResult.KeyAccess access : result.keys()) {
-      if (access.change() != null) {
-        Set<Integer> ids =
-            access.overridableGuards() == null || evaluator.hasSecretEffects()
-                ? required
-                : overridable;
-        ids.addAll(deriveGuards(new String(access.key(), UTF_8)));
-        ids.addAll(Objects.requireNonNullElse(access.overridableGuards(), List.of()));
-      }
-    }
+    outcome
+        .results()
+        .forEach(
+            (contractId, result) -> {
+              required.addAll(result.requiredOrganizations());
+              for (SimulationResult.KeyAccess access : listChanges(result)) {
+                Set<Integer> ids =
+                    access.overridableGuards() == null || hasSecretEffects ? required : overridable;
+                ids.addAll(
+                    network
+                        .contracts
+                        .get(contractId)
+                        .deriveGuards(new String(access.key(), UTF_8)));
+                ids.addAll(Objects.requireNonNullElse(access.overridableGuards(), List.of()));
+              }
+            });
     overridable.removeAll(required);
-    formerOrganizations.forEach(former -> overridable.remove(former.id()));
-    Outcome outcome = new Outcome(toNames(required), toNames(overridable), result);
-    requireAttestable(caller, functionName, arguments, result, required);
-    for (SimulationResult.KeyAccess access : result.keys()) {
-      if (access.change() != null) {
-        state.apply(access.key(), access.change(), INITIAL_VERSION + invocationCount);
-      }
-    }
-    evaluator.listPayments().forEach(secrets::applyPayment);
-    secrets.updateOpeningBalances(INITIAL_VERSION + invocationCount);
-    return outcome;
+    network.formerOrganizations.forEach(former -> overridable.remove(former.id()));
+    SimulationResult ownResult =
+        outcome.results().getOrDefault(contract.id, outcome.results().firstEntry().getValue());
+    var committed = new Outcome(toNames(required), toNames(overridable), ownResult);
+    run.listCompletedCalls().forEach(call -> requireAttestable(caller, call, required));
+    commitResults(outcome, run.listCompletedCalls());
+    return committed;
   }
 
   /** Returns a query's result as text. */
   public String query(Caller caller, String functionName, String... arguments) {
-    return runQuery(caller, getFunction(functionName, true), arguments, MAX_RANGE_ROWS);
+    CallSequence.Outcome outcome =
+        new MemoryRun(network, caller, true)
+            .runCalls(List.of(HarnessCall.of(contract.descriptor.name(), functionName, arguments)));
+    return new String(outcome.results().firstEntry().getValue().returnValue(), UTF_8);
   }
 
   /** Returns the secrets and balances that the caller's member may read. */
   public SecretReader getSecretReader(Caller caller) {
-    return secrets.createReader(caller.organization().id());
+    return contract.secrets.createReader(caller.organization().id());
   }
 
   /**
@@ -173,45 +171,49 @@ public final class ContractHarness {
   public String runReport(
       Caller caller, ReportSource source, String reportName, String... arguments) {
     Report report =
-        contract.getReports().stream()
+        contract.code.getReports().stream()
             .filter(candidate -> candidate.name().equals(reportName))
             .findFirst()
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
-                        "contract " + descriptor.name() + " has no report named " + reportName));
+                        "contract "
+                            + contract.descriptor.name()
+                            + " has no report named "
+                            + reportName));
     var function =
         new ContractFunction(
             reportName,
             report.parameterNames(),
             true,
             context -> report.handler().invoke(context, source));
-    return runQuery(caller, function, arguments, Integer.MAX_VALUE);
+    Invocation invocation =
+        createInvocation(
+            caller,
+            MemoryContract.orderArguments(report.parameterNames(), List.of(arguments)),
+            Integer.MAX_VALUE,
+            SecretVault.forReading(getSecretReader(caller)));
+    return new String(Simulation.run(function, invocation, contract.state).returnValue(), UTF_8);
   }
 
   /** Runs {@link Contract#checkEffects} for a transaction with this caller and these arguments. */
   public void checkEffects(Caller caller, CommittedEffects effects, String... arguments) {
     List<String> parameterNames =
-        descriptor.findFunction(effects.function()).orElseThrow().parameterNames();
-    runFunction(
+        contract.descriptor.findFunction(effects.function()).orElseThrow().parameterNames();
+    checkEffects(
+        contract,
         caller,
-        new ContractFunction(
-            effects.function(),
-            parameterNames,
-            true,
-            context -> contract.checkEffects(context, effects)),
-        arguments,
-        0,
-        SecretVault.NONE);
+        effects,
+        MemoryContract.orderArguments(parameterNames, List.of(arguments)));
   }
 
   public void deleteEntry(String key) {
-    state.apply(key.getBytes(UTF_8), new Change.Delete(), INITIAL_VERSION);
+    contract.state.apply(key.getBytes(UTF_8), new Change.Delete(), INITIAL_VERSION);
   }
 
   /** Sets a key directly, as an initial state file does. */
   public void putEntry(StateEntry entry) {
-    state.apply(
+    contract.state.apply(
         entry.key().getBytes(UTF_8),
         new Change.Write(entry.value(), entry.guards()),
         INITIAL_VERSION);
@@ -219,13 +221,13 @@ public final class ContractHarness {
 
   /** Returns the whole state in key order. */
   public List<StateEntry> listEntries() {
-    return state.scan(new byte[0], new byte[0], Integer.MAX_VALUE).stream()
+    return contract.state.scan(new byte[0], new byte[0], Integer.MAX_VALUE).stream()
         .map(row -> new StateEntry(new String(row.key(), UTF_8), row.value(), row.guards()))
         .toList();
   }
 
   public Optional<StateEntry> findEntry(String key) {
-    return Optional.ofNullable(state.get(key.getBytes(UTF_8)))
+    return Optional.ofNullable(contract.state.get(key.getBytes(UTF_8)))
         .map(row -> new StateEntry(key, row.value(), row.guards()));
   }
 
@@ -233,7 +235,7 @@ public final class ContractHarness {
    * Returns the names of the organizations that guard {@code key} now, overridable ones included.
    */
   public Set<String> getGuards(String key) {
-    Set<Integer> guards = new TreeSet<>(deriveGuards(key));
+    Set<Integer> guards = new TreeSet<>(contract.deriveGuards(key));
     findEntry(key).stream()
         .flatMap(entry -> entry.guards().stream())
         .filter(id -> id != GuardRule.MAJORITY_ID)
@@ -241,103 +243,81 @@ public final class ContractHarness {
     return toNames(guards);
   }
 
+  private void commitResults(CallSequence.Outcome outcome, List<MemoryRun.CompletedCall> calls) {
+    long version = INITIAL_VERSION + network.invocationCount;
+    outcome
+        .results()
+        .forEach(
+            (contractId, result) -> {
+              for (SimulationResult.KeyAccess access : listChanges(result)) {
+                network
+                    .contracts
+                    .get(contractId)
+                    .state
+                    .apply(access.key(), Objects.requireNonNull(access.change()), version);
+              }
+            });
+    for (MemoryRun.CompletedCall call : calls) {
+      MemorySecrets secrets = network.contracts.get(call.call().target().contractId()).secrets;
+      call.evaluator().listPayments().forEach(secrets::applyPayment);
+      secrets.updateOpeningBalances(version);
+    }
+  }
+
   private void requireAttestable(
-      Caller caller,
-      String functionName,
-      String[] arguments,
-      SimulationResult result,
-      Set<Integer> endorserIds) {
+      Caller caller, MemoryRun.CompletedCall completed, Set<Integer> endorserIds) {
+    FunctionTarget target = completed.call().target();
     var effects =
         new CommittedEffects(
-            functionName,
-            result.keys().stream()
-                .filter(access -> access.change() != null)
+            target.functionName(),
+            listChanges(completed.result()).stream()
                 .map(access -> new String(access.key(), UTF_8))
                 .toList(),
             endorserIds);
     try {
-      checkEffects(caller, effects, arguments);
+      checkEffects(
+          network.contracts.get(target.contractId()),
+          caller,
+          effects,
+          completed.call().arguments());
     } catch (ContractRejection e) {
       throw new IllegalStateException(
-          "checkEffects refuses the result of " + functionName + ": " + e.getMessage(), e);
+          "checkEffects refuses the result of " + target.functionName() + ": " + e.getMessage(), e);
     }
   }
 
-  private ContractFunction getFunction(String functionName, boolean isQuery) {
-    return descriptor
-        .findFunction(functionName)
-        .filter(candidate -> candidate.isQuery() == isQuery)
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "contract %s has no %s named %s"
-                        .formatted(
-                            descriptor.name(), isQuery ? "query" : "transaction", functionName)));
-  }
-
-  private String runQuery(
-      Caller caller, ContractFunction function, String[] arguments, int maxRangeRows) {
-    SecretVault vault = SecretVault.forReading(getSecretReader(caller));
-    return new String(
-        runFunction(caller, function, arguments, maxRangeRows, vault).returnValue(), UTF_8);
-  }
-
-  private SimulationResult runFunction(
+  private void checkEffects(
+      MemoryContract checked,
       Caller caller,
-      ContractFunction function,
-      String[] arguments,
+      CommittedEffects effects,
+      List<? extends @Nullable String> arguments) {
+    var function =
+        new ContractFunction(
+            effects.function(),
+            checked.descriptor.findFunction(effects.function()).orElseThrow().parameterNames(),
+            true,
+            context -> checked.code.checkEffects(context, effects));
+    Simulation.run(
+        function, createInvocation(caller, arguments, 0, SecretVault.NONE), checked.state);
+  }
+
+  private Invocation createInvocation(
+      Caller caller,
+      List<? extends @Nullable String> arguments,
       int maxRangeRows,
       SecretVault vault) {
-    byte[] transactionId =
-        ByteBuffer.allocate(TRANSACTION_ID_BYTES).putLong(++invocationCount).array();
-    Invocation invocation =
-        new Invocation(
-            caller,
-            orderArguments(function, arguments),
-            time.toEpochMilli(),
-            transactionId,
-            new OrganizationDirectory(
-                organizations.stream()
-                    .filter(organization -> !formerOrganizations.contains(organization))
-                    .toList(),
-                formerOrganizations,
-                suspendedIds,
-                minimumPeriods),
-            maxRangeRows,
-            vault);
-    return Simulation.run(function, invocation, state);
+    return new Invocation(
+        caller,
+        arguments,
+        network.time.toEpochMilli(),
+        network.createTransactionId(),
+        network.createDirectory(),
+        maxRangeRows,
+        vault);
   }
 
-  private static List<String> orderArguments(ContractFunction function, String[] arguments) {
-    String[] values = new String[function.parameterNames().size()];
-    for (String argument : arguments) {
-      String[] parts = argument.split("=", 2);
-      int index = function.parameterNames().indexOf(parts[0]);
-      if (parts.length < 2 || index < 0) {
-        throw new IllegalArgumentException(
-            "argument '%s' must be name=value, with a name among %s"
-                .formatted(argument, function.parameterNames()));
-      }
-      values[index] = parts[1];
-    }
-    return Arrays.asList(values);
-  }
-
-  private List<Integer> deriveGuards(String key) {
-    String[] segments = key.split("/", -1);
-    for (GuardRule rule : descriptor.guardRules()) {
-      if (rule.keyType().equals(segments[0])
-          && rule.organizationSegments().stream()
-              .allMatch(
-                  index ->
-                      index < segments.length
-                          && ORGANIZATION_ID.matcher(segments[index]).matches())) {
-        return rule.organizationSegments().stream()
-            .map(index -> Integer.valueOf(segments[index]))
-            .toList();
-      }
-    }
-    throw new IllegalStateException("key " + key + " matches no guard rule, so it is unwritable");
+  private static List<SimulationResult.KeyAccess> listChanges(SimulationResult result) {
+    return result.keys().stream().filter(access -> access.change() != null).toList();
   }
 
   private Set<String> toNames(Set<Integer> organizationIds) {
@@ -347,10 +327,11 @@ public final class ContractHarness {
         names.add(MAJORITY_NAME);
         continue;
       }
-      if (id > organizations.size() || formerOrganizations.contains(organizations.get(id - 1))) {
+      if (id > network.organizations.size()
+          || network.formerOrganizations.contains(network.organizations.get(id - 1))) {
         throw new IllegalStateException("organization " + id + " must endorse, but does not exist");
       }
-      names.add(organizations.get(id - 1).name());
+      names.add(network.organizations.get(id - 1).name());
     }
     return names;
   }

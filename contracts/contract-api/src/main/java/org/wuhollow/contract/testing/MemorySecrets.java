@@ -8,14 +8,17 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.IntegerValues;
@@ -162,8 +165,14 @@ final class MemorySecrets {
     };
   }
 
-  /** Returns a cipher that stands for all endorsers of one transaction at once. */
-  SecretCipher createCipher(int callerId, List<String> arguments) {
+  /**
+   * Returns a cipher that stands for all endorsers of one call at once. {@code amountListener} gets
+   * each amount argument by index.
+   */
+  SecretCipher createCipher(
+      int callerId,
+      List<? extends @Nullable String> arguments,
+      BiConsumer<Integer, byte[]> amountListener) {
     return new SecretCipher() {
       @Override
       public boolean hasKeysOf(int organizationId) {
@@ -177,7 +186,7 @@ final class MemorySecrets {
 
       @Override
       public String getArgumentText(int index) {
-        return arguments.get(index);
+        return Objects.requireNonNull(arguments.get(index));
       }
 
       @Override
@@ -189,14 +198,17 @@ final class MemorySecrets {
       @Override
       public Value sealArgument(int index, int scale, List<Integer> readerIds) {
         if (scale != TEXT) {
-          return sealAmount(
-              new BigDecimal(arguments.get(index)).movePointRight(scale).longValueExact(),
-              readerIds);
+          Value value =
+              sealAmount(
+                  new BigDecimal(getArgumentText(index)).movePointRight(scale).longValueExact(),
+                  readerIds);
+          amountListener.accept(index, value.encode());
+          return value;
         }
         if (isOpeningState) {
           throw new ContractRejection("an opening state is public, so it cannot hold secret text");
         }
-        return new PlainValue(readerIds, false, arguments.get(index));
+        return new PlainValue(readerIds, false, getArgumentText(index));
       }
 
       @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.GuardRules;
@@ -216,7 +217,7 @@ public final class Endorser {
 
     private void claimKeys(
         SignedProposal signed, KeyClaims.Attempt attempt, TransactionResult result) {
-      GuardRules rules = configuration.getGuardRules(attempt.proposal().contractId());
+      IntFunction<GuardRules> rules = configuration::getGuardRules;
       if (result.kind() != ResultKind.REJECTION) {
         claims.claimKeys(attempt, result.keys(), rules);
         return;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.GuardRules;
@@ -119,7 +120,7 @@ public final class KeyClaims {
   /**
    * Claims all arbitrated keys that the attempt needs a turn for, or queues it and throws KEY_BUSY.
    */
-  void claimKeys(Attempt attempt, List<KeyEntry> entries, GuardRules rules) {
+  void claimKeys(Attempt attempt, List<KeyEntry> entries, IntFunction<GuardRules> rules) {
     List<Access> accesses = claimArbitratedKeys(attempt, entries, rules);
     if (!accesses.isEmpty()) {
       recordChanges(accesses);
@@ -127,7 +128,7 @@ public final class KeyClaims {
   }
 
   /** Like {@link #claimKeys}, but holds each key of {@code reads} alone, as an update does. */
-  void claimRejectionKeys(Attempt attempt, List<KeyEntry> reads, GuardRules rules) {
+  void claimRejectionKeys(Attempt attempt, List<KeyEntry> reads, IntFunction<GuardRules> rules) {
     List<KeyEntry> updates =
         reads.stream()
             .map(read -> new KeyEntry(read.stateKey(), read.readVersion(), new Change.Delete()))
@@ -144,10 +145,11 @@ public final class KeyClaims {
   }
 
   private List<Access> claimArbitratedKeys(
-      Attempt attempt, List<KeyEntry> entries, GuardRules rules) {
+      Attempt attempt, List<KeyEntry> entries, IntFunction<GuardRules> rules) {
     List<Access> accesses = new ArrayList<>(2);
     for (KeyEntry entry : entries) {
-      if (rules.findArbiter(entry.stateKey()) == organizationId) {
+      if (rules.apply(StateKeys.getContractId(entry.stateKey())).findArbiter(entry.stateKey())
+          == organizationId) {
         accesses.add(new Access(new StateKey(entry.stateKey()), entry));
       }
     }

@@ -3,28 +3,24 @@ package org.wuhollow.peer.endorse;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
-import org.wuhollow.contract.spi.SecretEvaluator;
+import org.wuhollow.contract.spi.CallSequence;
 import org.wuhollow.contract.spi.SecretStep;
 import org.wuhollow.contract.spi.SecretVault;
-import org.wuhollow.contract.spi.SimulationResult;
-import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.secret.MissingKeyException;
-import org.wuhollow.core.secret.SecretValue;
+import org.wuhollow.core.transaction.Composition;
+import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
-import org.wuhollow.core.transaction.ReadBudget;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Failure;
-import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.SignedProposal;
 
 /** Computes the result of one authenticated proposal, or the record of its rejection. */
@@ -74,9 +70,6 @@ final class ProposalRun {
   private final Credential creator;
   private final EncryptionSource values;
   private List<Reservations.Outflow> outflows = List.of();
-
-  /** The accounts whose balances the run has read. */
-  private Set<String> checkedAccountKeys = Set.of();
 
   /** {@code isOwn} says that this peer belongs to the creator's organization. */
   ProposalRun(
@@ -131,21 +124,22 @@ final class ProposalRun {
   }
 
   private EncodedResult runOrRecordRejection() {
-    var state = ChargingStateReader.createForCall(call.snapshot(), proposal.contractId());
-    if (!signed.getRecordsRejection()
-        || (values instanceof ForwardedValues && !signed.getIsRejectionContended())) {
-      return runContract(state, state.budget());
-    }
-    var reads = new RecordingStateReader(state);
+    boolean recordsRejection =
+        signed.getRecordsRejection()
+            && (values instanceof ValueWriter || signed.getIsRejectionContended());
+    var reads = new ProposalReads(call.snapshot(), recordsRejection);
+    TransactionCipher cipher = createCipher();
+    var vaults = new TransactionVaults(cipher, proposal.organizationId());
     try {
-      return runContract(reads, state.budget());
+      CallSequence.Outcome outcome = runCalls(reads, vaults);
+      return requireFit(encodeResult(cipher, () -> convertOutcome(outcome, cipher, vaults)));
     } catch (RequestFailure e) {
-      if (e.getFailure().getCode() != Failure.Code.REJECTED) {
+      if (!recordsRejection || e.getFailure().getCode() != Failure.Code.REJECTED) {
         throw e;
       }
-      TransactionCipher cipher = createCipher();
+      TransactionCipher recordCipher = createCipher();
       return encodeResult(
-          cipher,
+          recordCipher,
           () ->
               RejectionRecords.createRecord(
                   e,
@@ -153,74 +147,46 @@ final class ProposalRun {
                   signed,
                   call,
                   creator.identityVersion(),
-                  cipher,
-                  !checkedAccountKeys.isEmpty()));
+                  recordCipher,
+                  vaults.hasReadBalance()));
     }
   }
 
-  private EncodedResult runContract(StateReader state, ReadBudget budget) {
-    ContractDefinition contract = FunctionRunner.resolveContract(proposal, false, configuration);
-    if (!configuration.mayTransact(
-        proposal.organizationId(), contract.getId(), proposal.functionId())) {
+  private CallSequence.Outcome runCalls(ProposalReads reads, TransactionVaults vaults) {
+    boolean reproducesRejection =
+        values instanceof ForwardedValues forwarded && forwarded.isRejection();
+    CallSequence.Outcome outcome =
+        new CallEnvironment(
+                runner,
+                proposal,
+                creator,
+                id.toByteArray(),
+                reads,
+                reproducesRejection ? _ -> REJECTING_VAULT : vaults)
+            .runProposal(false);
+    if (reproducesRejection && !outcome.completions().isEmpty()) {
       throw new RequestFailure(
-          Failure.Code.UNAUTHORIZED,
-          configuration.getOrganizationName(proposal.organizationId()) + " is suspended");
+          Failure.Code.RESULT_MISMATCH, "the calls do not reject at this peer");
     }
-    FunctionDefinition function = contract.getFunctions(proposal.functionId());
-    checkSecretArguments(function);
-    TransactionCipher cipher = createCipher();
-    var evaluator =
-        new SecretEvaluator(proposal.organizationId(), function.getParameterNamesList(), cipher);
-    checkedAccountKeys = evaluator.getOutflowsByAccountKey().keySet();
-    SecretVault vault =
-        values instanceof ForwardedValues forwarded && forwarded.isRejection()
-            ? REJECTING_VAULT
-            : evaluator;
-    SimulationResult simulation =
-        runner.runFunction(
-            call.snapshot(),
-            contract,
-            proposal,
-            creator.roles(),
-            id.toByteArray(),
-            new FunctionRunner.Access(state, budget, vault));
-    return requireFit(
-        encodeResult(
-            cipher,
-            () -> {
-              TransactionResult result =
-                  ResultConverter.convertResult(
-                      simulation, contract, creator.identityVersion(), configuration);
-              outflows =
-                  cipher.selectArbitratedOutflows(
-                      evaluator.getOutflowsByAccountKey(), result.keys());
-              return result.withSecrets(
-                  cipher.buildSecrets(evaluator.listPayments(), result.keys()));
-            }));
+    return outcome;
   }
 
-  /** This is no rejection, because the record of one would publish the plain argument. */
-  private void checkSecretArguments(FunctionDefinition function) {
-    for (int index = 0; index < proposal.arguments().size(); index++) {
-      ByteString argument = proposal.arguments().get(index).orElse(null);
-      boolean isSecret = argument != null && SecretValue.isSecretArgument(argument);
-      if (argument != null && isSecret != function.getSecretParametersList().contains(index)) {
-        throw new RequestFailure(
-            Failure.Code.INVALID_REQUEST,
-            "argument "
-                + function.getParameterNames(index)
-                + " must be "
-                + (isSecret ? "text" : "secret")
-                + " under configuration "
-                + configuration.getNumber());
-      }
-      if (isSecret && configuration.getEncryptionKeys(proposal.organizationId()).isEmpty()) {
-        throw new RequestFailure(
-            Failure.Code.INVALID_REQUEST,
-            configuration.getOrganizationName(proposal.organizationId())
-                + " needs an encryption key to pass a secret argument");
-      }
-    }
+  private TransactionResult convertOutcome(
+      CallSequence.Outcome outcome, TransactionCipher cipher, TransactionVaults vaults) {
+    TransactionResult result =
+        ResultConverter.convertResult(outcome, proposal, creator.identityVersion(), configuration);
+    List<KeyEntry> keys = result.keys();
+    outflows =
+        vaults.selectArbitratedOutflows(
+            keys, runner.getMemberSecrets().keyring().getOrganizationId(), configuration);
+    result = result.withSecrets(cipher.buildSecrets(vaults.listCallPayments(), keys));
+    return outcome.completions().isEmpty()
+        ? result
+        : result.withComposition(
+            new Composition(
+                CompositionBuilder.listParts(outcome.results(), keys, configuration),
+                CompositionBuilder.listCalls(
+                    outcome.completions(), vaults.listCallPayments(), keys, proposal)));
   }
 
   /** An installed contract can bypass the checks in its own process, and send any result. */
@@ -230,7 +196,8 @@ final class ProposalRun {
     try {
       TransactionResult result = converter.get();
       ByteString bytes = result.encode(proposal.arguments());
-      if (!Objects.requireNonNull(contract).getCodeHash().isEmpty()) {
+      if (!Objects.requireNonNull(contract).getCodeHash().isEmpty()
+          || !result.composition().isEmpty()) {
         result = TransactionResult.decode(proposal, bytes, configuration.getRulesVersion());
       }
       ByteString forwardedValues =
@@ -252,6 +219,15 @@ final class ProposalRun {
               + transactionBytes
               + " bytes; max_transaction_bytes is "
               + maxBytes);
+    }
+    long rowCount = encoded.result().sumRowLimits();
+    if (rowCount > configuration.getLimits().getMaxRangeRows()) {
+      throw new RequestFailure(
+          Failure.Code.REJECTED,
+          "scans ask for "
+              + rowCount
+              + " rows, but the limit is "
+              + configuration.getLimits().getMaxRangeRows());
     }
     return encoded;
   }

@@ -5,11 +5,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.Collections;
 import java.util.List;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.reference.ReferenceChecker;
-import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.QueryOutcome;
 import org.wuhollow.protocol.QueryResponse;
@@ -81,11 +79,7 @@ public final class QueryEvaluator {
       RequestFailure.throwIfPresent(references.checkReference(query, snapshot.getHeight()));
       return ByteString.EMPTY;
     }
-    ContractDefinition contract = FunctionRunner.resolveContract(query, true, configuration);
-    byte[] value =
-        runner
-            .runFunction(snapshot, contract, query, creator.roles(), new byte[Hash.BYTES])
-            .returnValue();
+    byte[] value = CallEnvironment.runQuery(runner, snapshot, query, creator);
     if (value.length > MAX_RESPONSE_BYTES) {
       throw new RequestFailure(
           Failure.Code.REJECTED,

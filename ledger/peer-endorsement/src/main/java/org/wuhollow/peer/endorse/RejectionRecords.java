@@ -1,18 +1,21 @@
 package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.wuhollow.contract.spi.BlockTimeBounds;
-import org.wuhollow.contract.spi.ConditionalRejection;
 import org.wuhollow.contract.spi.RejectionMessages;
+import org.wuhollow.contract.spi.SequenceRejection;
 import org.wuhollow.contract.spi.SimulationResult;
-import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Composition;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
@@ -38,7 +41,7 @@ final class RejectionRecords {
   /** Throws {@link RequestFailure} if validators could not check the rejection. */
   static TransactionResult createRecord(
       RequestFailure rejection,
-      RecordingStateReader reads,
+      ProposalReads reads,
       SignedProposal signed,
       CallBatch.Call call,
       long identityVersion,
@@ -52,8 +55,8 @@ final class RejectionRecords {
     int maxLength = Math.min(MAX_MESSAGE_LENGTH, maxResultBytes / 4);
     String fullMessage = rejection.getFailure().getMessage();
     String message = RejectionMessages.truncateMessage(fullMessage, maxLength);
-    SimulationResult conditions = selectConditions(rejection, reads, signed);
-    List<KeyEntry> keys = ResultConverter.convertKeys(conditions, proposal.contractId());
+    SortedMap<Integer, SimulationResult> conditions = selectConditions(rejection, reads, signed);
+    List<KeyEntry> keys = ResultConverter.convertKeys(conditions);
     if (keys.stream()
         .anyMatch(key -> key.change() != null && !(key.change() instanceof Change.Add))) {
       throw new RequestFailure(Failure.Code.CONTRACT_FAILED, "the contract's rejection has writes");
@@ -72,12 +75,18 @@ final class RejectionRecords {
                     identityVersion,
                     OrganizationSet.of(proposal.organizationId()),
                     entries,
-                    ResultConverter.convertRanges(conditions, proposal.contractId()),
+                    ResultConverter.convertRanges(conditions),
                     List.of(),
                     storedMessage,
                     ResultKind.REJECTION,
-                    ResultConverter.convertTimeBounds(conditions))
-                .withSecrets(secrets);
+                    ResultConverter.convertTimeBounds(conditions.firstEntry().getValue()))
+                .withSecrets(secrets)
+                .withComposition(
+                    conditions.keySet().equals(Set.of(proposal.contractId()))
+                        ? Composition.NONE
+                        : new Composition(
+                            CompositionBuilder.listParts(conditions, entries, configuration),
+                            List.of()));
     TransactionResult result = factory.apply(keys);
     if (!reads.isComplete()
         || result.sumRowLimits() > limits.getMaxRangeRows()
@@ -92,8 +101,7 @@ final class RejectionRecords {
     if (!signed.getIsRejectionContended()) {
       return result;
     }
-    TransactionResult extended =
-        factory.apply(addScannedRows(keys, conditions.ranges(), proposal.contractId()));
+    TransactionResult extended = factory.apply(addScannedRows(keys, conditions));
     return extended.encode().size() <= maxResultBytes ? extended : result;
   }
 
@@ -102,28 +110,37 @@ final class RejectionRecords {
    * adds no condition: a range's digest covers the versions of its rows.
    */
   private static List<KeyEntry> addScannedRows(
-      List<KeyEntry> keys, List<SimulationResult.RangeRead> ranges, int contractId) {
-    List<StateReader.Row> rows = ranges.stream().flatMap(range -> range.rows().stream()).toList();
+      List<KeyEntry> keys, SortedMap<Integer, SimulationResult> conditions) {
+    List<KeyEntry> rows = new ArrayList<>();
+    conditions.forEach(
+        (contractId, result) ->
+            result.ranges().stream()
+                .flatMap(range -> range.rows().stream())
+                .forEach(
+                    row ->
+                        rows.add(
+                            new KeyEntry(
+                                StateKeys.create(contractId, ByteString.copyFrom(row.key())),
+                                row.version(),
+                                null))));
     if (rows.isEmpty() || rows.size() > MAX_CLAIMED_ROW_COUNT) {
       return keys;
     }
     Map<ByteString, KeyEntry> entries =
         new TreeMap<>(ByteString.unsignedLexicographicalComparator());
     keys.forEach(key -> entries.put(key.stateKey(), key));
-    for (StateReader.Row row : rows) {
-      ByteString stateKey = StateKeys.create(contractId, ByteString.copyFrom(row.key()));
-      entries.put(stateKey, new KeyEntry(stateKey, row.version(), null));
-    }
+    rows.forEach(row -> entries.put(row.stateKey(), row));
     return List.copyOf(entries.values());
   }
 
-  private static SimulationResult selectConditions(
-      RequestFailure rejection, RecordingStateReader reads, SignedProposal signed) {
-    if (!(rejection.getCause() instanceof ConditionalRejection conditional)) {
+  private static SortedMap<Integer, SimulationResult> selectConditions(
+      RequestFailure rejection, ProposalReads reads, SignedProposal signed) {
+    if (!(rejection.getCause() instanceof SequenceRejection cause)) {
       return reads.buildReads(BlockTimeBounds.UNBOUNDED);
     }
-    return signed.getIsRejectionContended()
-        ? conditional.getConditions()
-        : reads.buildReads(conditional.getConditions().timeBounds());
+    SortedMap<Integer, SimulationResult> conditions = cause.getConditionsByContractId();
+    return signed.getIsRejectionContended() && conditions != null
+        ? conditions
+        : reads.buildReads(cause.getTimeBounds());
   }
 }

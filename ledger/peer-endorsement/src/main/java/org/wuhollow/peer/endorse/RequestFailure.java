@@ -44,6 +44,10 @@ public final class RequestFailure extends RuntimeException {
     }
   }
 
+  RequestFailure withMessage(String message) {
+    return new RequestFailure(failure.toBuilder().setMessage(message).build(), getCause());
+  }
+
   public Failure getFailure() {
     return failure;
   }

@@ -2,12 +2,16 @@ package org.wuhollow.peer.endorse;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.spi.CallSequence;
 import org.wuhollow.contract.spi.SimulationResult;
-import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.RulesFeature;
@@ -16,6 +20,7 @@ import org.wuhollow.core.transaction.Composition;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.Event;
 import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.RangeHasher;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ReadBounds;
@@ -24,35 +29,76 @@ import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TimeBounds;
 import org.wuhollow.core.transaction.TransactionResult;
-import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Failure;
 
 /** Converts what a function did to the result that endorsers sign. */
 final class ResultConverter {
   private ResultConverter() {}
 
+  /** Returns the result without its secrets and composition. */
   static TransactionResult convertResult(
-      SimulationResult simulation,
-      ContractDefinition contract,
+      CallSequence.Outcome outcome,
+      Proposal proposal,
       long identityVersion,
       NetworkConfiguration configuration) {
-    GuardRules rules = configuration.getGuardRules(contract.getId());
-    OrganizationSet required = OrganizationSet.copyOf(simulation.requiredOrganizations());
-    List<KeyEntry> keys = convertKeys(simulation, contract.getId());
+    SortedMap<Integer, SimulationResult> results = outcome.results();
+    List<KeyEntry> keys = convertKeys(results);
+    OrganizationSet required = OrganizationSet.EMPTY;
     OrganizationSet overridable = OrganizationSet.EMPTY;
+    List<Event> events = new ArrayList<>();
     int keyIndex = 0;
-    for (SimulationResult.KeyAccess access : simulation.keys()) {
-      if (access.change() != null) {
-        OrganizationSet guards = deriveGuards(rules, keys.get(keyIndex).stateKey());
-        if (access.overridableGuards() == null) {
-          required = required.union(guards);
-        } else {
-          overridable =
-              overridable.union(guards).union(OrganizationSet.copyOf(access.overridableGuards()));
+    for (SimulationResult simulation : results.values()) {
+      required = required.union(OrganizationSet.copyOf(simulation.requiredOrganizations()));
+      for (SimulationResult.KeyAccess access : simulation.keys()) {
+        if (access.change() != null) {
+          OrganizationSet guards = deriveGuards(configuration, keys.get(keyIndex).stateKey());
+          if (access.overridableGuards() == null) {
+            required = required.union(guards);
+          } else {
+            overridable =
+                overridable.union(guards).union(OrganizationSet.copyOf(access.overridableGuards()));
+          }
         }
+        keyIndex += isStored(access) ? 1 : 0;
       }
-      keyIndex += isStored(access) ? 1 : 0;
+      for (SimulationResult.Event event : simulation.events()) {
+        events.add(new Event(ByteString.copyFromUtf8(event.name()), unsafeWrap(event.payload())));
+      }
     }
+    requireMembers(required, configuration);
+    SimulationResult first = results.firstEntry().getValue();
+    return new TransactionResult(
+        Objects.requireNonNull(configuration.findContract(proposal.contractId())).getVersion(),
+        identityVersion,
+        required,
+        keys,
+        convertRanges(results),
+        events,
+        outcome.completions().isEmpty()
+            ? unsafeWrap(first.returnValue())
+            : CompositionBuilder.buildReturnValue(outcome.completions()),
+        ResultKind.EXECUTION,
+        convertTimeBounds(first),
+        configuration.getMembersVersion(),
+        ResultSecrets.NONE,
+        overridable,
+        Composition.NONE);
+  }
+
+  static int findChangedKey(List<KeyEntry> keys, ByteString stateKey) {
+    int index =
+        Collections.binarySearch(
+            Lists.transform(keys, KeyEntry::stateKey), stateKey, StateKeys::compare);
+    if (index < 0 || keys.get(index).change() == null) {
+      throw new IllegalArgumentException(
+          "key "
+              + StateKeys.getContractKey(stateKey).toStringUtf8()
+              + " of a payment is not changed");
+    }
+    return index;
+  }
+
+  private static void requireMembers(OrganizationSet required, NetworkConfiguration configuration) {
     for (int i = 0; i < required.size(); i++) {
       boolean isMajority =
           required.get(i) == NetworkConfiguration.MAJORITY_ID
@@ -65,33 +111,16 @@ final class ResultConverter {
                 + ", which is not a member");
       }
     }
-
-    List<Event> events = new ArrayList<>();
-    simulation
-        .events()
-        .forEach(
-            event ->
-                events.add(
-                    new Event(ByteString.copyFromUtf8(event.name()), unsafeWrap(event.payload()))));
-    return new TransactionResult(
-        contract.getVersion(),
-        identityVersion,
-        required,
-        keys,
-        convertRanges(simulation, contract.getId()),
-        events,
-        unsafeWrap(simulation.returnValue()),
-        ResultKind.EXECUTION,
-        convertTimeBounds(simulation),
-        configuration.getMembersVersion(),
-        ResultSecrets.NONE,
-        overridable,
-        Composition.NONE);
   }
 
   /** Leaves out the keys that are neither read nor changed. */
-  static List<KeyEntry> convertKeys(SimulationResult simulation, int contractId) {
-    List<KeyEntry> keys = new ArrayList<>(simulation.keys().size());
+  static List<KeyEntry> convertKeys(SortedMap<Integer, SimulationResult> results) {
+    List<KeyEntry> keys = new ArrayList<>();
+    results.forEach((contractId, simulation) -> addKeys(simulation, contractId, keys));
+    return keys;
+  }
+
+  private static void addKeys(SimulationResult simulation, int contractId, List<KeyEntry> keys) {
     for (SimulationResult.KeyAccess access : simulation.keys()) {
       SimulationResult.ReadBounds bounds = access.readBounds();
       KeyEntry entry =
@@ -104,7 +133,6 @@ final class ResultConverter {
         keys.add(entry);
       }
     }
-    return keys;
   }
 
   private static boolean isStored(SimulationResult.KeyAccess access) {
@@ -113,9 +141,11 @@ final class ResultConverter {
         || access.readBounds() != null;
   }
 
-  static List<RangeRead> convertRanges(SimulationResult simulation, int contractId) {
+  static List<RangeRead> convertRanges(SortedMap<Integer, SimulationResult> results) {
     List<RangeRead> ranges = new ArrayList<>();
-    simulation.ranges().forEach(range -> ranges.add(convertRange(range, contractId)));
+    results.forEach(
+        (contractId, simulation) ->
+            simulation.ranges().forEach(range -> ranges.add(convertRange(range, contractId))));
     return ranges;
   }
 
@@ -124,8 +154,10 @@ final class ResultConverter {
         simulation.timeBounds().notBeforeMs(), simulation.timeBounds().notAfterMs());
   }
 
-  private static OrganizationSet deriveGuards(GuardRules rules, ByteString stateKey) {
-    OrganizationSet guards = rules.deriveGuards(stateKey);
+  private static OrganizationSet deriveGuards(
+      NetworkConfiguration configuration, ByteString stateKey) {
+    OrganizationSet guards =
+        configuration.getGuardRules(StateKeys.getContractId(stateKey)).deriveGuards(stateKey);
     if (guards == null) {
       throw new RequestFailure(
           Failure.Code.CONTRACT_FAILED,

@@ -2,26 +2,19 @@ package org.wuhollow.peer.endorse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
 import com.google.protobuf.ByteString;
-import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
-import org.wuhollow.contract.SecretReader;
+import org.wuhollow.contract.spi.Call;
 import org.wuhollow.contract.spi.SecretCipher;
 import org.wuhollow.contract.spi.SecretEvaluator;
-import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.secret.ReaderKey;
 import org.wuhollow.core.secret.SecretHeader;
 import org.wuhollow.core.secret.SecretValue;
@@ -35,7 +28,7 @@ import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 
 /** Collects the secret values of one result at this endorser, and builds its secrets section. */
-final class TransactionCipher implements SecretCipher {
+final class TransactionCipher {
   static final int MAX_VALUE_COUNT = 4_096;
 
   /** A 128-bit balance and its decimal point. */
@@ -58,59 +51,28 @@ final class TransactionCipher implements SecretCipher {
     this.source = source;
   }
 
-  @Override
-  public boolean hasKeysOf(int organizationId) {
-    return organizationId == member.keyring().getOrganizationId();
+  SecretCipher forCall(Call call) {
+    return new CallCipher(this, member, snapshot, call);
   }
 
-  @Override
-  public SecretReader getCallerReader() {
-    return member.createReader(snapshot, proposal.contractId());
-  }
-
-  @Override
-  public String getArgumentText(int index) {
+  /** Only the creator's endorser has the text. Indexes are those of the proposal. */
+  String getArgumentText(int index) {
     return ((ValueWriter) source).getOpening(index).text().toStringUtf8();
   }
 
-  @Override
-  public Value decodeValue(byte[] encoded) {
-    SecretValue value =
-        MemberSecrets.tryDecode(encoded)
-            .orElseThrow(() -> new ContractRejection("a stored secret amount is malformed"));
-    return SealedValue.ofEncrypted(value, member.keyring(), snapshot.getConfiguration());
-  }
-
-  @Override
-  public Value sealArgument(int index, int scale, List<Integer> readerIds) {
+  /** See {@link SecretCipher#sealArgument}. */
+  SealedValue sealArgument(int index, int scale, List<Integer> readerIds) {
     SecretHeader header =
         createHeader(
-            scale == TEXT
+            scale == SecretCipher.TEXT
                 ? SecretHeader.BYTE_STRING
                 : Objects.checkIndex(scale, SecretHeader.MAX_SCALE + 1),
             readerIds);
     return addValue(index, source.sealArgument(newValues.size(), header, index));
   }
 
-  @Override
-  public Value sealAmount(long units, List<Integer> readerIds) {
+  SealedValue sealAmount(long units, List<Integer> readerIds) {
     return sealText(createHeader(0, readerIds), Long.toString(units), 0);
-  }
-
-  @Override
-  public List<Integer> listGuardIds(String accountKey, boolean isDebited) {
-    OrganizationSet guards = deriveGuards(accountKey);
-    if (guards == null
-        || (isDebited && !guards.equals(deriveGuards(GuardRule.toDebitKey(accountKey))))) {
-      throw new IllegalStateException(
-          "account " + accountKey + " needs a guard rule, and an equal one for its debits");
-    }
-    return guards.toList();
-  }
-
-  @Override
-  public BigInteger getBalance(String accountKey) {
-    return member.findBalance(snapshot, createStateKey(accountKey)).orElse(BigInteger.ZERO);
   }
 
   /**
@@ -135,45 +97,30 @@ final class TransactionCipher implements SecretCipher {
   }
 
   /** Encrypts the remaining secret arguments for the creator alone, and builds the section. */
-  ResultSecrets buildSecrets(List<SecretEvaluator.Payment> payments, List<KeyEntry> keys) {
+  ResultSecrets buildSecrets(List<TransactionVaults.CallPayments> calls, List<KeyEntry> keys) {
     List<Integer> argumentIndexes = proposal.listSecretArgumentIndexes();
-    if (argumentIndexes.isEmpty() && payments.isEmpty()) {
-      return ResultSecrets.NONE;
-    }
+
     List<ResultSecrets.Value> values = new ArrayList<>();
-    argumentIndexes.forEach(index -> values.add(getOrSealArgument(index)));
-    List<Payment> converted = new ArrayList<>(payments.size());
-    for (SecretEvaluator.Payment payment : payments) {
-      int valueIndex =
-          payment.value() instanceof SealedValue sealed
-              ? findOrAddValue(values, sealed.getValue())
-              : Payment.PUBLIC;
-      converted.add(new Payment(valueIndex, payment.publicUnits(), createLegs(payment, keys)));
+    argumentIndexes.forEach(
+        index -> values.add(findArgument(index).orElseGet(() -> sealForCreator(index))));
+    List<Payment> converted = new ArrayList<>();
+    for (TransactionVaults.CallPayments call : calls) {
+      for (SecretEvaluator.Payment payment : call.payments()) {
+        int valueIndex =
+            payment.value() instanceof SealedValue sealed
+                ? findOrAddValue(values, sealed.getValue())
+                : Payment.PUBLIC;
+        converted.add(
+            new Payment(
+                valueIndex, payment.publicUnits(), createLegs(call.contractId(), payment, keys)));
+      }
+    }
+    if (values.isEmpty() && converted.isEmpty()) {
+      return ResultSecrets.NONE;
     }
     boolean needsTag = proposal.hasReference() && !argumentIndexes.isEmpty();
     return new ResultSecrets(
         values, converted, needsTag ? source.getRequestTag() : ByteString.EMPTY);
-  }
-
-  /** Returns the outflows that this endorser must reserve, in key order. */
-  List<Reservations.Outflow> selectArbitratedOutflows(
-      Map<String, SecretEvaluator.Outflow> outflowsByAccountKey, List<KeyEntry> keys) {
-    if (outflowsByAccountKey.isEmpty()) {
-      return List.of();
-    }
-    GuardRules rules = snapshot.getConfiguration().getGuardRules(proposal.contractId());
-    List<Reservations.Outflow> selected = new ArrayList<>(1);
-    outflowsByAccountKey.forEach(
-        (accountKey, outflow) -> {
-          int keyIndex = findChangedKey(keys, GuardRule.toDebitKey(accountKey));
-          ByteString debitKey = keys.get(keyIndex).stateKey();
-          if (hasKeysOf(rules.findArbiter(debitKey))) {
-            selected.add(
-                new Reservations.Outflow(debitKey, keyIndex, outflow.balance(), outflow.units()));
-          }
-        });
-    selected.sort(Comparator.comparingInt(Reservations.Outflow::keyIndex));
-    return selected;
   }
 
   /** Returns what the other endorsers of {@code result} need. */
@@ -182,13 +129,17 @@ final class TransactionCipher implements SecretCipher {
         result.kind() == ResultKind.REJECTION, result.secrets().requestTag(), newValues);
   }
 
-  private ResultSecrets.Value getOrSealArgument(int index) {
+  Optional<ResultSecrets.Value> findArgument(int index) {
     for (ResultSecrets.Value value : newValues) {
       if (value.argumentIndex() == index) {
-        return value;
+        return Optional.of(value);
       }
     }
-    var _ = sealArgument(index, TEXT, List.of(proposal.organizationId()));
+    return Optional.empty();
+  }
+
+  private ResultSecrets.Value sealForCreator(int index) {
+    var _ = sealArgument(index, SecretCipher.TEXT, List.of(proposal.organizationId()));
     return newValues.getLast();
   }
 
@@ -202,27 +153,19 @@ final class TransactionCipher implements SecretCipher {
     return values.size() - 1;
   }
 
-  private List<Payment.Leg> createLegs(SecretEvaluator.Payment payment, List<KeyEntry> keys) {
+  private static List<Payment.Leg> createLegs(
+      int contractId, SecretEvaluator.Payment payment, List<KeyEntry> keys) {
     List<Payment.Leg> legs = new ArrayList<>(2);
     if (payment.debitedKey() != null) {
-      legs.add(
-          new Payment.Leg(findChangedKey(keys, GuardRule.toDebitKey(payment.debitedKey())), true));
+      ByteString key = StateKeys.create(contractId, GuardRule.toDebitKey(payment.debitedKey()));
+      legs.add(new Payment.Leg(ResultConverter.findChangedKey(keys, key), true));
     }
     if (payment.creditedKey() != null) {
-      legs.add(new Payment.Leg(findChangedKey(keys, payment.creditedKey()), false));
+      ByteString key = StateKeys.create(contractId, payment.creditedKey());
+      legs.add(new Payment.Leg(ResultConverter.findChangedKey(keys, key), false));
     }
 
     return legs;
-  }
-
-  private int findChangedKey(List<KeyEntry> keys, String key) {
-    int index =
-        Collections.binarySearch(
-            Lists.transform(keys, KeyEntry::stateKey), createStateKey(key), StateKeys::compare);
-    if (index < 0 || keys.get(index).change() == null) {
-      throw new IllegalArgumentException("key " + key + " of a payment is not changed");
-    }
-    return index;
   }
 
   private SealedValue sealText(SecretHeader header, String text, int paddedLength) {
@@ -259,16 +202,5 @@ final class TransactionCipher implements SecretCipher {
       readers.add(new ReaderKey(id, keyCount - 1));
     }
     return new SecretHeader(type, readers, readerIds.indexOf(proposal.organizationId()));
-  }
-
-  private @Nullable OrganizationSet deriveGuards(String key) {
-    return snapshot
-        .getConfiguration()
-        .getGuardRules(proposal.contractId())
-        .deriveGuards(createStateKey(key));
-  }
-
-  private ByteString createStateKey(String key) {
-    return StateKeys.create(proposal.contractId(), key);
   }
 }

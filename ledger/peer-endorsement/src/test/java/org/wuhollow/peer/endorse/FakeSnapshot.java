@@ -37,7 +37,7 @@ class FakeSnapshot implements LedgerSnapshot {
 
   @Override
   public List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit) {
-    throw new UnsupportedOperationException();
+    return List.of();
   }
 
   @Override

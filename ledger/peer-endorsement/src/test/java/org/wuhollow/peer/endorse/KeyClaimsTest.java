@@ -267,7 +267,7 @@ class KeyClaimsTest {
     claims.claimRejectionKeys(
         new KeyClaims.Attempt(createId(2), createProposal("rival"), 0, requester, snapshotHeight),
         List.of(new KeyEntry(KEY, 1, null)),
-        RULES);
+        _ -> RULES);
     assertThat(tryClaim(3, "next", UPDATE)).isFalse();
     advanceTime(100);
 
@@ -355,7 +355,7 @@ class KeyClaimsTest {
       claims.claimKeys(
           new KeyClaims.Attempt(createId(id), proposal, operationNumber, requester, snapshotHeight),
           List.of(entry),
-          RULES);
+          _ -> RULES);
       return true;
     } catch (RequestFailure e) {
       assertThat(e.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY);

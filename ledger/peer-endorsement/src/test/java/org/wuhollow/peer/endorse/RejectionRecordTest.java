@@ -358,7 +358,7 @@ class RejectionRecordTest {
                 StateKeys.create(TestChain.CONTRACT_ID, "owned/2/balance"),
                 KeyEntry.NOT_READ,
                 new Change.Add(List.of(new Delta(1, 0, 100))))),
-        chain.getConfiguration().getGuardRules(TestChain.CONTRACT_ID));
+        chain.getConfiguration()::getGuardRules);
 
     assertThat(executeRejection(transaction, true, reads).getFailure().getCode())
         .isEqualTo(Failure.Code.KEY_BUSY);
@@ -392,7 +392,7 @@ class RejectionRecordTest {
                 TestTransaction.createKey("owned/2/rival"),
                 0,
                 new Change.Write(ByteString.EMPTY, null))),
-        chain.getConfiguration().getGuardRules(TestChain.CONTRACT_ID));
+        chain.getConfiguration()::getGuardRules);
 
     ProposalOutcome outcome =
         executeRejection(createTransaction(), true, context -> context.get("owned/2/rival"));
@@ -414,7 +414,7 @@ class RejectionRecordTest {
         List.of(
             new KeyEntry(
                 stateKey, KeyEntry.NOT_READ, new Change.Add(List.of(new Delta(1, 0, 100))))),
-        chain.getConfiguration().getGuardRules(TestChain.CONTRACT_ID));
+        chain.getConfiguration()::getGuardRules);
 
     assertThat(executeRejection(createTransaction(), true, scan).getFailure().getCode())
         .isEqualTo(Failure.Code.KEY_BUSY);

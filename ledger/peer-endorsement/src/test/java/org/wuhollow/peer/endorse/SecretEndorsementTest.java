@@ -3,6 +3,7 @@ package org.wuhollow.peer.endorse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +29,10 @@ import org.wuhollow.core.secret.EncryptionKey;
 import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.secret.Opening;
 import org.wuhollow.core.secret.SecretValue;
+import org.wuhollow.core.transaction.AtomicCalls;
 import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.ExecutedCall;
+import org.wuhollow.core.transaction.FunctionCall;
 import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.Payment;
 import org.wuhollow.core.transaction.Proposal;
@@ -266,6 +271,58 @@ class SecretEndorsementTest {
         .isNotEqualTo(tagger.apply("2"));
   }
 
+  @Test
+  void atomicPaymentsShareOneBalanceCheck() {
+    Request request = joinRequests(createPayment("10.00"), createPayment("5.00"));
+
+    ProposalRun.EncodedResult own = runAtCreator(request);
+
+    assertAllMembersAgree(request, own);
+    assertThat(describeKeys(own.result()))
+        .containsExactly("cash-debit/3/1 changed", "cash/3/2 changed");
+    assertThat(own.result().listCalls(request.proposal()))
+        .extracting(
+            ExecutedCall::operationIndex, ExecutedCall::keyIndexes, ExecutedCall::paymentCount)
+        .containsExactly(tuple(0, List.of(0, 1), 1), tuple(1, List.of(0, 1), 1));
+    ProposalRun bankRun = createRun(3, request, own.forwardedValues(), true);
+    assertThat(bankRun.listOutflows(bankRun.computeResult().result()))
+        .extracting(Reservations.Outflow::units)
+        .containsExactly(BigInteger.valueOf(1_500));
+  }
+
+  @Test
+  void atomicOverdraftNamesItsOperationAndDependsOnCredits() {
+    ProposalRun.EncodedResult own =
+        runAtCreator(joinRequests(createPayment("10.00"), createPayment("5.01")));
+
+    assertThat(own.rejectionMessage())
+        .isEqualTo("operations[1] (pay): holds 500, needs 501 (amounts as of height 0)");
+    assertThat(describeKeys(own.result())).contains("cash/3/1 read");
+    assertThat(own.result().secrets().values())
+        .extracting(value -> value.secret().header().listReaderIds())
+        .containsExactly(List.of(1), List.of(1));
+  }
+
+  private Request createPayment(String amount) {
+    return createRequest(1, "pay", amount, "23", "cash/3/1", "cash/3/2");
+  }
+
+  private static Request joinRequests(Request... requests) {
+    List<FunctionCall> calls =
+        Stream.of(requests).map(request -> request.proposal().listCalls().getFirst()).toList();
+    return new Request(
+        new Proposal(
+            1,
+            "admin",
+            AtomicCalls.CONTRACT_ID,
+            AtomicCalls.FUNCTION_ID,
+            AtomicCalls.encodeArguments(calls),
+            ByteString.EMPTY,
+            0,
+            1),
+        Stream.of(requests).flatMap(request -> request.openings().stream()).toList());
+  }
+
   private void assertAllMembersAgree(Request request, ProposalRun.EncodedResult own) {
     for (int id = 1; id <= TestChain.ORGANIZATION_COUNT; id++) {
       assertThat(runAt(id, request, own.forwardedValues(), true).bytes())
@@ -294,14 +351,8 @@ class SecretEndorsementTest {
   private String describeState(int memberId) {
     Proposal query = createRequest(memberId, "describe_state", "cash/3/1").proposal();
     return new String(
-        createRunner(memberId)
-            .runFunction(
-                snapshot,
-                snapshot.configuration.findContract(CONTRACT_ID),
-                query,
-                Set.of(),
-                new byte[32])
-            .returnValue(),
+        CallEnvironment.runQuery(
+            createRunner(memberId), snapshot, query, new Credential(0, List.of(), Set.of())),
         UTF_8);
   }
 
@@ -310,6 +361,11 @@ class SecretEndorsementTest {
   }
 
   private ProposalRun.EncodedResult runAt(
+      int memberId, Request request, ByteString forwarded, boolean recordsRejection) {
+    return createRun(memberId, request, forwarded, recordsRejection).computeResult();
+  }
+
+  private ProposalRun createRun(
       int memberId, Request request, ByteString forwarded, boolean recordsRejection) {
     boolean isOwn = memberId == request.proposal().organizationId();
     SignedProposal signed =
@@ -324,13 +380,12 @@ class SecretEndorsementTest {
         new CredentialStore(new Budget(1 << 20))
             .loadCredential(snapshot, request.proposal().organizationId(), "admin");
     return new ProposalRun(
-            createRunner(memberId),
-            signed,
-            new CallBatch.Call(request.proposal(), snapshot),
-            TRANSACTION_ID,
-            creator,
-            isOwn)
-        .computeResult();
+        createRunner(memberId),
+        signed,
+        new CallBatch.Call(request.proposal(), snapshot),
+        TRANSACTION_ID,
+        creator,
+        isOwn);
   }
 
   private FunctionRunner createRunner(int memberId) {

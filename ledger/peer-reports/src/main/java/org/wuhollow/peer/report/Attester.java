@@ -8,6 +8,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.ExecutedCall;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.index.BlockSource;
@@ -104,16 +105,20 @@ final class Attester {
           .asRuntimeException();
     }
     Proposal proposal = Proposal.decode(entry.proposal());
-    runner
-        .findContract(configuration, proposal.contractId())
-        .ifPresent(
-            contract ->
-                EffectsVerifier.verifyEffects(
-                    configuration,
-                    runner.getOrganizations(snapshot, context.configurationNumber()),
-                    contract,
-                    proposal,
-                    TransactionResult.decode(proposal, entry.result())));
+    TransactionResult result = TransactionResult.decode(proposal, entry.result());
+    for (ExecutedCall call : result.listCalls(proposal)) {
+      runner
+          .findContract(configuration, call.function().contractId())
+          .ifPresent(
+              contract ->
+                  EffectsVerifier.verifyEffects(
+                      configuration,
+                      runner.getOrganizations(snapshot, context.configurationNumber()),
+                      contract,
+                      proposal,
+                      result,
+                      call));
+    }
     return Statement.ValidTransaction.newBuilder()
         .setIndex(request.getTransactionIndex())
         .setSalt(entry.salt())

@@ -16,6 +16,7 @@ import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.ExecutedCall;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
@@ -46,24 +47,32 @@ final class EffectsVerifier {
       OrganizationDirectory organizations,
       Contract contract,
       Proposal proposal,
-      TransactionResult result) {
+      TransactionResult result,
+      ExecutedCall call) {
     List<ContractFunction> functions = contract.getDescriptor().functions();
     ContractDefinition definition =
-        Objects.requireNonNull(configuration.findContract(proposal.contractId()));
-    if (proposal.functionId() >= Math.min(functions.size(), definition.getFunctionsCount())) {
+        Objects.requireNonNull(configuration.findContract(call.function().contractId()));
+    if (call.function().functionId()
+        >= Math.min(functions.size(), definition.getFunctionsCount())) {
       return;
     }
-    ContractFunction function = functions.get(proposal.functionId());
-    if (!function.name().equals(definition.getFunctions(proposal.functionId()).getName())) {
+    ContractFunction function = functions.get(call.function().functionId());
+    if (!function.name().equals(definition.getFunctions(call.function().functionId()).getName())) {
       return;
     }
     var effects =
         new CommittedEffects(
             function.name(),
-            listChangedKeys(result),
+            call.keyIndexes().stream()
+                .distinct()
+                .map(
+                    index ->
+                        StateKeys.getContractKey(result.keys().get(index).stateKey())
+                            .toStringUtf8())
+                .toList(),
             Set.copyOf(result.requiredOrganizations().toList()));
     Map<String, String> arguments =
-        proposal.getNamedArguments(definition.getFunctions(proposal.functionId()));
+        call.function().getNamedArguments(definition.getFunctions(call.function().functionId()));
     var invocation =
         new Invocation(
             new Caller(

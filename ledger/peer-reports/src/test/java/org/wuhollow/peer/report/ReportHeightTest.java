@@ -187,10 +187,7 @@ class ReportHeightTest {
     BundleEntry.Transaction entry = HistoricalState.findValidEntry(ledger.get().readBlock(1), 0);
     Proposal original = Proposal.decode(entry.proposal());
     NetworkConfiguration configuration = chain.getConfiguration();
-    EffectsVerifier.verifyEffects(
-        configuration,
-        OrganizationDirectories.createDirectory(configuration, configuration.getNumber()),
-        new ReportingContract(),
+    Proposal proposal =
         new Proposal(
             1,
             "admin",
@@ -200,8 +197,15 @@ class ReportHeightTest {
             original.reference(),
             0,
             1,
-            Proposal.UNCHECKED),
-        TransactionResult.decode(original, entry.result()));
+            Proposal.UNCHECKED);
+    TransactionResult result = TransactionResult.decode(original, entry.result());
+    EffectsVerifier.verifyEffects(
+        configuration,
+        OrganizationDirectories.createDirectory(configuration, configuration.getNumber()),
+        new ReportingContract(),
+        proposal,
+        result,
+        result.listCalls(proposal).getFirst());
   }
 
   @Test

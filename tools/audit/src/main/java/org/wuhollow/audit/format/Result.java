@@ -5,6 +5,7 @@ import static org.wuhollow.audit.format.BadDataException.require;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,8 @@ public record Result(
     long notBeforeMs,
     long notAfterMs,
     int membersVersion,
-    Secrets secrets) {
+    Secrets secrets,
+    Composition composition) {
   public static final long NOT_READ = -1;
 
   private static final int MAX_KEY_BYTES = 512;
@@ -32,6 +34,8 @@ public record Result(
   private static final int MEMBERS_VERSION_BIT = 16;
   private static final int SECRETS_BIT = 32;
   private static final int OVERRIDABLE_BIT = 64;
+  private static final int COMPOSITION_BIT = 128;
+  private static final int MAX_POINTED_ARGUMENT_COUNT = 64;
   private static final int MIN_POINTED_ARGUMENT_BYTES = 16;
 
   /** What the result records. */
@@ -58,30 +62,54 @@ public record Result(
 
   /** A row of the key table; {@code change} is null for a key that is only read. */
   public record KeyEntry(
-      byte[] key, long readVersion, @Nullable ReadBounds readBounds, @Nullable Change change) {}
+      int contractId,
+      byte[] key,
+      long readVersion,
+      @Nullable ReadBounds readBounds,
+      @Nullable Change change) {}
 
   /** The inclusive range of a key's integer before the transaction. */
   public record ReadBounds(long minimum, long maximum) {}
 
   /** A range with the digest of the keys and versions that were read. */
-  public record RangeRead(byte[] startKey, byte[] endKey, int rowLimit, ByteString digest) {}
+  public record RangeRead(
+      int contractId, byte[] startKey, byte[] endKey, int rowLimit, ByteString digest) {}
 
-  /** What the checks need of the events. Decoded, an empty one would take 30 times its size. */
-  public record Events(int count, byte[] firstPayload) {
+  /** The events as stored. Decoded, an empty one would take 30 times its size. */
+  public record Events(int count, byte[] encoded) {
     public static final Events NONE = new Events(0, new byte[0]);
+
+    public byte[] firstPayload() {
+      var decoder = new Decoder(encoded);
+      decoder.skipBytes();
+      return decoder.readBytes();
+    }
+
+    public Events selectEvents(int startIndex, int selectedCount) {
+      var decoder = new Decoder(encoded);
+      var _ = readEvents(decoder, startIndex);
+      return readEvents(decoder, selectedCount);
+    }
   }
 
   public static Result decode(byte[] encoded, Proposal proposal, int rulesVersion) {
     Decoder decoder = new Decoder(encoded);
     List<ByteString> unusedArguments =
-        new ArrayList<>(rulesVersion == 1 ? List.of() : proposal.rawArguments());
+        new ArrayList<>(
+            rulesVersion == 1
+                ? List.of()
+                : proposal
+                    .rawArguments()
+                    .subList(
+                        0, Math.min(proposal.rawArguments().size(), MAX_POINTED_ARGUMENT_COUNT)));
     int contractVersion = decoder.readInt();
     long identityVersion = decoder.readUvarint();
     List<Integer> required = decoder.readIds();
     List<KeyEntry> keys =
-        decoder.readList(item -> readKeyEntry(item, unusedArguments, rulesVersion));
-    List<RangeRead> ranges = decoder.readList(Result::readRange);
-    Events events = readEvents(decoder);
+        decoder.readList(
+            item -> readKeyEntry(item, proposal.contractId(), unusedArguments, rulesVersion));
+    List<RangeRead> ranges = decoder.readList(item -> readRange(item, proposal.contractId()));
+    Events events = readEvents(decoder, decoder.readInt());
     byte[] returnValue = decoder.readBytes();
     Kind kind = Kind.EXECUTION;
     long notBeforeMs = 0;
@@ -89,12 +117,13 @@ public record Result(
     int membersVersion = 0;
     Secrets secrets = Secrets.NONE;
     List<Integer> overridable = List.of();
+    Composition composition = Composition.NONE;
     if (rulesVersion > 1 && decoder.hasRemaining()) {
-      int trailer = decoder.readByte();
+      int trailer = decoder.readInt();
       int options =
           trailer
               & ((rulesVersion > 2 ? MEMBERS_VERSION_BIT : 0)
-                  | (rulesVersion > 3 ? SECRETS_BIT | OVERRIDABLE_BIT : 0));
+                  | (rulesVersion > 3 ? SECRETS_BIT | OVERRIDABLE_BIT | COMPOSITION_BIT : 0));
       trailer -= options;
       require(
           (trailer >= (options != 0 ? 0 : 1) && trailer <= (rulesVersion == 2 ? 4 : 7))
@@ -120,6 +149,15 @@ public record Result(
         require(
             !overridable.isEmpty() && trailer < 4 && (options & SECRETS_BIT) == 0,
             "overridable_organizations is empty, or is in a record or a result with secrets");
+      }
+      if ((options & COMPOSITION_BIT) != 0) {
+        composition = Composition.decode(decoder, proposal, keys.size(), trailer < 4);
+        keys = assignKeys(keys, composition);
+        ranges = assignRanges(ranges, composition);
+        var _ = composition.listContractIds(Composition.Part::eventCount, events.count);
+        if (trailer < 4) {
+          composition.checkCalls(keys, secrets.payments().size());
+        }
       }
       if (trailer >= 4) {
         kind = trailer < 8 ? Kind.REJECTION : Kind.REFERENCE_CANCELLATION;
@@ -151,10 +189,12 @@ public record Result(
             notBeforeMs,
             notAfterMs,
             membersVersion,
-            secrets);
+            secrets,
+            composition);
     for (int i = 1; i < result.keys.size(); i++) {
       require(
-          Arrays.compareUnsigned(result.keys.get(i - 1).key, result.keys.get(i).key) < 0,
+          result.keys.get(i - 1).contractId != result.keys.get(i).contractId
+              || Arrays.compareUnsigned(result.keys.get(i - 1).key, result.keys.get(i).key) < 0,
           "keys are not strictly ascending");
     }
     return result;
@@ -164,22 +204,36 @@ public record Result(
     return requiredOrganizations.contains(id) || overridableOrganizations.contains(id);
   }
 
-  private static Events readEvents(Decoder decoder) {
-    int count = decoder.readInt();
-    if (count == 0) {
-      return Events.NONE;
-    }
-    decoder.skipBytes();
-    byte[] firstPayload = decoder.readBytes();
-    for (int index = 1; index < count; index++) {
+  private static List<KeyEntry> assignKeys(List<KeyEntry> keys, Composition composition) {
+    Iterator<Integer> ids =
+        composition.listContractIds(Composition.Part::keyCount, keys.size()).iterator();
+    return keys.stream()
+        .map(key -> new KeyEntry(ids.next(), key.key, key.readVersion, key.readBounds, key.change))
+        .toList();
+  }
+
+  private static List<RangeRead> assignRanges(List<RangeRead> ranges, Composition composition) {
+    Iterator<Integer> ids =
+        composition.listContractIds(Composition.Part::rangeCount, ranges.size()).iterator();
+    return ranges.stream()
+        .map(
+            range ->
+                new RangeRead(
+                    ids.next(), range.startKey, range.endKey, range.rowLimit, range.digest))
+        .toList();
+  }
+
+  private static Events readEvents(Decoder decoder, int count) {
+    int startOffset = decoder.getOffset();
+    for (int index = 0; index < count; index++) {
       decoder.skipBytes();
       decoder.skipBytes();
     }
-    return new Events(count, firstPayload);
+    return count == 0 ? Events.NONE : new Events(count, decoder.copyConsumedBytes(startOffset));
   }
 
   private static KeyEntry readKeyEntry(
-      Decoder decoder, List<ByteString> unusedArguments, int rulesVersion) {
+      Decoder decoder, int contractId, List<ByteString> unusedArguments, int rulesVersion) {
     byte[] key = decoder.readBytes(1, MAX_KEY_BYTES);
     int operation = decoder.readByte();
     require(operation != 0, "a key is neither read nor changed");
@@ -200,7 +254,7 @@ public record Result(
           case 6 -> new Write(decoder.readIds(), readPointerValue(decoder, unusedArguments));
           default -> throw new BadDataException("a key has the unknown operation " + operation);
         };
-    return new KeyEntry(key, readVersion, readBounds, change);
+    return new KeyEntry(contractId, key, readVersion, readBounds, change);
   }
 
   private static byte[] readPointerValue(Decoder decoder, List<ByteString> unusedArguments) {
@@ -224,9 +278,10 @@ public record Result(
     return new Add(deltas);
   }
 
-  private static RangeRead readRange(Decoder decoder) {
+  private static RangeRead readRange(Decoder decoder, int contractId) {
     RangeRead range =
         new RangeRead(
+            contractId,
             decoder.readBytes(0, MAX_KEY_BYTES),
             decoder.readBytes(0, MAX_KEY_BYTES),
             decoder.readInt(),

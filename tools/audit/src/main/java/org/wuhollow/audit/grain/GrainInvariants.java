@@ -29,6 +29,7 @@ import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.AppliedChange;
+import org.wuhollow.audit.validate.CallView;
 import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.Configuration;
@@ -116,6 +117,11 @@ final class GrainInvariants implements ContractInvariants {
 
   @Override
   public void onTransaction(ValidatedTransaction validated) {
+    CallView.splitCalls(validated, state)
+        .forEach(call -> checkCall(call.validated(), call.state()));
+  }
+
+  private void checkCall(ValidatedTransaction validated, StateView stateAfter) {
     Transaction transaction = validated.transaction();
     if (contract == null
         || transaction == null
@@ -139,7 +145,7 @@ final class GrainInvariants implements ContractInvariants {
             members,
             isVersionOne,
             hasDisputes,
-            needsState ? state : NO_STATE,
+            needsState ? stateAfter : NO_STATE,
             opener);
     if (needsState) {
       reportViolation(validated, effects);

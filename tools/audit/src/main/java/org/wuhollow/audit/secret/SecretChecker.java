@@ -31,6 +31,7 @@ import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.RunStore;
 import org.wuhollow.audit.state.StateView;
+import org.wuhollow.audit.validate.CallView;
 import org.wuhollow.audit.validate.StatelessValidator;
 import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
@@ -143,6 +144,10 @@ public final class SecretChecker implements AuditObserver {
 
   @Override
   public void onTransaction(ValidatedTransaction validated) {
+    CallView.splitCalls(validated, state).forEach(call -> checkCall(call.validated()));
+  }
+
+  private void checkCall(ValidatedTransaction validated) {
     Transaction transaction = validated.transaction();
     if (transaction == null || !validated.verdict().isValid()) {
       return;

@@ -11,7 +11,6 @@ import org.wuhollow.audit.format.Reservation;
 import org.wuhollow.audit.format.Result;
 import org.wuhollow.audit.format.Secrets;
 import org.wuhollow.audit.state.StateValue;
-import org.wuhollow.protocol.ContractDefinition;
 
 /** The condition and the new value of a debit key, which its arbiter's reservation supplies. */
 public record Debit(long tableId, long balanceHeight) {
@@ -24,7 +23,7 @@ public record Debit(long tableId, long balanceHeight) {
    * Returns the debits by key index. Every changed key of {@code result} must have a guard rule.
    */
   static Map<Integer, Debit> resolveDebits(
-      ContractDefinition contract, Result result, Map<Integer, Source> sourcesByOrganizationId) {
+      Epoch epoch, Result result, Map<Integer, Source> sourcesByOrganizationId) {
     if (result.secrets().payments().isEmpty()) {
       return Map.of();
     }
@@ -32,10 +31,11 @@ public record Debit(long tableId, long balanceHeight) {
     for (Secrets.Payment payment : result.secrets().payments()) {
       for (Secrets.Leg leg : payment.legs()) {
         if (leg.isDebit() && !debits.containsKey(leg.keyIndex())) {
+          Result.KeyEntry entry = result.keys().get(leg.keyIndex());
           List<Integer> guardIds =
               Objects.requireNonNull(
                   StatelessValidator.deriveGuards(
-                      contract, result.keys().get(leg.keyIndex()).key()));
+                      epoch.getContract(entry.contractId()), entry.key()));
           Source source =
               guardIds.isEmpty()
                   ? NO_SOURCE

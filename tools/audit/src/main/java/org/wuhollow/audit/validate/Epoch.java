@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -98,6 +99,10 @@ public final class Epoch {
 
   public @Nullable NodeDefinition findPeer(int id) {
     return peers.get(id);
+  }
+
+  ContractDefinition getContract(int id) {
+    return Objects.requireNonNull(findContract(id));
   }
 
   public @Nullable ContractDefinition findContract(int id) {

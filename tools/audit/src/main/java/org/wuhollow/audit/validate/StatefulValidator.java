@@ -92,7 +92,7 @@ public final class StatefulValidator {
     Proposal proposal = transaction.proposal();
     List<ReplayState.Location> keys = new ArrayList<>(result.keys().size());
     for (Result.KeyEntry entry : result.keys()) {
-      keys.add(state.locateKey(proposal.contractId(), entry.key(), entry.change() != null));
+      keys.add(state.locateKey(entry.contractId(), entry.key(), entry.change() != null));
     }
     return new Locations(
         state.locateKey(IDENTITY_CONTRACT_ID, buildIdentityKey(proposal), false), keys);
@@ -224,14 +224,13 @@ public final class StatefulValidator {
       for (Result.RangeRead range : result.ranges()) {
         int organizationId = proposal.organizationId();
         if (readUnitsByOrganizationId.getOrDefault(organizationId, 0L) > computeBudgetUnits(block)
-            || readUnitsByOrganizationId.merge(
-                    organizationId, countRangeUnits(proposal.contractId(), range), Long::sum)
+            || readUnitsByOrganizationId.merge(organizationId, countRangeUnits(range), Long::sum)
                 > computeBudgetUnits(block)) {
           return Verdict.of(ValidityFlag.READ_LIMIT_EXCEEDED);
         }
       }
     }
-    Verdict reads = checkReads(proposal.contractId(), result, located.candidate.debits(), values);
+    Verdict reads = checkReads(result, located.candidate.debits(), values);
     if (!reads.isValid()) {
       return reads;
     }
@@ -289,7 +288,7 @@ public final class StatefulValidator {
     }
     List<@Nullable StateValue> values = new ArrayList<>(locations.keys.size());
     locations.keys.forEach(location -> values.add(location.getValue()));
-    verdict = checkReads(proposal.contractId(), result, located.candidate.debits(), values);
+    verdict = checkReads(result, located.candidate.debits(), values);
     if (isRejection && verdict.isValid()) {
       return decideRejection(result, values);
     }
@@ -312,7 +311,7 @@ public final class StatefulValidator {
       units += countReadUnits(key.getValue());
     }
     for (int i = 0; i < result.ranges().size() && units <= budgetUnits; i++) {
-      units += countRangeUnits(proposal.contractId(), result.ranges().get(i));
+      units += countRangeUnits(result.ranges().get(i));
     }
     readUnitsByOrganizationId.put(proposal.organizationId(), earlierUnits + units);
     if (block.getRulesVersion() == 1 && earlierUnits + units > budgetUnits) {
@@ -358,17 +357,14 @@ public final class StatefulValidator {
   }
 
   private Verdict checkReads(
-      int contractId,
-      Result result,
-      Map<Integer, Debit> debits,
-      List<@Nullable StateValue> values) {
+      Result result, Map<Integer, Debit> debits, List<@Nullable StateValue> values) {
     Verdict versions = checkVersions(result, debits, values);
     if (!versions.isValid()) {
       return versions;
     }
     for (int i = 0; i < result.ranges().size(); i++) {
       Result.RangeRead range = result.ranges().get(i);
-      if (!computeRangeDigest(contractId, range).equals(range.digest())) {
+      if (!computeRangeDigest(range).equals(range.digest())) {
         return new Verdict(ValidityFlag.RANGE_CONFLICT, i);
       }
     }
@@ -379,16 +375,15 @@ public final class StatefulValidator {
     return value == null ? 1 : 1L + value.value().length / 1_024;
   }
 
-  private long countRangeUnits(int contractId, Result.RangeRead range) {
+  private long countRangeUnits(Result.RangeRead range) {
     long[] units = {64};
-    visitRows(contractId, range, (_, value) -> units[0] += countReadUnits(value));
+    visitRows(range, (_, value) -> units[0] += countReadUnits(value));
     return units[0];
   }
 
-  private ByteString computeRangeDigest(int contractId, Result.RangeRead range) {
+  private ByteString computeRangeDigest(Result.RangeRead range) {
     Digest digest = new Digest(Digest.RANGE);
     visitRows(
-        contractId,
         range,
         (key, value) -> {
           digest.addBytes(key);
@@ -397,11 +392,10 @@ public final class StatefulValidator {
     return digest.finish();
   }
 
-  private void visitRows(
-      int contractId, Result.RangeRead range, BiConsumer<byte[], StateValue> visitor) {
+  private void visitRows(Result.RangeRead range, BiConsumer<byte[], StateValue> visitor) {
     int[] rowCount = {0};
     state.scan(
-        contractId,
+        range.contractId(),
         range.startKey(),
         range.endKey(),
         (key, value) -> {
@@ -511,7 +505,7 @@ public final class StatefulValidator {
         StateValue before = locations.keys.get(i).getValue();
         changes.add(
             new AppliedChange(
-                proposal.contractId(),
+                entry.contractId(),
                 entry.key(),
                 before,
                 computeValue(

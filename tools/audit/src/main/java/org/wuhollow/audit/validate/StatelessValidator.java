@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Bundle;
+import org.wuhollow.audit.format.Composition;
 import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.format.Result;
@@ -199,7 +200,9 @@ public final class StatelessValidator {
     Epoch epoch = block.epoch();
     int creatorId = transaction.proposal().organizationId();
     ContractDefinition contract = epoch.findContract(transaction.proposal().contractId());
-    if (contract == null || contract.getVersion() != result.contractVersion()) {
+    if (contract == null
+        || contract.getVersion() != result.contractVersion()
+        || !matchesComposition(block, transaction.proposal(), result.composition())) {
       return Candidate.reject(ValidityFlag.CONTRACT_MISMATCH, transaction);
     }
     if (!result.requiredOrganizations().contains(creatorId)) {
@@ -217,17 +220,45 @@ public final class StatelessValidator {
         return Candidate.reject(ValidityFlag.ENDORSEMENT_MISSING, organizationId, transaction);
       }
     }
-    if (!epoch.isSatisfied(contract.getPolicy(), endorserIds)
-        || !epoch.mayTransact(creatorId, contract, transaction.proposal().functionId())) {
+    List<Composition.Call> calls = result.composition().calls();
+    List<Proposal> functions =
+        calls.isEmpty()
+            ? List.of(transaction.proposal())
+            : calls.stream().map(Composition.Call::proposal).toList();
+    List<Integer> contractIds =
+        calls.isEmpty()
+            ? List.of(contract.getId())
+            : result.composition().parts().stream().map(Composition.Part::contractId).toList();
+    if (!contractIds.stream()
+            .allMatch(id -> epoch.isSatisfied(epoch.getContract(id).getPolicy(), endorserIds))
+        || !functions.stream()
+            .allMatch(
+                call ->
+                    epoch.mayTransact(
+                        creatorId, epoch.getContract(call.contractId()), call.functionId()))) {
       return Candidate.reject(ValidityFlag.POLICY_UNSATISFIED, transaction);
     }
     boolean mayDelete =
-        contract.getId() != StatefulValidator.IDENTITY_CONTRACT_ID || block.getRulesVersion() < 3;
-    return validateKeys(contract, transaction, result, mayDelete, reservations);
+        !contractIds.contains(StatefulValidator.IDENTITY_CONTRACT_ID)
+            || block.getRulesVersion() < 3;
+    return validateKeys(epoch, transaction, result, mayDelete, reservations);
+  }
+
+  private static boolean matchesComposition(
+      BlockContext block, Proposal proposal, Composition composition) {
+    if (composition.parts().isEmpty()) {
+      return block.getRulesVersion() < 4 || proposal.contractId() != 0 || !proposal.isAtomic();
+    }
+    return composition.parts().stream()
+        .allMatch(
+            part -> {
+              ContractDefinition contract = block.epoch().findContract(part.contractId());
+              return contract != null && contract.getVersion() == part.version();
+            });
   }
 
   private static Candidate validateKeys(
-      ContractDefinition contract,
+      Epoch epoch,
       Transaction transaction,
       Result result,
       boolean mayDelete,
@@ -238,7 +269,9 @@ public final class StatelessValidator {
     for (int i = 0; i < result.keys().size(); i++) {
       Result.KeyEntry entry = result.keys().get(i);
       List<Integer> guards =
-          entry.change() == null ? List.of() : deriveGuards(contract, entry.key());
+          entry.change() == null
+              ? List.of()
+              : deriveGuards(epoch.getContract(entry.contractId()), entry.key());
       if (guards == null || (entry.change() instanceof Result.Delete && !mayDelete)) {
         return Candidate.reject(ValidityFlag.KEY_UNWRITABLE, i, transaction);
       }
@@ -255,7 +288,7 @@ public final class StatelessValidator {
         transaction,
         unguardedKeyIndex,
         overridingKeyIndexes,
-        Debit.resolveDebits(contract, result, reservations));
+        Debit.resolveDebits(epoch, result, reservations));
   }
 
   /** Returns null if {@code key} matches no guard rule. */

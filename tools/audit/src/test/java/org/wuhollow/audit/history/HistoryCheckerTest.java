@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Authorization;
+import org.wuhollow.audit.format.Composition;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.format.Secrets;
@@ -453,7 +454,8 @@ class HistoryCheckerTest {
             0,
             Long.MAX_VALUE,
             0,
-            Secrets.NONE);
+            Secrets.NONE,
+            Composition.NONE);
     ledger.add(
         new ValidatedTransaction(
             LEDGER_HEIGHT,

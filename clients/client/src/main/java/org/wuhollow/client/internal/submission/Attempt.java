@@ -9,8 +9,10 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.Composition;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.protocol.ProposalOutcome;
@@ -115,13 +117,20 @@ final class Attempt {
   /** Returns whether the organization's endorser tracks claims on a key that passes the filter. */
   boolean hasArbitratedKey(
       NetworkConfiguration configuration, int organizationId, Predicate<KeyEntry> filter) {
-    GuardRules rules = configuration.getGuardRules(operation.getCall().contractId());
     for (KeyEntry entry : result.keys()) {
+      GuardRules rules = configuration.getGuardRules(StateKeys.getContractId(entry.stateKey()));
       if (filter.test(entry) && rules.findArbiter(entry.stateKey()) == organizationId) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns the contracts whose policies apply. */
+  List<Integer> listContractIds() {
+    return result.composition().isEmpty()
+        ? List.of(operation.getCall().contractId())
+        : result.composition().parts().stream().map(Composition.Part::contractId).toList();
   }
 
   /** Counts the copies in the arguments, the messages, the bundle and its cancellation. */

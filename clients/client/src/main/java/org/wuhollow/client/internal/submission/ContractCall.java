@@ -15,8 +15,13 @@ import org.wuhollow.client.Operation;
 import org.wuhollow.client.Query;
 import org.wuhollow.core.config.EncryptionRules;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.secret.SecretValue;
+import org.wuhollow.core.transaction.AtomicCalls;
+import org.wuhollow.core.transaction.FunctionCall;
+import org.wuhollow.core.transaction.OperationResults;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.Limits;
@@ -37,11 +42,21 @@ public record ContractCall(
    * @throws LedgerException if a name is unknown or a value is over a limit
    */
   public static ContractCall resolve(NetworkConfiguration configuration, Operation operation) {
-    return resolve(
-        configuration,
-        new Names(operation.contract(), operation.function(), operation.arguments(), false),
-        operation.identity(),
-        encodeReference(operation.reference()));
+    ByteString reference = encodeReference(operation.reference());
+    if (!operation.isAtomic()) {
+      var names =
+          new Names(operation.contract(), operation.function(), operation.arguments(), false);
+      return resolve(configuration, names, operation.identity(), reference);
+    }
+    var call =
+        new ContractCall(
+            operation.identity(),
+            AtomicCalls.CONTRACT_ID,
+            AtomicCalls.FUNCTION_ID,
+            AtomicCalls.encodeArguments(resolveParts(configuration, operation.parts())),
+            reference);
+    call.checkLimits(configuration);
+    return call;
   }
 
   /** As for an operation. */
@@ -55,19 +70,23 @@ public record ContractCall(
 
   /** Returns the ascending indexes of the present arguments that are secret. */
   List<Integer> listSecretIndexes(NetworkConfiguration configuration) {
-    ContractDefinition contract = configuration.findContract(contractId);
-    if (contract == null || functionId >= contract.getFunctionsCount()) {
-      return List.of();
-    }
     List<Integer> indexes = new ArrayList<>(0);
-    for (int index :
-        EncryptionRules.getSecretParameters(
-            configuration.getMessage(), contract.getFunctions(functionId))) {
-      if (index < arguments.size() && arguments.get(index).isPresent()) {
-        indexes.add(index);
+    for (FunctionCall call : listCalls()) {
+      FunctionDefinition function = call.findDefinition(configuration);
+      if (function == null) {
+        continue;
+      }
+      for (int index : EncryptionRules.getSecretParameters(configuration.getMessage(), function)) {
+        if (index < call.arguments().size() && call.arguments().get(index).isPresent()) {
+          indexes.add(call.firstArgumentIndex() + index);
+        }
       }
     }
     return indexes;
+  }
+
+  List<FunctionCall> listCalls() {
+    return AtomicCalls.decodeCalls(contractId, functionId, arguments);
   }
 
   /** Omits the arguments, which can be secret. */
@@ -77,8 +96,18 @@ public record ContractCall(
   }
 
   public boolean isInstalled(NetworkConfiguration configuration) {
-    ContractDefinition contract = configuration.findContract(contractId);
-    return contract != null && !contract.getCodeHash().isEmpty();
+    return findInstalledContractId(configuration) >= 0;
+  }
+
+  /** Returns the first installed contract that the call names, or -1. */
+  private int findInstalledContractId(NetworkConfiguration configuration) {
+    for (FunctionCall call : listCalls()) {
+      ContractDefinition contract = configuration.findContract(call.contractId());
+      if (contract != null && !contract.getCodeHash().isEmpty()) {
+        return call.contractId();
+      }
+    }
+    return -1;
   }
 
   /**
@@ -90,7 +119,7 @@ public record ContractCall(
     Map<Integer, List<T>> groups = new LinkedHashMap<>();
     for (T item : items) {
       ContractCall call = callGetter.apply(item);
-      int key = call.isInstalled(configuration) ? call.contractId() : -1;
+      int key = call.findInstalledContractId(configuration);
       groups.computeIfAbsent(key, contractId -> new ArrayList<>()).add(item);
     }
     return List.copyOf(groups.values());
@@ -128,6 +157,52 @@ public record ContractCall(
       Names names,
       ClientIdentity identity,
       ByteString reference) {
+    FunctionCall function = resolveNames(configuration, names, false);
+    var call =
+        new ContractCall(
+            identity,
+            function.contractId(),
+            function.functionId(),
+            function.arguments(),
+            reference);
+    call.checkLimits(configuration);
+    return call;
+  }
+
+  private static List<FunctionCall> resolveParts(
+      NetworkConfiguration configuration, List<Operation.Part> parts) {
+    if (!configuration.hasFeature(RulesFeature.COMPOSITION)) {
+      throw createError(
+          "atomic transactions and permits need rules_version %d; the network has %d",
+          RulesFeature.COMPOSITION.getRulesVersion(), configuration.getRulesVersion());
+    }
+    if (parts.size() > Operation.MAX_CALL_COUNT) {
+      throw createError(
+          "the transaction has %d operations and permits; the limit is %d",
+          parts.size(), Operation.MAX_CALL_COUNT);
+    }
+    List<FunctionCall> calls = new ArrayList<>(parts.size());
+    int operationIndex = -1;
+    for (Operation.Part part : parts) {
+      operationIndex += part.isPermit() ? 0 : 1;
+      try {
+        var names = new Names(part.contract(), part.function(), part.arguments(), false);
+        calls.add(resolveNames(configuration, names, part.isPermit()));
+        if (calls.getLast().contractId() == StateKeys.IDENTITY_CONTRACT_ID) {
+          throw createError("a change of an identity needs a transaction of its own");
+        }
+      } catch (LedgerException e) {
+        throw createError(
+            "%s",
+            OperationResults.formatMessage(
+                operationIndex, part.function(), String.valueOf(e.getMessage())));
+      }
+    }
+    return calls;
+  }
+
+  private static FunctionCall resolveNames(
+      NetworkConfiguration configuration, Names names, boolean isPermit) {
     ContractDefinition contract = configuration.findContract(names.contract());
     if (contract == null) {
       throw createError(
@@ -138,10 +213,7 @@ public record ContractCall(
     int functionId = findFunctionId(contract, names);
     List<Optional<ByteString>> arguments =
         encodeArguments(contract.getFunctions(functionId), names.arguments());
-    ContractCall call =
-        new ContractCall(identity, contract.getId(), functionId, arguments, reference);
-    call.checkLimits(configuration);
-    return call;
+    return new FunctionCall(contract.getId(), functionId, 0, arguments, isPermit);
   }
 
   /** Returns the call that cancels {@code reference}, or as a query asks for its holder. */

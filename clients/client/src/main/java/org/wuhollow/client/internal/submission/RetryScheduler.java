@@ -100,15 +100,18 @@ final class RetryScheduler {
       return false;
     }
     NetworkConfiguration configuration = topology.getConfiguration();
-    var contract = configuration.findContract(operation.getCall().contractId());
+
     List<Integer> availableIds =
         configuration.getOrganizations().stream()
             .map(Organization::getId)
             .filter(id -> topology.getGroup(id).checkAvailability())
             .toList();
     // If a required organization has failed too, the next attempt waits for that one.
-    return contract == null
-        || configuration.isSatisfied(
-            contract.getPolicy(), required.union(OrganizationSet.copyOf(availableIds)));
+    OrganizationSet endorsers = required.union(OrganizationSet.copyOf(availableIds));
+    return operation.getCall().listCalls().stream()
+        .map(call -> configuration.findContract(call.contractId()))
+        .allMatch(
+            contract ->
+                contract == null || configuration.isSatisfied(contract.getPolicy(), endorsers));
   }
 }

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +15,11 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Organization;
-import org.wuhollow.protocol.Policy;
 
 /**
- * Completes a result's required organizations to a set that satisfies the contract's policy, and
+ * Completes a result's required organizations to a set that satisfies its contracts' policies, and
  * that holds its overridable organizations or, if one of them does not endorse, a majority. One
  * instance serves one round, so all its transactions share the same few witnesses.
  */
@@ -33,7 +32,7 @@ final class WitnessSelector {
   record Endorsers(List<Integer> foreignIds, @Nullable RetryCause overload) {}
 
   private record Need(
-      int contractId,
+      List<Integer> contractIds,
       OrganizationSet required,
       OrganizationSet overridable,
       List<Integer> refusingIds,
@@ -78,7 +77,7 @@ final class WitnessSelector {
     }
     Need need =
         new Need(
-            attempt.operation.getCall().contractId(),
+            attempt.listContractIds(),
             attempt.result.requiredOrganizations(),
             attempt.result.overridableOrganizations(),
             attempt.operation.getRefusingOrganizationIds(),
@@ -183,10 +182,14 @@ final class WitnessSelector {
   }
 
   private boolean isSufficient(Need need, OrganizationSet endorsers) {
-    Policy policy =
-        Objects.requireNonNull(configuration.findContract(need.contractId())).getPolicy();
-    return configuration.isSatisfied(policy, endorsers)
-        && configuration.findMissingEndorser(need.required(), need.overridable(), endorsers) == 0;
+    for (int contractId : need.contractIds()) {
+      // The executing peer can know a contract that the client does not know yet.
+      ContractDefinition contract = configuration.findContract(contractId);
+      if (contract != null && !configuration.isSatisfied(contract.getPolicy(), endorsers)) {
+        return false;
+      }
+    }
+    return configuration.findMissingEndorser(need.required(), need.overridable(), endorsers) == 0;
   }
 
   private static OrganizationSet addWitnesses(OrganizationSet parties, List<Integer> witnessIds) {

@@ -1,0 +1,145 @@
+package org.wuhollow.peer.endorse;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.spi.Call;
+import org.wuhollow.contract.spi.CallSequence;
+import org.wuhollow.contract.spi.ContractCalls;
+import org.wuhollow.contract.spi.FunctionTarget;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.contract.spi.SecretVault;
+import org.wuhollow.contract.spi.SimulationResult;
+import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.OperationResults;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.Failure;
+
+/** Runs the calls of one proposal or query at this peer, within one read budget. */
+final class CallEnvironment implements CallSequence.Environment {
+  private final FunctionRunner runner;
+  private final NetworkConfiguration configuration;
+  private final Proposal proposal;
+  private final Credential creator;
+  private final byte[] transactionId;
+  private final ProposalReads reads;
+  private final CallVaults vaults;
+
+  CallEnvironment(
+      FunctionRunner runner,
+      Proposal proposal,
+      Credential creator,
+      byte[] transactionId,
+      ProposalReads reads,
+      CallVaults vaults) {
+    this.runner = runner;
+    this.proposal = proposal;
+    this.creator = creator;
+    this.transactionId = transactionId;
+    this.reads = reads;
+    this.vaults = vaults;
+    configuration = reads.getConfiguration();
+  }
+
+  /** Returns the answer. Throws {@link RequestFailure}. */
+  static byte[] runQuery(
+      FunctionRunner runner, LedgerSnapshot snapshot, Proposal query, Credential creator) {
+    CallVaults vaults =
+        call ->
+            SecretVault.forReading(
+                runner.getMemberSecrets().createReader(snapshot, call.target().contractId()));
+    var environment =
+        new CallEnvironment(
+            runner,
+            query,
+            creator,
+            new byte[Hash.BYTES],
+            new ProposalReads(snapshot, false),
+            vaults);
+    return environment.runProposal(true).results().firstEntry().getValue().returnValue();
+  }
+
+  /** Throws {@link RequestFailure}, whose message names the operation of an atomic proposal. */
+  CallSequence.Outcome runProposal(boolean isQuery) {
+    List<CallSequence.Operation> operations =
+        ProposalCalls.resolveOperations(proposal, isQuery, configuration);
+    boolean isAtomic = ProposalCalls.isAtomic(proposal);
+    var sequence = new CallSequence(this);
+    RequestFailure failure;
+    try {
+      return sequence.runOperations(operations, isAtomic);
+    } catch (ContractRejection e) {
+      failure = new RequestFailure(e);
+    } catch (RequestFailure e) {
+      failure = e;
+    }
+    if (!isAtomic) {
+      throw failure;
+    }
+    int index = sequence.getOperationIndex();
+    throw failure.withMessage(
+        OperationResults.formatMessage(
+            index,
+            operations.get(index).call().target().functionName(),
+            failure.getFailure().getMessage()));
+  }
+
+  @Override
+  public Optional<FunctionTarget> findTarget(String contractName, String functionName) {
+    return ProposalCalls.findTarget(contractName, functionName, configuration);
+  }
+
+  @Override
+  public StateReader getSnapshot(int contractId) {
+    return reads.getReader(contractId);
+  }
+
+  @Override
+  public SimulationResult runCall(Call call, StateReader state, ContractCalls calls) {
+    FunctionTarget target = call.target();
+    int callerId = proposal.organizationId();
+    if (!target.isQuery()
+        && !configuration.mayTransact(callerId, target.contractId(), target.functionId())) {
+      throw new RequestFailure(
+          Failure.Code.UNAUTHORIZED, configuration.getOrganizationName(callerId) + " is suspended");
+    }
+    OrganizationDirectory organizations = runner.getDirectory(configuration);
+    Organization organization = organizations.findById(callerId).orElseThrow();
+    var invocation =
+        new Invocation(
+            call.isSigned()
+                ? new Caller(organization, proposal.identity(), creator.roles())
+                : Invocation.createHiddenCaller(organization),
+            call.arguments(),
+            proposal.timestampMs(),
+            transactionId,
+            organizations,
+            configuration.getLimits().getMaxRangeRows(),
+            vaults.createVault(call),
+            calls);
+    SimulationResult result =
+        runner.runFunction(
+            Objects.requireNonNull(configuration.findContract(target.contractId())),
+            target.functionId(),
+            invocation,
+            state);
+    if (!target.isQuery() && reads.exceedsBudget()) {
+      throw new ContractRejection(
+          "the transaction exceeds the read budget of a block; read fewer keys, ranges or bytes");
+    }
+    vaults.completeCall(call, invocation.secrets());
+    return result;
+  }
+
+  @Override
+  public Optional<byte[]> findSealedArgument(int argumentIndex) {
+    return vaults.findSealedArgument(argumentIndex);
+  }
+}

@@ -1,0 +1,91 @@
+package org.wuhollow.peer.endorse;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.spi.Call;
+import org.wuhollow.contract.spi.SecretEvaluator;
+import org.wuhollow.contract.spi.SecretVault;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.StateKeys;
+
+/** Evaluates the secret steps of each call of a transaction, on balances that continue. */
+final class TransactionVaults implements CallVaults {
+  /** The payments of one completed call. */
+  record CallPayments(int contractId, List<SecretEvaluator.Payment> payments) {}
+
+  private final TransactionCipher cipher;
+  private final int callerId;
+  private final SortedMap<Integer, SecretEvaluator> lastEvaluatorsByContractId = new TreeMap<>();
+  private final List<CallPayments> callPayments = new ArrayList<>(1);
+
+  TransactionVaults(TransactionCipher cipher, int callerId) {
+    this.cipher = cipher;
+    this.callerId = callerId;
+  }
+
+  @Override
+  public SecretVault createVault(Call call) {
+    if (call.target().isQuery()) {
+      // What a query reveals would differ between the endorsers.
+      return SecretVault.NONE;
+    }
+    return lastEvaluatorsByContractId.compute(
+        call.target().contractId(),
+        (_, previous) ->
+            new SecretEvaluator(
+                callerId, call.target().parameterNames(), cipher.forCall(call), previous));
+  }
+
+  @Override
+  public void completeCall(Call call, SecretVault vault) {
+    if (vault instanceof SecretEvaluator evaluator) {
+      callPayments.add(new CallPayments(call.target().contractId(), evaluator.listPayments()));
+    }
+  }
+
+  @Override
+  public Optional<byte[]> findSealedArgument(int argumentIndex) {
+    return cipher.findArgument(argumentIndex).map(value -> value.secret().encode().toByteArray());
+  }
+
+  /** Returns one entry per transaction function, in the order of their completion. */
+  List<CallPayments> listCallPayments() {
+    return callPayments;
+  }
+
+  boolean hasReadBalance() {
+    return lastEvaluatorsByContractId.values().stream()
+        .anyMatch(evaluator -> !evaluator.getOutflowsByAccountKey().isEmpty());
+  }
+
+  /** Returns the outflows that the peer of {@code endorserId} must reserve, in key order. */
+  List<Reservations.Outflow> selectArbitratedOutflows(
+      List<KeyEntry> keys, int endorserId, NetworkConfiguration configuration) {
+    List<Reservations.Outflow> selected = new ArrayList<>(0);
+    lastEvaluatorsByContractId.forEach(
+        (contractId, evaluator) ->
+            evaluator
+                .getOutflowsByAccountKey()
+                .forEach(
+                    (accountKey, outflow) -> {
+                      ByteString debitKey =
+                          StateKeys.create(contractId, GuardRule.toDebitKey(accountKey));
+                      if (configuration.getGuardRules(contractId).findArbiter(debitKey)
+                          == endorserId) {
+                        int keyIndex = ResultConverter.findChangedKey(keys, debitKey);
+                        selected.add(
+                            new Reservations.Outflow(
+                                debitKey, keyIndex, outflow.balance(), outflow.units()));
+                      }
+                    }));
+    selected.sort(Comparator.comparingInt(Reservations.Outflow::keyIndex));
+    return selected;
+  }
+}
