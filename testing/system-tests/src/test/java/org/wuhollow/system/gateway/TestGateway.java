@@ -96,12 +96,14 @@ final class TestGateway implements AutoCloseable {
     return sendRequest(request);
   }
 
-  Answer postJson(String path, JsonNode body, String bearerToken) {
+  Answer postJson(String path, JsonNode body, String bearerToken, String... headerNamesAndValues) {
+    HttpRequest.Builder request =
+        createRequest(path)
+            .setHeader("Authorization", "Bearer " + bearerToken)
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
     return sendRequest(
-            createRequest(path)
-                .setHeader("Authorization", "Bearer " + bearerToken)
-                .header("Content-Type", "application/json")
-                .POST(HttpRequest.BodyPublishers.ofString(body.toString())))
+            headerNamesAndValues.length == 0 ? request : request.headers(headerNamesAndValues))
         .join();
   }
 
