@@ -79,6 +79,9 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   /** How long after KEY_BUSY the peer announces the turn. At 0, that overtakes the refusal. */
   long keyTurnDelayMs = 50;
 
+  /** Delays the response to an endorsement request, but no other. */
+  long executionTimeMs;
+
   /** How long a request waits for its root signature. */
   long rootDelayMs;
 
@@ -167,6 +170,10 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     }
     if (bundlingWindowMs != 0) {
       response.getLoadBuilder().setBundlingWindowMs(bundlingWindowMs);
+    }
+    if (executionTimeMs > 0 && request.hasEndorse()) {
+      loop.schedule(executionTimeMs, () -> sendResponse(response, session));
+      return;
     }
     if (rootDelayMs == 0 || !response.getEndorse().hasRootSignature()) {
       sendResponse(response, session);

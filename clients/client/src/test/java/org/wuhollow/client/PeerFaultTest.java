@@ -41,8 +41,7 @@ class PeerFaultTest extends SimulatedClientTest {
     assertThat(ledger.verdicts).hasSize(1);
   }
 
-  @Test
-  void queryOfInstalledContractLeavesAPausedPeerWithinAShortTimeout() {
+  private void addInstalledContract() {
     network.changeConfiguration(
         next ->
             next.addContracts(
@@ -50,6 +49,40 @@ class PeerFaultTest extends SimulatedClientTest {
                     .setId(2)
                     .setName("installed")
                     .setCodeHash(ByteString.copyFrom(new byte[32]))));
+  }
+
+  private static Operation createInstalledIncrement(String key) {
+    return Operation.of(
+        FakeNetwork.IDENTITY, "installed", "increment", Map.of("key", key, "guard", "2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {11, 21})
+  void transactionOfInstalledContractLeavesAPausedPeerQuickly(int pausedPeerId) {
+    addInstalledContract();
+    runExpecting(Outcome.Committed.class, createInstalledIncrement("a"));
+    network.getPeer(pausedPeerId).latencyMs = 60_000;
+
+    assertAllCommitted(List.of(network.run(client, createInstalledIncrement("b"))), 600);
+  }
+
+  @Test
+  void slowCallOfInstalledContractStaysAtItsPeerAndDivertsNoOtherCall() {
+    addInstalledContract();
+    runExpecting(Outcome.Committed.class, createInstalledIncrement("a"));
+    network.getPeer(11).executionTimeMs = 5_000;
+    runExpecting(Outcome.Committed.class, createInstalledIncrement("b"));
+    network.getPeer(11).executionTimeMs = 0;
+
+    runExpecting(Outcome.Committed.class, createIncrement("c"));
+
+    assertThat(network.getPeer(11).proposalCount).isEqualTo(3);
+    assertThat(network.getPeer(12).proposalCount).isZero();
+  }
+
+  @Test
+  void queryOfInstalledContractLeavesAPausedPeerWithinAShortTimeout() {
+    addInstalledContract();
     Query query =
         Query.of(FakeNetwork.IDENTITY, "installed", "get", Map.of("key", "a"))
             .withTimeout(Duration.ofSeconds(2));

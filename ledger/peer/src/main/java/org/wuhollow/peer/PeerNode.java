@@ -34,6 +34,7 @@ import org.wuhollow.peer.concurrent.ThreadPriorities;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.contract.ContractStore;
+import org.wuhollow.peer.contract.InstalledCodeRegistry;
 import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.index.BlockSource;
 import org.wuhollow.peer.marker.MarkerService;
@@ -223,6 +224,8 @@ public final class PeerNode implements AutoCloseable {
                 new MemberSecrets(
                     context.getKeyring(self.getOrganizationId()), openedIndexes.getBalances())));
     resources.push(sessions);
+    var contractStore = new ContractStore(context.getDirectory());
+    var installedCode = new InstalledCodeRegistry(contractStore);
     InspectionService inspection =
         new InspectionService(
             context,
@@ -235,6 +238,8 @@ public final class PeerNode implements AutoCloseable {
                 openedIndexes.getBalances()::openSumsAt),
             ServiceLoader.load(Contract.class));
     resources.push(inspection);
+    // It closes first, which ends the calls that the service would wait for.
+    resources.push(installedCode);
     hotKeys = sessions::describeHotKeys;
     var recoveryService =
         new RecoveryService(
@@ -260,7 +265,7 @@ public final class PeerNode implements AutoCloseable {
             sessions,
             inspection,
             new ContractService(
-                self.getOrganizationId(), new ContractStore(context.getDirectory())),
+                self.getOrganizationId(), contractStore, installedCode, ledger::getConfiguration),
             secrets,
             recoveryService,
             openedIndexes.getService());

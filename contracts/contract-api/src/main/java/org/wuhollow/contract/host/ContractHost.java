@@ -1,28 +1,27 @@
 package org.wuhollow.contract.host;
 
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.io.EOFException;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StreamCorruptedException;
-import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.ServiceLoader;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Contract;
-import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.spi.ConditionalRejection;
 import org.wuhollow.contract.spi.Invocation;
-import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.RejectionMessages;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
 
-/** Runs the one contract on the class path, one call at a time, over standard input and output. */
+/** Runs the one contract on the class path for the peer, over standard input and output. */
 public final class ContractHost {
   /** An error interrupted a read of the state, so that no further message can be exchanged. */
   public static final int INTERRUPTED_READ_EXIT_CODE = 113;
@@ -32,12 +31,11 @@ public final class ContractHost {
   private final MessageReader reader =
       new MessageReader(
           new BufferedInputStream(new FileInputStream(FileDescriptor.in)), Long.MAX_VALUE);
-  private final MessageWriter writer =
-      new MessageWriter(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
+  private final MessageWriter writer = new MessageWriter(new FileOutputStream(FileDescriptor.out));
 
   private ContractHost() {}
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     // A contract's own use of these streams must not mix with the messages.
     System.setOut(System.err);
     System.setIn(InputStream.nullInputStream());
@@ -45,8 +43,6 @@ public final class ContractHost {
     ProcessHandle.current().parent().ifPresent(ContractHost::haltAfterExit);
     try {
       new ContractHost().serveCalls();
-    } catch (EOFException e) {
-      Runtime.getRuntime().halt(0);
     } finally {
       // A thread of the contract would keep the process alive.
       Runtime.getRuntime().halt(1);
@@ -57,28 +53,22 @@ public final class ContractHost {
     var unused = parent.onExit().thenRun(() -> Runtime.getRuntime().halt(0));
   }
 
-  private void serveCalls() throws IOException {
-    ContractDescriptor descriptor;
+  private void serveCalls() throws IOException, InterruptedException {
+    ContractCode code;
     try {
-      descriptor = loadDescriptor();
+      code = new ContractCode(loadContract());
     } catch (RuntimeException | Error e) {
-      sendMessage(
-          MessageKind.FAILURE, e.getCause() == null ? e.toString() : e + ": " + e.getCause());
+      writeText(MessageKind.FAILURE, e.getCause() == null ? e.toString() : e + ": " + e.getCause());
+      writer.sendFrame();
       return;
     }
-    writer.sendDescriptor(descriptor);
-    OrganizationDirectory organizations = new OrganizationDirectory(List.of());
-    while (true) {
-      MessageKind kind = reader.readKind();
-      switch (kind) {
-        case ORGANIZATIONS -> organizations = reader.readOrganizations();
-        case INVOCATION -> runFunction(descriptor.functions().get(reader.readInt()), organizations);
-        default -> throw new StreamCorruptedException("message kind " + kind + " is unexpected");
-      }
-    }
+    writer.writeDescriptor(code.getDescriptor());
+    new CallScheduler(reader, writer, slot -> runCall(code, slot)).start();
+    // Virtual threads do not keep the JVM alive.
+    Thread.currentThread().join();
   }
 
-  private static ContractDescriptor loadDescriptor() {
+  private static Contract loadContract() {
     var providers = ServiceLoader.load(Contract.class).stream().toList();
     if (providers.size() != 1) {
       throw new IllegalArgumentException(
@@ -88,42 +78,85 @@ public final class ContractHost {
               Contract.class.getName(),
               providers.size()));
     }
-    return providers.getFirst().get().getDescriptor();
+    return providers.getFirst().get();
   }
 
-  private void runFunction(ContractFunction function, OrganizationDirectory organizations)
+  private void runCall(ContractCode code, CallScheduler.Slot slot) throws IOException {
+    var channel = new CallChannel(reader, writer, slot);
+    MessageKind kind = reader.readKind();
+    switch (kind) {
+      case FUNCTION -> {
+        int functionId = reader.readInt();
+        runFunction(() -> code.getDescriptor().functions().get(functionId), channel);
+      }
+      case REPORT -> {
+        String name = reader.readText();
+        runFunction(
+            () -> code.createReportFunction(name, PeerService.REPORT_SOURCE.createProxy(channel)),
+            channel);
+      }
+      case EFFECTS_CHECK -> {
+        var end = new ValueCodec.Endpoint(reader, writer, false);
+        Object effects = Objects.requireNonNull(ContractCode.EFFECTS_CODEC.readValue(end));
+        runFunction(() -> code.createEffectsCheck((CommittedEffects) effects), channel);
+      }
+      case INSPECTION -> runInspection(code);
+      default -> throw new StreamCorruptedException("message kind " + kind + " is unexpected");
+    }
+  }
+
+  private void runFunction(Supplier<ContractFunction> function, CallChannel channel)
       throws IOException {
-    var state = new CallStateReader(reader, writer);
-    Invocation invocation = reader.readInvocation(organizations, new VaultProxy(state));
+    Invocation invocation = reader.readInvocation(channel);
     SimulationResult result;
     try {
-      result = simulateCall(function, invocation, state);
+      result = simulateCall(function, invocation, channel);
     } catch (ConditionalRejection e) {
-      sendMessage(MessageKind.REJECTION, String.valueOf(e.getMessage()));
-      writer.sendResult(e.getConditions());
+      writeText(MessageKind.REJECTION, String.valueOf(e.getMessage()));
+      writer.writeResult(e.getConditions());
       return;
     } catch (Exception | Error e) {
-      StackTraceElement[] frames = e.getStackTrace();
-      sendMessage(
-          e instanceof Error ? MessageKind.FATAL_FAILURE : MessageKind.FAILURE,
-          e + (frames.length == 0 ? "" : " at " + frames[0]));
+      writeFailure(e);
       return;
     }
-    writer.sendResult(result);
+    writer.startMessage(MessageKind.RESULT);
+    writer.writeResult(result);
   }
 
   private static SimulationResult simulateCall(
-      ContractFunction function, Invocation invocation, CallStateReader state) {
+      Supplier<ContractFunction> function, Invocation invocation, CallChannel channel) {
     try {
-      return Simulation.runWithConditions(function, invocation, state);
+      return Simulation.runWithConditions(function.get(), invocation, channel);
     } finally {
-      if (!state.finishCall()) {
+      if (!channel.finishCall()) {
         Runtime.getRuntime().halt(INTERRUPTED_READ_EXIT_CODE);
       }
     }
   }
 
-  private void sendMessage(MessageKind kind, String text) throws IOException {
-    writer.sendText(kind, RejectionMessages.truncateMessage(text, MAX_MESSAGE_LENGTH));
+  private void runInspection(ContractInspector inspector) throws IOException {
+    var end = new ValueCodec.Endpoint(reader, writer, false);
+    RemoteMethod method = RemoteMethod.readMethod(ContractCode.INSPECTOR_METHODS, reader);
+    @Nullable Object[] arguments = method.readArguments(end, (index, values) -> false);
+    int frameLength = writer.getFrameLength();
+    try {
+      Object result = method.invoke(inspector, arguments);
+      writer.startMessage(MessageKind.RESULT);
+      method.writeResult(result, end);
+    } catch (RuntimeException | Error e) {
+      writer.truncateFrame(frameLength);
+      writeFailure(e);
+    }
+  }
+
+  private void writeFailure(Throwable failure) {
+    StackTraceElement[] frames = failure.getStackTrace();
+    writeText(
+        failure instanceof Error ? MessageKind.FATAL_FAILURE : MessageKind.FAILURE,
+        failure + (frames.length == 0 ? "" : " at " + frames[0]));
+  }
+
+  private void writeText(MessageKind kind, String text) {
+    writer.writeTextMessage(kind, RejectionMessages.truncateMessage(text, MAX_MESSAGE_LENGTH));
   }
 }

@@ -2,7 +2,6 @@ package org.wuhollow.contract.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StreamCorruptedException;
@@ -21,14 +20,13 @@ import org.wuhollow.contract.spi.BlockTimeBounds;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
-import org.wuhollow.contract.spi.SecretVault;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
 
 /** Reads messages. A malformed or oversized one throws {@link StreamCorruptedException}. */
 public final class MessageReader {
   /** Charged for each item of a list, so that the limit bounds the heap of a decoded message. */
-  private static final int ITEM_OVERHEAD_BYTES = 64;
+  static final int ITEM_OVERHEAD_BYTES = 64;
 
   private static final List<MessageKind> KINDS = List.of(MessageKind.values());
 
@@ -36,17 +34,36 @@ public final class MessageReader {
     T readItem() throws IOException;
   }
 
-  private final DataInputStream input;
+  private final FrameInput input;
   private final long maxMessageBytes;
   private long remainingBytes;
+  private long chargedBytes;
+  private OrganizationDirectory organizations = new OrganizationDirectory(List.of());
 
-  /** {@code input} should be buffered. */
+  /** {@code input} should be buffered. {@code maxMessageBytes} also limits each frame. */
   public MessageReader(InputStream input, long maxMessageBytes) {
-    this.input = new DataInputStream(input);
+    this.input = new FrameInput(input, maxMessageBytes);
     this.maxMessageBytes = maxMessageBytes;
   }
 
-  /** Starts the next message. */
+  /** Waits for the next frame. All messages of the last one must have been read. */
+  public void receiveFrame() throws IOException {
+    input.receiveFrame();
+  }
+
+  /** Returns a bound on the heap of everything that has been decoded. */
+  public long getChargedBytes() {
+    return chargedBytes;
+  }
+
+  void requireKind(MessageKind expected) throws IOException {
+    MessageKind kind = readKind();
+    if (kind != expected) {
+      throw new StreamCorruptedException("message kind " + kind + " is not " + expected);
+    }
+  }
+
+  /** Starts the frame's next message. */
   public MessageKind readKind() throws IOException {
     remainingBytes = maxMessageBytes;
     int index = input.readUnsignedByte();
@@ -88,7 +105,7 @@ public final class MessageReader {
   }
 
   /** The rows of the result's ranges have no guards or values. */
-  public SimulationResult readResult() throws IOException {
+  SimulationResult readResult() throws IOException {
     return new SimulationResult(
         readList(
             () ->
@@ -115,7 +132,7 @@ public final class MessageReader {
     }
   }
 
-  public int readInt() throws IOException {
+  int readInt() throws IOException {
     return input.readInt();
   }
 
@@ -123,29 +140,47 @@ public final class MessageReader {
     return new String(readBytes(), UTF_8);
   }
 
-  public byte[] readBytes() throws IOException {
-    byte[] bytes = new byte[readCount(1)];
-    input.readFully(bytes);
-    return bytes;
+  byte[] readBytes() throws IOException {
+    return input.readBytes(readCount(1));
   }
 
-  OrganizationDirectory readOrganizations() throws IOException {
-    Decoder<Organization> decoder = () -> new Organization(readInt(), readText(), readRoles());
+  /** {@code channel} serves the invocation's requests. */
+  Invocation readInvocation(CallChannel channel) throws IOException {
+    if (input.readBoolean()) {
+      organizations = readOrganizations();
+    }
+    Organization organization =
+        input.readBoolean() ? organizations.findById(readInt()).orElseThrow() : readOrganization();
+    Caller caller = new Caller(organization, readText(), readRoles());
+    List<@Nullable String> arguments = new ArrayList<>();
+    for (int count = readItemCount(); count > 0; count--) {
+      arguments.add(input.readBoolean() ? readText() : null);
+    }
+    return new Invocation(
+        caller,
+        arguments,
+        input.readLong(),
+        readBytes(),
+        organizations,
+        readInt(),
+        new VaultProxy(channel),
+        // Few calls need the proxy.
+        (contract, function, namedArguments) ->
+            PeerService.CONTRACT_CALLS
+                .createProxy(channel)
+                .callFunction(contract, function, namedArguments));
+  }
+
+  private OrganizationDirectory readOrganizations() throws IOException {
     return new OrganizationDirectory(
-        readList(decoder),
-        readList(decoder),
+        readList(this::readOrganization),
+        readList(this::readOrganization),
         readList(this::readInt),
         new MinimumPeriods(input.readLong(), input.readLong()));
   }
 
-  Invocation readInvocation(OrganizationDirectory organizations, SecretVault secrets)
-      throws IOException {
-    Caller caller =
-        new Caller(organizations.findById(readInt()).orElseThrow(), readText(), readRoles());
-    List<@Nullable String> arguments = new ArrayList<>();
-    readList(this::readOptionalText).forEach(argument -> arguments.add(argument.orElse(null)));
-    return new Invocation(
-        caller, arguments, input.readLong(), readBytes(), organizations, readInt(), secrets);
+  private Organization readOrganization() throws IOException {
+    return new Organization(readInt(), readText(), readRoles());
   }
 
   List<StateReader.Row> readRows() throws IOException {
@@ -153,6 +188,10 @@ public final class MessageReader {
         () ->
             new StateReader.Row(
                 readBytes(), input.readLong(), List.copyOf(readList(this::readInt)), readBytes()));
+  }
+
+  boolean readBoolean() throws IOException {
+    return input.readBoolean();
   }
 
   long readLong() throws IOException {
@@ -194,12 +233,16 @@ public final class MessageReader {
   }
 
   <T> List<T> readList(Decoder<T> decoder) throws IOException {
-    int count = readCount(ITEM_OVERHEAD_BYTES);
+    int count = readItemCount();
     List<T> items = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       items.add(decoder.readItem());
     }
     return items;
+  }
+
+  int readItemCount() throws IOException {
+    return readCount(ITEM_OVERHEAD_BYTES);
   }
 
   private int readCount(long itemBytes) throws IOException {
@@ -215,9 +258,9 @@ public final class MessageReader {
   private int chargeItems(int count, long itemBytes) throws IOException {
     remainingBytes -= count * itemBytes;
     if (count < 0 || remainingBytes < 0) {
-      throw new StreamCorruptedException(
-          "its output exceeds the limit of " + maxMessageBytes + " bytes");
+      throw FrameInput.createLimitException(maxMessageBytes);
     }
+    chargedBytes += count * itemBytes;
     return count;
   }
 }

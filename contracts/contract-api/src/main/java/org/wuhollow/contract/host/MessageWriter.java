@@ -2,7 +2,6 @@ package org.wuhollow.contract.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Collection;
@@ -25,36 +24,34 @@ public final class MessageWriter {
   static final int ADD = 3;
 
   interface Encoder<T> {
-    void writeItem(T item) throws IOException;
+    void writeItem(T item);
   }
 
-  private final DataOutputStream output;
+  private final FrameOutput output;
+  private @Nullable OrganizationDirectory writtenOrganizations;
 
-  /** {@code output} should be buffered. Each send method writes and flushes one message. */
+  /** Nothing reaches {@code output} before {@link #sendFrame}. */
   public MessageWriter(OutputStream output) {
-    this.output = new DataOutputStream(output);
+    this.output = new FrameOutput(output);
   }
 
-  public void sendOrganizations(OrganizationDirectory organizations) throws IOException {
-    output.writeByte(MessageKind.ORGANIZATIONS.ordinal());
-    Encoder<Organization> encoder =
-        organization -> {
-          output.writeInt(organization.id());
-          writeText(organization.name());
-          writeList(organization.roles(), this::writeText);
-        };
-    writeList(organizations.listOrganizations(), encoder);
-    writeList(organizations.listFormerOrganizations(), encoder);
-    writeList(organizations.listSuspendedIds(), output::writeInt);
-    output.writeLong(organizations.getMinimumPeriods().graceMs());
-    output.writeLong(organizations.getMinimumPeriods().disputeMs());
-    output.flush();
-  }
-
-  public void sendInvocation(int functionId, Invocation invocation) throws IOException {
-    output.writeByte(MessageKind.INVOCATION.ordinal());
-    output.writeInt(functionId);
-    output.writeInt(invocation.caller().organization().id());
+  /** The organizations are written only if they differ from those of the last invocation. */
+  void writeInvocation(Invocation invocation) {
+    OrganizationDirectory organizations = invocation.organizations();
+    output.writeBoolean(!organizations.equals(writtenOrganizations));
+    if (!organizations.equals(writtenOrganizations)) {
+      writeOrganizations(organizations);
+      writtenOrganizations = organizations;
+    }
+    // A report's caller need not be a member at the report's height.
+    Organization caller = invocation.caller().organization();
+    boolean isMember = organizations.findById(caller.id()).filter(caller::equals).isPresent();
+    output.writeBoolean(isMember);
+    if (isMember) {
+      output.writeInt(caller.id());
+    } else {
+      writeOrganization(caller);
+    }
     writeText(invocation.caller().identity());
     writeList(invocation.caller().roles(), this::writeText);
     output.writeInt(invocation.arguments().size());
@@ -64,10 +61,23 @@ public final class MessageWriter {
     output.writeLong(invocation.timestampMs());
     writeBytes(invocation.transactionId());
     output.writeInt(invocation.maxRangeRows());
-    output.flush();
   }
 
-  public void sendRows(List<StateReader.Row> rows) throws IOException {
+  private void writeOrganizations(OrganizationDirectory organizations) {
+    writeList(organizations.listOrganizations(), this::writeOrganization);
+    writeList(organizations.listFormerOrganizations(), this::writeOrganization);
+    writeList(organizations.listSuspendedIds(), output::writeInt);
+    output.writeLong(organizations.getMinimumPeriods().graceMs());
+    output.writeLong(organizations.getMinimumPeriods().disputeMs());
+  }
+
+  private void writeOrganization(Organization organization) {
+    output.writeInt(organization.id());
+    writeText(organization.name());
+    writeList(organization.roles(), this::writeText);
+  }
+
+  void writeRows(List<StateReader.Row> rows) {
     writeList(
         rows,
         row -> {
@@ -75,11 +85,10 @@ public final class MessageWriter {
           writeList(row.guards(), output::writeInt);
           writeBytes(row.value());
         });
-    output.flush();
   }
 
-  void sendDescriptor(ContractDescriptor descriptor) throws IOException {
-    output.writeByte(MessageKind.DESCRIPTOR.ordinal());
+  void writeDescriptor(ContractDescriptor descriptor) {
+    startMessage(MessageKind.DESCRIPTOR);
     writeText(descriptor.name());
     output.writeInt(descriptor.version());
     writeText(descriptor.policy());
@@ -99,25 +108,37 @@ public final class MessageWriter {
           output.writeBoolean(function.allowsSuspended());
           output.writeBoolean(function.allowsConfined());
         });
-    output.flush();
   }
 
-  void startMessage(MessageKind kind) throws IOException {
+  void startMessage(MessageKind kind) {
     output.writeByte(kind.ordinal());
   }
 
-  void finishMessage() throws IOException {
-    output.flush();
+  public void sendFrame() throws IOException {
+    output.sendFrame();
   }
 
-  public void sendText(MessageKind kind, String text) throws IOException {
-    output.writeByte(kind.ordinal());
+  /** Returns the number of bytes written since the last frame was sent. */
+  public int getFrameLength() {
+    return output.getLength();
+  }
+
+  /** Discards what was written after {@link #getFrameLength} returned {@code length}. */
+  void truncateFrame(int length) {
+    output.truncate(length);
+  }
+
+  public void startBatch(int callCount) {
+    startMessage(MessageKind.BATCH);
+    output.writeInt(callCount);
+  }
+
+  public void writeTextMessage(MessageKind kind, String text) {
+    startMessage(kind);
     writeText(text);
-    output.flush();
   }
 
-  void sendResult(SimulationResult result) throws IOException {
-    output.writeByte(MessageKind.RESULT.ordinal());
+  void writeResult(SimulationResult result) {
     writeList(
         result.keys(),
         access -> {
@@ -146,10 +167,9 @@ public final class MessageWriter {
     writeBytes(result.returnValue());
     output.writeLong(result.timeBounds().notBeforeMs());
     output.writeLong(result.timeBounds().notAfterMs());
-    output.flush();
   }
 
-  private void writeBounds(SimulationResult.@Nullable ReadBounds bounds) throws IOException {
+  private void writeBounds(SimulationResult.@Nullable ReadBounds bounds) {
     output.writeBoolean(bounds != null);
     if (bounds != null) {
       output.writeLong(bounds.minimum());
@@ -157,7 +177,7 @@ public final class MessageWriter {
     }
   }
 
-  private void writeChange(@Nullable Change change) throws IOException {
+  private void writeChange(@Nullable Change change) {
     switch (change) {
       case null -> output.writeByte(NO_CHANGE);
       case Change.Write write -> {
@@ -179,45 +199,49 @@ public final class MessageWriter {
     }
   }
 
-  private void writeGuards(@Nullable List<Integer> guards) throws IOException {
+  private void writeGuards(@Nullable List<Integer> guards) {
     output.writeBoolean(guards != null);
     if (guards != null) {
       writeList(guards, output::writeInt);
     }
   }
 
-  private void writeRowVersion(StateReader.Row row) throws IOException {
+  private void writeRowVersion(StateReader.Row row) {
     writeBytes(row.key());
     output.writeLong(row.version());
   }
 
-  void writeInt(int value) throws IOException {
+  void writeBoolean(boolean value) {
+    output.writeBoolean(value);
+  }
+
+  void writeInt(int value) {
     output.writeInt(value);
   }
 
-  void writeLong(long value) throws IOException {
+  void writeLong(long value) {
     output.writeLong(value);
   }
 
-  void writeOptionalText(@Nullable String text) throws IOException {
+  void writeOptionalText(@Nullable String text) {
     output.writeBoolean(text != null);
     if (text != null) {
       writeText(text);
     }
   }
 
-  <T> void writeList(Collection<T> items, Encoder<T> encoder) throws IOException {
+  <T> void writeList(Collection<T> items, Encoder<T> encoder) {
     output.writeInt(items.size());
     for (T item : items) {
       encoder.writeItem(item);
     }
   }
 
-  private void writeText(String text) throws IOException {
+  void writeText(String text) {
     writeBytes(text.getBytes(UTF_8));
   }
 
-  void writeBytes(byte[] bytes) throws IOException {
+  void writeBytes(byte[] bytes) {
     output.writeInt(bytes.length);
     output.write(bytes);
   }

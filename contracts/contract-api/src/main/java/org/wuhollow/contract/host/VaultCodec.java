@@ -24,7 +24,7 @@ final class VaultCodec {
 
   private VaultCodec() {}
 
-  static void writeStep(SecretStep step, MessageWriter writer) throws IOException {
+  static void writeStep(SecretStep step, MessageWriter writer) {
     switch (step) {
       case SecretStep.Declaration declaration -> {
         writer.writeInt(DECLARATION);
@@ -58,7 +58,7 @@ final class VaultCodec {
     };
   }
 
-  static void writeAmount(SecretAmount amount, MessageWriter writer) throws IOException {
+  static void writeAmount(SecretAmount amount, MessageWriter writer) {
     switch (amount) {
       case SecretAmount.Public known -> {
         writer.writeInt(PUBLIC);

@@ -11,11 +11,11 @@ import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.spi.SecretStep;
 import org.wuhollow.contract.spi.SecretVault;
 
-/** The child's end of the peer's vault. {@link VaultServer} answers each request. */
+/** The child's end of the peer's vault. {@link RequestServer} answers each request. */
 final class VaultProxy implements SecretVault, SecretReader {
-  private final CallStateReader channel;
+  private final CallChannel channel;
 
-  VaultProxy(CallStateReader channel) {
+  VaultProxy(CallChannel channel) {
     this.channel = channel;
   }
 

@@ -1,6 +1,7 @@
 package org.wuhollow.peer.contract;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
@@ -18,6 +19,16 @@ public interface ContractRuntime {
    */
   SimulationResult runFunction(
       ContractDefinition definition, int functionId, Invocation invocation, StateReader state);
+
+  /**
+   * Returns a function that gives the result of {@code task} for an index, or throws its exception.
+   * The caller asks for increasing indexes, on one thread. A task can run earlier than that, and
+   * more than once, so it must change nothing. A runtime whose calls can be slow starts none after
+   * {@code deadlineNanos}.
+   */
+  default <T> IntFunction<T> scheduleTasks(int taskCount, IntFunction<T> task, long deadlineNanos) {
+    return task;
+  }
 
   /** Returns a key that the call will probably read, or null. Throws as {@link #runFunction}. */
   default @Nullable String predictKey(

@@ -19,6 +19,8 @@ final class Watchdog {
   private final ProcessHandle process;
   private @Nullable Limits limits;
   private long startNanos;
+  private boolean isPaused;
+  private long pauseStartNanos;
 
   /** Taken at a call's first check, because reading it costs more than most calls. */
   private @Nullable Duration initialCpuTime;
@@ -35,6 +37,17 @@ final class Watchdog {
     startNanos = System.nanoTime();
     initialCpuTime = null;
     scheduleCheck();
+  }
+
+  /** Stops the timeout, but not the limit of CPU time, until {@link #resumeTimeout}. */
+  synchronized void pauseTimeout() {
+    isPaused = true;
+    pauseStartNanos = System.nanoTime();
+  }
+
+  synchronized void resumeTimeout() {
+    isPaused = false;
+    startNanos += System.nanoTime() - pauseStartNanos;
   }
 
   synchronized void finishCall() {
@@ -73,7 +86,7 @@ final class Watchdog {
     }
     if (cpuTime.minus(initialCpuTime).compareTo(limits.cpuTime()) > 0) {
       killProcess("it exceeded the CPU time limit of " + limits.cpuTime().toMillis() + " ms");
-    } else if (System.nanoTime() - startNanos > limits.elapsedTime().toNanos()) {
+    } else if (!isPaused && System.nanoTime() - startNanos > limits.elapsedTime().toNanos()) {
       killProcess("it exceeded the timeout of " + limits.elapsedTime().toMillis() + " ms");
     } else {
       scheduleCheck();

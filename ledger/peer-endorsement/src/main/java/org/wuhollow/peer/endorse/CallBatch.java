@@ -66,9 +66,9 @@ final class CallBatch {
     this.proposals = proposals;
   }
 
-  /** Throws {@link RequestFailure} for a malformed proposal. {@code index} must not decrease. */
+  /** Throws {@link RequestFailure} for a malformed proposal. */
   Call loadCall(int index) {
-    if (index >= chunkStartIndex + chunk.size()) {
+    if (index < chunkStartIndex || index >= chunkStartIndex + chunk.size()) {
       loadChunk(index, Math.min(proposals.size(), index + CHUNK_SIZE));
     }
     Call call = chunk.get(index - chunkStartIndex);

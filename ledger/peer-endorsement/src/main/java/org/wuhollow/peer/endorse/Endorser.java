@@ -43,6 +43,20 @@ public final class Endorser {
   public record Decisions(
       List<ProposalOutcome> outcomes, @Nullable Hash subsetDigest, ByteString reservation) {}
 
+  /** What is known of an authenticated proposal before it changes this peer's memory. */
+  private sealed interface Computation {}
+
+  private record Cancellation(Authorization authorization) implements Computation {}
+
+  private record FailedRun(Proposal proposal, RequestFailure failure) implements Computation {}
+
+  private record FinishedRun(
+      Proposal proposal,
+      Authorization authorization,
+      ProposalRun run,
+      ProposalRun.EncodedResult encoded)
+      implements Computation {}
+
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
   private final int organizationId;
@@ -127,14 +141,21 @@ public final class Endorser {
 
     Decisions decideProposals(long deadlineNanos) {
       List<ProposalOutcome> outcomes = new ArrayList<>(proposals.size());
+      IntFunction<Computation> computations =
+          runner.scheduleTasks(
+              proposals.size(),
+              index -> {
+                RequestFailure.checkDeadline(deadlineNanos);
+                return computeProposal(proposals.get(index), calls.loadCall(index), ids.get(index));
+              },
+              deadlineNanos);
       int responseBytes = 0;
       for (int i = 0; i < proposals.size(); i++) {
         try {
           if (responseBytes > MAX_RESPONSE_BYTES) {
             throw new RequestFailure(Failure.Code.OVERLOADED, "the response is full");
           }
-          RequestFailure.checkDeadline(deadlineNanos);
-          outcomes.add(decideProposal(proposals.get(i), calls.loadCall(i), ids.get(i)));
+          outcomes.add(decideProposal(proposals.get(i), ids.get(i), computations.apply(i)));
         } catch (RequestFailure e) {
           outcomes.add(ProposalOutcome.newBuilder().setFailure(e.getFailure()).build());
         }
@@ -151,15 +172,14 @@ public final class Endorser {
           : new Decisions(outcomes, reservation.computeDigest(digest), reservation.encode());
     }
 
-    private ProposalOutcome decideProposal(SignedProposal signed, CallBatch.Call call, Hash id) {
+    private Computation computeProposal(SignedProposal signed, CallBatch.Call call, Hash id) {
       Proposal proposal = call.proposal();
       Authenticator.checkConnection(proposal, requester.getOrganizationId(), configuration);
       Authorization authorization = decodeAuthorization(signed);
       if (signed.getIsCancellation()) {
         Authenticator.checkConnection(proposal, organizationId, configuration);
         authenticator.authenticateCancellation(snapshot, proposal, id, signed.getSignature());
-        leafHashes.add(BundleEntry.computeLeafHash(id, authorization, ByteString.EMPTY));
-        return ProposalOutcome.getDefaultInstance();
+        return new Cancellation(authorization);
       }
       checkExpiry(proposal.expiryHeight(), snapshot);
       Credential creator =
@@ -180,22 +200,40 @@ public final class Endorser {
               runner, signed, call, id, creator, proposal.organizationId() == organizationId);
       checkReference(run.getPlainProposal());
       FunctionRunner.checkProposalSize(signed.getProposal(), configuration);
-      ProposalRun.EncodedResult encoded;
       try {
-        encoded = run.computeResult();
+        return new FinishedRun(proposal, authorization, run, run.computeResult());
       } catch (RequestFailure e) {
-        claims.withdrawOperation(proposal, signed.getOperationNumber());
-        throw e;
+        return new FailedRun(proposal, e);
       }
+    }
+
+    private ProposalOutcome decideProposal(
+        SignedProposal signed, Hash id, Computation computation) {
+      return switch (computation) {
+        case Cancellation(Authorization authorization) -> {
+          leafHashes.add(BundleEntry.computeLeafHash(id, authorization, ByteString.EMPTY));
+          yield ProposalOutcome.getDefaultInstance();
+        }
+        case FailedRun(Proposal proposal, RequestFailure failure) -> {
+          claims.withdrawOperation(proposal, signed.getOperationNumber());
+          throw failure;
+        }
+        case FinishedRun finished -> endorseResult(signed, id, finished);
+      };
+    }
+
+    private ProposalOutcome endorseResult(SignedProposal signed, Hash id, FinishedRun finished) {
+      Proposal proposal = finished.proposal();
+      ProposalRun.EncodedResult encoded = finished.encoded();
       if (!signed.getIsSimulation()) {
-        Hash leafHash = BundleEntry.computeLeafHash(id, authorization, encoded.bytes());
+        Hash leafHash = BundleEntry.computeLeafHash(id, finished.authorization(), encoded.bytes());
         checkExpectation(signed.getExpectedLeafHash(), leafHash, encoded.result());
         claimKeys(
             signed,
             new KeyClaims.Attempt(
                 id, proposal, signed.getOperationNumber(), requester, snapshot.getHeight()),
             encoded.result());
-        List<Reservations.Outflow> outflows = run.listOutflows(encoded.result());
+        List<Reservations.Outflow> outflows = finished.run().listOutflows(encoded.result());
         if (!outflows.isEmpty()) {
           debits.reserveOutflows(
               id,

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,11 @@ public final class FunctionRunner {
 
   MemberSecrets getMemberSecrets() {
     return memberSecrets;
+  }
+
+  /** See {@link ContractRuntime#scheduleTasks}. */
+  <T> IntFunction<T> scheduleTasks(int taskCount, IntFunction<T> task, long deadlineNanos) {
+    return runtime.scheduleTasks(taskCount, task, deadlineNanos);
   }
 
   static Proposal decodeProposal(ByteString bytes, NetworkConfiguration configuration) {

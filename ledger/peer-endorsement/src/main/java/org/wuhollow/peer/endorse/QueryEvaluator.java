@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
@@ -44,10 +45,17 @@ public final class QueryEvaluator {
       long deadlineNanos) {
     QueryResponse.Builder response = QueryResponse.newBuilder();
     long responseBytes = 0;
-    for (SignedQuery signed : queries) {
+    IntFunction<ByteString> values =
+        runner.scheduleTasks(
+            queries.size(),
+            index -> {
+              RequestFailure.checkDeadline(deadlineNanos);
+              return evaluateQuery(snapshot, connectionOrganizationId, queries.get(index));
+            },
+            deadlineNanos);
+    for (int index = 0; index < queries.size(); index++) {
       try {
-        RequestFailure.checkDeadline(deadlineNanos);
-        ByteString value = evaluateQuery(snapshot, connectionOrganizationId, signed);
+        ByteString value = values.apply(index);
         responseBytes += value.size();
         response.addOutcomesBuilder().setValue(value);
       } catch (RequestFailure e) {

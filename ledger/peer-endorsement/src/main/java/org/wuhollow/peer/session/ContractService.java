@@ -1,54 +1,107 @@
 package org.wuhollow.peer.session;
 
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.contract.ContractFailedException;
 import org.wuhollow.peer.contract.ContractStore;
+import org.wuhollow.peer.contract.InstalledCodeRegistry;
 import org.wuhollow.protocol.ApiAnnotations;
 import org.wuhollow.protocol.ApiAnnotationsRequest;
 import org.wuhollow.protocol.ContractServiceGrpc;
+import org.wuhollow.protocol.FormatRecordsRequest;
+import org.wuhollow.protocol.FormatRecordsResponse;
+import org.wuhollow.protocol.FormatterSelector;
+import org.wuhollow.protocol.RecordTypes;
 import org.wuhollow.transport.CallerIdentity;
 
-/** Serves the API annotations of installed JARs to the organization's gateways. */
+/** Serves what only an installed JAR knows to the organization's clients. */
 public final class ContractService extends ContractServiceGrpc.ContractServiceImplBase {
-  private static final int MAX_OPEN_CALLS = 2;
+  private static final int MAX_JAR_READS = 2;
+  private static final int MAX_FORMATTER_CALLS = 16;
+
+  private interface Handler<T> {
+    T computeResponse() throws IOException;
+  }
 
   private final int organizationId;
   private final ContractStore store;
-  private final Semaphore permits = new Semaphore(MAX_OPEN_CALLS);
+  private final RecordFormatting formatting;
+  private final Semaphore jarPermits = new Semaphore(MAX_JAR_READS);
+  private final Semaphore formatterPermits = new Semaphore(MAX_FORMATTER_CALLS);
 
-  public ContractService(int organizationId, ContractStore store) {
+  public ContractService(
+      int organizationId,
+      ContractStore store,
+      InstalledCodeRegistry registry,
+      Supplier<NetworkConfiguration> configuration) {
     this.organizationId = organizationId;
     this.store = store;
+    formatting = new RecordFormatting(store, registry, configuration);
   }
 
   @Override
   public void getApiAnnotations(
       ApiAnnotationsRequest request, StreamObserver<ApiAnnotations> responses) {
+    startCall(
+        jarPermits,
+        responses,
+        () ->
+            ApiAnnotations.newBuilder()
+                .setYaml(
+                    store.readApiAnnotations(
+                        Hash.fromBytes(request.getCodeHash()), request.getContract()))
+                .build());
+  }
+
+  @Override
+  public void getRecordTypes(FormatterSelector request, StreamObserver<RecordTypes> responses) {
+    startCall(formatterPermits, responses, () -> formatting.getRecordTypes(request));
+  }
+
+  @Override
+  public void formatRecords(
+      FormatRecordsRequest request, StreamObserver<FormatRecordsResponse> responses) {
+    startCall(formatterPermits, responses, () -> formatting.formatRecords(request));
+  }
+
+  private <T> void startCall(Semaphore permits, StreamObserver<T> responses, Handler<T> handler) {
     if (CallerIdentity.getCurrent().organizationId() != organizationId) {
       responses.onError(
           Status.PERMISSION_DENIED
-              .withDescription("a peer serves annotations to its own organization only")
+              .withDescription("a peer serves its JARs' content to its own organization only")
               .asRuntimeException());
     } else if (!permits.tryAcquire()) {
       responses.onError(
           Status.RESOURCE_EXHAUSTED
-              .withDescription("the peer is already reading " + MAX_OPEN_CALLS + " JARs")
+              .withDescription("the peer has too many open calls for its JARs")
               .asRuntimeException());
     } else {
-      Thread.startVirtualThread(() -> sendAnnotations(request, responses));
+      // A virtual thread would keep its carrier while it reads a child's pipe.
+      Thread.ofPlatform()
+          .name("contract-service")
+          .daemon()
+          .start(() -> sendResponse(permits, responses, handler));
     }
   }
 
-  private void sendAnnotations(
-      ApiAnnotationsRequest request, StreamObserver<ApiAnnotations> responses) {
+  private static <T> void sendResponse(
+      Semaphore permits, StreamObserver<T> responses, Handler<T> handler) {
     try {
-      String yaml =
-          store.readApiAnnotations(Hash.fromBytes(request.getCodeHash()), request.getContract());
-      responses.onNext(ApiAnnotations.newBuilder().setYaml(yaml).build());
+      responses.onNext(handler.computeResponse());
       responses.onCompleted();
+    } catch (StatusRuntimeException e) {
+      responses.onError(e);
+    } catch (ContractFailedException e) {
+      responses.onError(
+          Status.INTERNAL
+              .withDescription("the contract's formatter failed: " + e.getMessage())
+              .asRuntimeException());
     } catch (IOException | RuntimeException e) {
       responses.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException());
     } finally {

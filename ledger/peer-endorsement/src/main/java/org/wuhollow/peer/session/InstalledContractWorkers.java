@@ -6,46 +6,42 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Proposal;
-import org.wuhollow.peer.contract.ContractRuntime;
-import org.wuhollow.peer.contract.ContractStore;
-import org.wuhollow.peer.contract.InstalledContract;
+import org.wuhollow.peer.contract.InstalledContracts;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.SessionRequest;
 
 /**
- * Gives each installed contract a queue and workers of its own. No other worker can call its
- * processes, so it delays no other contract, however requests are composed. Thread-safe.
+ * Gives each installed contract a queue and workers of its own. No other worker can call a child
+ * process, so a slow contract delays only the requests in the queues of installed ones. Thread-safe.
  */
 final class InstalledContractWorkers implements AutoCloseable {
-  static final int WORKERS_PER_CONTRACT = 2;
-
-  private final ContractStore store;
-  private final ContractRuntime bundledContracts;
-  private final Supplier<ValidationPriority> priorityFactory;
-  private final BiFunction<FairQueue, ContractRuntime, Thread> workerStarter;
+  private final int workersPerContract;
+  private final Supplier<FairQueue> queueFactory;
+  private final Function<FairQueue, Thread> workerStarter;
   private final Map<Integer, FairQueue> queuesByContractId = new HashMap<>();
-  private final List<InstalledContract> runtimes = new ArrayList<>();
   private final List<Thread> workers = new ArrayList<>();
+  private final InstalledContracts contracts;
   private boolean isClosed;
 
+  /** Closes {@code contracts}, which the workers call. */
   InstalledContractWorkers(
-      ContractStore store,
-      ContractRuntime bundledContracts,
-      Supplier<ValidationPriority> priorityFactory,
-      BiFunction<FairQueue, ContractRuntime, Thread> workerStarter) {
-    this.store = store;
-    this.bundledContracts = bundledContracts;
-    this.priorityFactory = priorityFactory;
+      InstalledContracts contracts,
+      int workersPerContract,
+      Supplier<FairQueue> queueFactory,
+      Function<FairQueue, Thread> workerStarter) {
+    this.contracts = contracts;
+    this.workersPerContract = workersPerContract;
+    this.queueFactory = queueFactory;
     this.workerStarter = workerStarter;
   }
 
-  /** Returns the queue of the installed contract that the request calls first, if it does. */
+  /** Returns the queue of the first installed contract that the first proposal names, if any. */
   @Nullable FairQueue findQueue(SessionRequest message, NetworkConfiguration configuration) {
     ByteString proposal;
     if (message.getEndorse().getProposalsCount() > 0
@@ -56,14 +52,17 @@ final class InstalledContractWorkers implements AutoCloseable {
     } else {
       return null;
     }
-    ContractDefinition contract;
     try {
-      contract = configuration.findContract(Proposal.decodeContractId(proposal));
+      for (int contractId : Proposal.decodeContractIds(proposal)) {
+        ContractDefinition contract = configuration.findContract(contractId);
+        if (contract != null && !contract.getCodeHash().isEmpty()) {
+          return getQueue(contractId);
+        }
+      }
     } catch (MalformedDataException e) {
       // A session worker reports it.
-      return null;
     }
-    return contract == null || contract.getCodeHash().isEmpty() ? null : getQueue(contract.getId());
+    return null;
   }
 
   synchronized void removeSession(Session session) {
@@ -80,7 +79,7 @@ final class InstalledContractWorkers implements AutoCloseable {
       isClosed = true;
     }
     queuesByContractId.values().forEach(FairQueue::close);
-    runtimes.forEach(InstalledContract::close);
+    contracts.close();
     workers.forEach(Uninterruptibles::joinUninterruptibly);
   }
 
@@ -89,11 +88,9 @@ final class InstalledContractWorkers implements AutoCloseable {
   }
 
   private FairQueue startWorkers(int contractId) {
-    FairQueue queue = FairQueue.createUnlimited(WORKERS_PER_CONTRACT, priorityFactory.get());
-    for (int index = 0; index < WORKERS_PER_CONTRACT; index++) {
-      InstalledContract runtime = new InstalledContract(contractId, store, bundledContracts);
-      runtimes.add(runtime);
-      workers.add(workerStarter.apply(queue, runtime));
+    FairQueue queue = queueFactory.get();
+    for (int index = 0; index < workersPerContract; index++) {
+      workers.add(workerStarter.apply(queue));
     }
     return queue;
   }

@@ -53,8 +53,7 @@ final class RequestHandler {
   private final QueryEvaluator evaluator;
   private final StatusWatcher watcher;
   private final SessionMetrics metrics;
-  private final UtilizationMeter utilizationMeter =
-      new UtilizationMeter(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+  private final UtilizationMeter utilizationMeter;
 
   RequestHandler(
       LedgerView ledger,
@@ -62,13 +61,15 @@ final class RequestHandler {
       RootSigner signer,
       QueryEvaluator evaluator,
       StatusWatcher watcher,
-      SessionMetrics metrics) {
+      SessionMetrics metrics,
+      UtilizationMeter utilizationMeter) {
     this.ledger = ledger;
     this.endorser = endorser;
     this.signer = signer;
     this.evaluator = evaluator;
     this.watcher = watcher;
     this.metrics = metrics;
+    this.utilizationMeter = utilizationMeter;
   }
 
   void handleRequest(PendingRequest request) {

@@ -20,6 +20,7 @@ import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.contract.ContractRuntime;
 import org.wuhollow.peer.contract.ContractStore;
+import org.wuhollow.peer.contract.InstalledContracts;
 import org.wuhollow.peer.endorse.Authenticator;
 import org.wuhollow.peer.endorse.ConflictSketch;
 import org.wuhollow.peer.endorse.Endorser;
@@ -70,6 +71,9 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
 
   private static final int READ_WORKER_COUNT = WORKER_COUNT / 2;
 
+  /** For each installed contract. Each of these workers can need a child process. */
+  private static final int CONTRACT_WORKER_COUNT = WORKER_COUNT / 2;
+
   /** What requests need besides the state. */
   public record Sources(
       ContractRuntime contracts,
@@ -119,6 +123,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     var _ =
         timer.scheduleWithFixedDelay(
             watcher::removeStaleWatches, sweepIntervalMs, sweepIntervalMs, TimeUnit.MILLISECONDS);
+    var utilizationMeter = new UtilizationMeter(CORE_COUNT, System.nanoTime());
     Function<ContractRuntime, RequestHandler> handlerFactory =
         contracts -> {
           FunctionRunner runner = new FunctionRunner(contracts, sources.secrets());
@@ -134,24 +139,23 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
               signer,
               new QueryEvaluator(authenticator, runner, sources.references()),
               watcher,
-              metrics);
+              metrics,
+              utilizationMeter);
         };
     handler = handlerFactory.apply(sources.contracts());
+    var installedContracts =
+        new InstalledContracts(
+            new ContractStore(context.getDirectory()), sources.contracts(), CONTRACT_WORKER_COUNT);
+    RequestHandler installedHandler = handlerFactory.apply(installedContracts);
     installedWorkers =
         new InstalledContractWorkers(
-            new ContractStore(context.getDirectory()),
-            sources.contracts(),
-            this::createValidationPriority,
-            (contractQueue, contract) ->
-                new Worker(contractQueue, handlerFactory.apply(contract))
+            installedContracts,
+            CONTRACT_WORKER_COUNT,
+            () -> createQueue(CONTRACT_WORKER_COUNT),
+            contractQueue ->
+                new Worker(contractQueue, installedHandler)
                     .startThread("contract-worker", context::reportFatalError));
-    queue =
-        new FairQueue(
-            organizationId,
-            WORKER_COUNT / 2,
-            id -> CORE_COUNT * (id == organizationId ? 1 : FOREIGN_CPU_SHARE),
-            createValidationPriority(),
-            System::nanoTime);
+    queue = createQueue(WORKER_COUNT / 2);
     // Reads yield to endorsements as both yield to validation.
     readQueue =
         FairQueue.createUnlimited(
@@ -236,8 +240,13 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     timer.shutdownNow();
   }
 
-  private ValidationPriority createValidationPriority() {
-    return new ValidationPriority(ledger::getBacklogAgeNanos, this::isPreferred, System.nanoTime());
+  private FairQueue createQueue(int maxWorkersPerOrganization) {
+    return new FairQueue(
+        organizationId,
+        maxWorkersPerOrganization,
+        id -> CORE_COUNT * (id == organizationId ? 1 : FOREIGN_CPU_SHARE),
+        new ValidationPriority(ledger::getBacklogAgeNanos, this::isPreferred, System.nanoTime()),
+        System::nanoTime);
   }
 
   private boolean isPreferred(int callerId) {

@@ -21,14 +21,15 @@ final class MessageReaderFuzzTest {
     var output = ByteString.newOutput();
     var writer = new MessageWriter(output);
     byte[] key = {1, 2};
-    writer.sendDescriptor(
+    writer.writeDescriptor(
         new ContractDescriptor(
             "notes",
             1,
             "AnyOf(1)",
             List.of(GuardRule.of("a", 1), GuardRule.of("b")),
             List.of(ContractFunction.ofQuery("get", _ -> {}, "x", "y"))));
-    writer.sendResult(
+    writer.startMessage(MessageKind.RESULT);
+    writer.writeResult(
         new SimulationResult(
             List.of(
                 new SimulationResult.KeyAccess(key, 1, new Change.Write(key, List.of(1))),
@@ -38,6 +39,7 @@ final class MessageReaderFuzzTest {
             List.of(new SimulationResult.Event("event", key)),
             List.of(1),
             key));
+    writer.sendFrame();
 
     int refusalCount =
         new ByteMutator(new Random(1))
@@ -46,6 +48,7 @@ final class MessageReaderFuzzTest {
                 5_000,
                 mutated -> {
                   var reader = new MessageReader(mutated.newInput(), 1 << 16);
+                  reader.receiveFrame();
                   reader.readKind();
                   reader.readDescriptor();
                   reader.readKind();

@@ -55,7 +55,7 @@ class ContractProcessTest {
     private static void requestLongKey() {
       try {
         new FileOutputStream(FileDescriptor.out)
-            .write(ByteBuffer.allocate(5 + 513).put(GET_MESSAGE_KIND).putInt(513).array());
+            .write(ByteBuffer.allocate(9 + 513).putInt(5 + 513).put(GET_MESSAGE_KIND).putInt(513).array());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -106,7 +106,7 @@ class ContractProcessTest {
   }
 
   @Test
-  void processThatWaitsForTheRowsOfARejectedScanIsNotReused(@TempDir Path directory)
+  void processThatWaitedForTheRowsOfARejectedScanAnswersTheNextCall(@TempDir Path directory)
       throws IOException {
     Invocation invocation = ContractJars.createInvocation();
     var state = new RejectingStateReader();
@@ -121,7 +121,8 @@ class ContractProcessTest {
       assertThatThrownBy(() -> process.runFunction(SCAN_FUNCTION_ID, invocation, state))
           .isInstanceOf(ContractRejection.class)
           .hasMessage("rejected by the peer");
-      assertThat(process.isUsable()).isFalse();
+      assertThatThrownBy(() -> process.runFunction(REJECT_FUNCTION_ID, invocation, state))
+          .hasMessage("rejected by the contract");
     }
   }
 

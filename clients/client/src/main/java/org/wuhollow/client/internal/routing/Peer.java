@@ -21,6 +21,7 @@ public final class Peer extends Node {
   private static final long BACKLOG_MS_PER_PERCENT = 3;
   // Otherwise one high value keeps a client with few requests at another signer for minutes.
   private static final long UTILIZATION_LIFETIME_MS = 5_000;
+  private static final long MIN_SILENCE_BEFORE_PING_MS = 50;
 
   /** Observes everything that a peer sends, and the loss of its session. */
   public interface Listener {
@@ -34,6 +35,7 @@ public final class Peer extends Node {
   private int utilizationPercent;
   private long utilizationTimeMs;
   private boolean isProbeOpen;
+  private boolean isPingOpen;
   private boolean isBehind;
 
   Peer(
@@ -77,7 +79,7 @@ public final class Peer extends Node {
   }
 
   /** Sends a request whose latency counts towards the peer's score. */
-  void sendMeasured(SessionRequest request, Consumer<SessionResponse> handler) {
+  NodeScore.Measurement sendMeasured(SessionRequest request, Consumer<SessionResponse> handler) {
     NodeScore.Measurement measurement = score.startMeasurement(loop.getTimeMs());
     connection.send(
         request,
@@ -95,6 +97,15 @@ public final class Peer extends Node {
           measurement.discard();
           handler.accept(response);
         });
+    return measurement;
+  }
+
+  /** Makes a live peer send a message, unless it has just sent one. */
+  void sendPing() {
+    if (!isPingOpen && loop.getTimeMs() - lastMessageTimeMs >= MIN_SILENCE_BEFORE_PING_MS) {
+      isPingOpen = true;
+      requestHeight(0, Long.MAX_VALUE, () -> isPingOpen = false);
+    }
   }
 
   /** Returns whether the peer refused its last request for lack of a height. */

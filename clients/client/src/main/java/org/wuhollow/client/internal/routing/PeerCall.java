@@ -2,7 +2,7 @@ package org.wuhollow.client.internal.routing;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.connection.PeerConnection;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.protocol.Failure;
@@ -19,13 +19,8 @@ public final class PeerCall {
   private static final long OVERLOAD_CHECK_INTERVAL_MS = 125;
   // The first request to a peer takes four round trips. Counts from the start of the call.
   private static final long HANDSHAKE_HEDGE_DELAY_MS = 750;
-  // A call of an installed contract is slow by its own doing as long as the peer answers pings.
-  // The connection's request timeout bounds that wait.
-  private static final long PING_INTERVAL_MS = 1_000;
+  private static final long PING_INTERVAL_MS = 125;
   private static final long MAX_SILENCE_MS = 2_500;
-  // A second copy of a query is cheap, and its timeout is often only a few seconds.
-  private static final long QUERY_PING_INTERVAL_MS = 250;
-  private static final long MAX_QUERY_SILENCE_MS = 1_000;
 
   /** Gets one call of onSuccess or onFailure, unless the call is cancelled. */
   public interface Listener {
@@ -93,7 +88,12 @@ public final class PeerCall {
   private final List<Peer> awaitedPeers = new ArrayList<>(2);
   private EventLoop.Timer hedgeTimer = EventLoop.Timer.NONE;
   private long lastSendTimeMs;
+  private long hedgeDelayMs;
   private long hedgeTimeMs;
+
+  /** Of the last request. Null once its latency says more of the contract than of the peer. */
+  private NodeScore.@Nullable Measurement measurement;
+
   private boolean isDone;
 
   private PeerCall(EventLoop loop, Route route, SessionRequest request, Listener listener) {
@@ -136,19 +136,13 @@ public final class PeerCall {
     awaitedPeers.add(peer);
     long sendTimeMs = loop.getTimeMs();
     lastSendTimeMs = sendTimeMs;
-    Consumer<SessionResponse> handler = response -> onResponse(peer, sendTimeMs, response);
-    if (route.callsInstalledContract()) {
-      peer.getConnection().send(request, handler);
-      schedulePing();
-      return;
-    }
-    peer.sendMeasured(request, handler);
+    measurement = peer.sendMeasured(request, response -> onResponse(peer, sendTimeMs, response));
     LatencyEstimator latency = route.latency();
-    long delayMs = Math.clamp(latency.getUpperBoundMs(), MIN_HEDGE_DELAY_MS, MAX_HEDGE_DELAY_MS);
+    hedgeDelayMs = Math.clamp(latency.getUpperBoundMs(), MIN_HEDGE_DELAY_MS, MAX_HEDGE_DELAY_MS);
     hedgeTimeMs =
         latency.hasSample() && peer.score.hasSample()
-            ? sendTimeMs + delayMs
-            : Math.max(sendTimeMs + delayMs, startTimeMs + HANDSHAKE_HEDGE_DELAY_MS);
+            ? sendTimeMs + hedgeDelayMs
+            : Math.max(sendTimeMs + hedgeDelayMs, startTimeMs + HANDSHAKE_HEDGE_DELAY_MS);
     scheduleCheck();
   }
 
@@ -156,11 +150,10 @@ public final class PeerCall {
   private void scheduleCheck() {
     long intervalMs =
         route.group().isOverloaded() ? OVERLOAD_CHECK_INTERVAL_MS : MIN_HEDGE_DELAY_MS;
+    if (route.callsInstalledContract()) {
+      intervalMs = Math.min(intervalMs, PING_INTERVAL_MS);
+    }
     scheduleHedge(Math.min(intervalMs, hedgeTimeMs - loop.getTimeMs()));
-  }
-
-  private void schedulePing() {
-    scheduleHedge(request.hasQuery() ? QUERY_PING_INTERVAL_MS : PING_INTERVAL_MS);
   }
 
   private void scheduleHedge(long delayMs) {
@@ -172,13 +165,7 @@ public final class PeerCall {
     Peer slowPeer = awaitedPeers.getLast();
     long nowMs = loop.getTimeMs();
     if (route.callsInstalledContract()) {
-      long maxSilenceMs = request.hasQuery() ? MAX_QUERY_SILENCE_MS : MAX_SILENCE_MS;
-      if (nowMs - Math.max(lastSendTimeMs, slowPeer.getLastMessageTimeMs()) < maxSilenceMs) {
-        slowPeer.requestHeight(0, Long.MAX_VALUE);
-        schedulePing();
-        return;
-      }
-      slowPeer.recordFailure();
+      postponeHedgeUntilSilence(slowPeer, nowMs);
     }
     if (nowMs < hedgeTimeMs) {
       scheduleCheck();
@@ -196,6 +183,30 @@ public final class PeerCall {
     }
     if (!isDone && (nextPeer == null || askedPeers.size() > 2 || route.group().isOverloaded())) {
       listener.onSlow();
+    }
+  }
+
+  /**
+   * An installed contract can run for seconds, and would be as slow at any other peer. So its call
+   * moves only from a peer that is silent despite pings. The connection's timeout bounds the wait.
+   */
+  private void postponeHedgeUntilSilence(Peer peer, long nowMs) {
+    long aliveMs = peer.getLastMessageTimeMs() - lastSendTimeMs;
+    if (aliveMs > 0) {
+      // Moving a call wastes its time so far, so an older one tolerates a longer silence.
+      long silenceMs = Math.clamp(aliveMs, hedgeDelayMs + PING_INTERVAL_MS, MAX_SILENCE_MS);
+      hedgeTimeMs = Math.max(hedgeTimeMs, peer.getLastMessageTimeMs() + silenceMs);
+    }
+    peer.sendPing();
+    if (measurement == null && nowMs >= hedgeTimeMs) {
+      peer.recordFailure();
+    } else if (measurement != null
+        && aliveMs > 0
+        && nowMs - lastSendTimeMs >= hedgeDelayMs
+        && !route.group().isOverloaded()) {
+      // Other contracts' requests must not avoid this peer.
+      measurement.discard();
+      measurement = null;
     }
   }
 
@@ -218,7 +229,7 @@ public final class PeerCall {
       cancel();
       peer.breaker.recordSuccess(sendTimeMs, loop.getTimeMs());
       route.group().recordResponse(peer, response);
-      if (!route.callsInstalledContract()) {
+      if (measurement != null) {
         route.latency().recordSample(loop.getTimeMs() - sendTimeMs);
       }
       listener.onSuccess(peer, response);

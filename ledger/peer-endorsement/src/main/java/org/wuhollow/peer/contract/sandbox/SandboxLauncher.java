@@ -52,8 +52,9 @@ public final class SandboxLauncher {
     try {
       new SandboxLauncher().executeCommand(List.of(command));
     } catch (IOException | RuntimeException e) {
-      new MessageWriter(System.out)
-          .sendText(MessageKind.FATAL_FAILURE, "its sandbox did not start: " + e);
+      var writer = new MessageWriter(System.out);
+      writer.writeTextMessage(MessageKind.FATAL_FAILURE, "its sandbox did not start: " + e);
+      writer.sendFrame();
     }
   }
 

@@ -46,6 +46,7 @@ class SandboxLauncherTest {
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
     var reader = new MessageReader(process.getInputStream(), 1_024);
+    reader.receiveFrame();
 
     assertThat(reader.readKind()).isEqualTo(MessageKind.FATAL_FAILURE);
     assertThat(reader.readText())
