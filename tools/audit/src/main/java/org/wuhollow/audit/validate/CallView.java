@@ -123,6 +123,7 @@ public record CallView(ValidatedTransaction validated, StateView state) {
             new Result.KeyEntry(
                 entry.contractId(), entry.key(), entry.readVersion(), entry.readBounds(), change));
       }
+      entries.addAll(listOtherReads(call));
       var view =
           new Transaction(
               transaction.id(),
@@ -139,6 +140,25 @@ public record CallView(ValidatedTransaction validated, StateView state) {
               validated.identity(),
               callChanges),
           new InterimState(this, callIndex++));
+    }
+
+    /** A result does not say which call read a key, so each call gets all that its contract saw. */
+    private List<Result.KeyEntry> listOtherReads(Composition.Call call) {
+      List<Result.KeyEntry> reads = new ArrayList<>();
+      for (int i = 0; i < result.keys().size(); i++) {
+        Result.KeyEntry entry = result.keys().get(i);
+        if (entry.contractId() == call.proposal().contractId() && !call.keyIndexes().contains(i)) {
+          List<Optional<StateValue>> history = values.getOrDefault(i, List.of());
+          long version =
+              history.size() < 2
+                  ? entry.readVersion()
+                  : history.getLast().map(StateValue::version).orElse(0L);
+          reads.add(
+              new Result.KeyEntry(
+                  entry.contractId(), entry.key(), version, entry.readBounds(), null));
+        }
+      }
+      return reads;
     }
 
     private Result.Events selectEvents(Composition.Call call) {
