@@ -78,6 +78,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Consent in version 2 of the grain contract](grain-consent.md)
 - [Installed contracts](installed-contracts.md)
 - [Confidential amounts](confidential-amounts.md)
+- [Atomic transactions](atomic-transactions.md)
 - [Review of the confidential formats](confidentiality-review.md)
 - [Formation and governance between rivals](governance.md)
 - [Budgets per member](member-budgets.md)
