@@ -65,6 +65,22 @@ class BlockTimeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"raft", "bft"})
+  void orderersWhoseClocksStepDateNoBlockWhileThePeersAreBrieflySilent(String plugin) {
+    SimulatedCluster cluster = new SimulatedCluster(plugin, 4, 1, limits -> limits).startAll();
+    reportPeerClocks(cluster, 4, 0);
+    setOrdererClocks(cluster, THIRTY_DAYS_MS);
+
+    cluster.submit(2, 1, 0);
+    cluster.events.runFor(50_000);
+
+    assertThat(cluster.chain).isEmpty();
+    reportPeerClocks(cluster, 4, 0);
+    cluster.waitUntil(() -> !cluster.chain.isEmpty());
+    assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {THIRTY_DAYS_MS, -THIRTY_DAYS_MS})
   void halfOfTheOrganizationsCannotMoveTheTime(long offsetMs) {
     SimulatedCluster cluster = SimulatedCluster.startByzantine();

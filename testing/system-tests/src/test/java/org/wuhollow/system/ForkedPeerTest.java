@@ -1,5 +1,6 @@
 package org.wuhollow.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -102,7 +103,7 @@ class ForkedPeerTest {
     CatchUpTest.waitUntil(
         "the peer halts or is ready", () -> Files.exists(haltFile) || isForkedPeerReady());
     assertThat(isForkedPeerReady()).isFalse();
-    assertThat(haltFile).exists();
+    assertThat(haltFile).content(ISO_8859_1).containsAnyOf("are of different chains", "the chain has forked");
   }
 
   private boolean isForkedPeerReady() throws Exception {

@@ -133,6 +133,18 @@ class SnapshotChainTest {
   }
 
   @Test
+  void memberThatWithholdsItsHashesCostsOneTimeoutAndNoCheckIsSkipped() throws Exception {
+    var withheldCallCount = new AtomicInteger();
+    startSiblingWithoutOldBlocks();
+    startPeer(genesis.getPeers(2).getLast(), 1, (_, _) -> withheldCallCount.incrementAndGet());
+    startPeer(genesis.getPeers(3).getLast(), 1, SnapshotChainTest::sendHash);
+
+    assertThatThrownBy(() -> snapshotChain.getHash(1))
+        .isInstanceOf(SourcesUnavailableException.class);
+    assertThat(withheldCallCount.get()).isBetween(1, 3);
+  }
+
+  @Test
   void memberThatWithholdsItsHashesDelaysNothing() throws Exception {
     var withheldCallCount = new AtomicInteger();
     startSiblingWithoutOldBlocks();
