@@ -64,7 +64,8 @@ class ForkedPeerTest {
         .doesNotContain("expired");
 
     // With that file, the peer would take the other chain for one that the members have discarded.
-    Files.delete(data.resolveSibling("halt-resolution"));
+    // It is written after the halt, so the kill can have preceded it.
+    Files.deleteIfExists(data.resolveSibling("halt-resolution"));
     restoreDisk(FORKED_PEER);
     assertForkedPeerHalts();
     processes.stopNodes(List.of(CURRENT_PEER));
