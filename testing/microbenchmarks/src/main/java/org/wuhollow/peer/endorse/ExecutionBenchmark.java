@@ -35,13 +35,13 @@ import org.wuhollow.protocol.SignedProposal;
 public class ExecutionBenchmark {
   private static final int OPERATION_COUNT = 100;
   private static final String OFFER =
-      "offer_trade warehouse=warehouse serial=%d buyer=buyer bank=bank account=main price=4500.25";
+      "offer_trade warehouse=warehouse serial=%s buyer=buyer bank=bank account=main price=4500.25";
   private static final Map<String, String> CALLS =
       Map.of(
-          "transfer", "transfer_receipt warehouse=warehouse serial=%d to=buyer",
+          "transfer", "transfer_receipt warehouse=warehouse serial=%s to=buyer",
           "offer", OFFER,
           "settlement",
-              "settle_trade warehouse=warehouse serial=%d price=4500.25 account=main quantity=56000 unit=lb commodity=corn grade=2 site=ames");
+              "settle_trade warehouse=warehouse serial=%s price=4500.25 account=main quantity=56000 unit=lb commodity=corn grade=2 site=ames");
 
   @Param({"transfer", "offer", "settlement"})
   public String operation;
@@ -64,7 +64,7 @@ public class ExecutionBenchmark {
     for (int serial = 1; serial <= OPERATION_COUNT; serial++) {
       endorsers.commitCall(
           "warehouse",
-          "issue_receipt site=ames ticket=T%1$d serial=%1$d owner=seller commodity=corn grade=2 gross=56000"
+          "issue_receipt site=ames ticket=T%1$s serial=%1$s owner=seller commodity=corn grade=2 gross=56000"
               .formatted(serial));
       endorsers.commitCall("seller", OFFER.formatted(serial));
       calls.add(Objects.requireNonNull(CALLS.get(operation)).formatted(serial));
