@@ -32,10 +32,17 @@ final class IdentityEnrollCommand implements Callable<Integer> {
   @Option(
       names = "--roles",
       split = ",",
-      required = true,
       paramLabel = "ROLE",
-      description = "Roles of the identity, from those of its organization.")
-  private List<String> roles;
+      description =
+          "Roles of the identity, from those of its organization. Required without --customer.")
+  private List<String> roles = List.of();
+
+  @Option(
+      names = "--customer",
+      paramLabel = "ID",
+      description =
+          "Confine the identity to this customer: it can act only on that customer's assets, and read no other confidential amount.")
+  private @Nullable String customer;
 
   @Option(
       names = "--public-key",
@@ -45,13 +52,19 @@ final class IdentityEnrollCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (roles.isEmpty() && customer == null) {
+      throw new UsageException(
+          "give --roles, or --customer for an identity that acts for one customer");
+    }
     ClientIdentity admin = clientOptions.loadIdentity(ClientIdentity.ADMIN_NAME);
     VerifyingKey publicKey = UsageException.callWithArguments(() -> getPublicKey());
     try (LedgerClient client = clientOptions.openClient()) {
+      var identities = new IdentityAdministration(client, admin);
       return new OutcomePrinter(output, "")
           .printOutcome(
-              new IdentityAdministration(client, admin)
-                  .enrollIdentity(name, publicKey, roles)
+              (customer == null
+                      ? identities.enrollIdentity(name, publicKey, roles)
+                      : identities.enrollConfinedIdentity(name, publicKey, roles, customer))
                   .join());
     }
   }

@@ -200,15 +200,25 @@ public final class Arguments {
   }
 
   private ContractRejection rejectNumber(String name, int scale, long minimum, long maximum) {
+    String text = getText(name);
+    String lowest = BigDecimal.valueOf(minimum, scale).toPlainString();
+    BigDecimal highest = BigDecimal.valueOf(maximum, scale);
+    String range = "from " + lowest + " to " + highest.toPlainString();
+    // The limit of a 64-bit integer means nothing to a user.
+    if (maximum == Long.MAX_VALUE) {
+      range =
+          isDecimal(text) && new BigDecimal(text).compareTo(highest) > 0
+              ? "that is not so large"
+              : "of at least " + lowest;
+    }
     return new ContractRejection(
-        "argument %s is '%s', but must be %s from %s to %s"
+        "argument %s is '%s', but must be %s %s"
             .formatted(
                 name,
-                getText(name),
+                text,
                 scale == 0
                     ? "an integer"
                     : "a number with at most " + scale + " decimals after a '.',",
-                BigDecimal.valueOf(minimum, scale).toPlainString(),
-                BigDecimal.valueOf(maximum, scale).toPlainString()));
+                range));
   }
 }

@@ -47,6 +47,15 @@ public interface RecordFormatter {
     return Optional.empty();
   }
 
+  /**
+   * Returns whether the key is an account that {@code organizationId} holds for {@code customer}. A
+   * peer shows its payments to the identities that are {@linkplain Caller#findCustomer confined} to
+   * that customer.
+   */
+  default boolean isCustomerAccount(String key, int organizationId, String customer) {
+    return false;
+  }
+
   /** Returns the message for a delta of {@code amount} that would leave its bounds. */
   default Optional<String> describeBoundsViolation(
       String key, long amount, OrganizationNames names) {

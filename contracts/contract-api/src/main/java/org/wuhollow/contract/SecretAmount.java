@@ -3,6 +3,7 @@ package org.wuhollow.contract;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +87,40 @@ public sealed interface SecretAmount {
   record Stored(byte[] encoded) implements SecretAmount {
     /** The first byte of every encrypted value. */
     public static final byte MARKER = (byte) 0xff;
+
+    /** The marker, the commitment and the type precede the readers. */
+    private static final int READERS_OFFSET = 34;
+
+    /**
+     * Returns whether this member encrypted the amount, and so knows it. A record's guards can copy
+     * any encrypted amount into it, but one that names another writer than its own does not
+     * decrypt.
+     */
+    public boolean isWrittenBy(int organizationId) {
+      try {
+        ByteBuffer header = ByteBuffer.wrap(encoded).position(READERS_OFFSET);
+        long readerCount = readNumber(header);
+        long readerIndex = -1;
+        for (long index = 0; index < readerCount; index++) {
+          readerIndex = readNumber(header) == organizationId ? index : readerIndex;
+          var unusedKeyNumber = readNumber(header);
+        }
+        return readerIndex >= 0 && readNumber(header) == readerIndex;
+      } catch (IllegalArgumentException | BufferUnderflowException e) {
+        return false;
+      }
+    }
+
+    private static long readNumber(ByteBuffer bytes) {
+      long number = 0;
+      for (int shift = 0; ; shift += 7) {
+        byte group = bytes.get();
+        number |= (long) (group & 0x7f) << shift;
+        if (group >= 0) {
+          return number;
+        }
+      }
+    }
 
     @Override
     public boolean equals(@Nullable Object other) {

@@ -88,7 +88,7 @@ record CreditId(int bankId, int applicantId, int beneficiaryId, String name) {
     return describeCredit(state)
         + " was requested under contract version 1, so "
         + state.getName(applicantId)
-        + " must confirm it by repeating request_credit with the same terms";
+        + " must confirm it by requesting it again with the same terms";
   }
 
   /** Consults the bank's record only for what the terms do not record. */

@@ -21,6 +21,7 @@ import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Lot;
 import org.wuhollow.grain.model.Money;
+import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Reversal;
 import org.wuhollow.grain.model.Ruling;
@@ -77,6 +78,17 @@ final class GrainRecordFormatter implements RecordFormatter {
           formatRecord(key, view, writer -> writer.writeStock(segments, "delta", amount));
       default -> Optional.empty();
     };
+  }
+
+  @Override
+  public boolean isCustomerAccount(String key, int organizationId, String customer) {
+    try {
+      return key.startsWith("account/")
+          && !customer.isEmpty()
+          && Account.parseKey(key).getOwner().equals(new Party(organizationId, customer));
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   @Override

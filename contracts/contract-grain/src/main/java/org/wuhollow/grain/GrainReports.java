@@ -159,7 +159,7 @@ final class GrainReports {
 
   private static void writeRevision(
       GrainState state, Title.OfReceipt title, Revision revision, JsonObject json) {
-    Receipt receipt = Receipt.decode(revision.entry().value());
+    Receipt receipt = GrainState.decodeReceipt(revision.entry());
     if (receipt.memos().hasMemoKey()) {
       RecordQueries.writeReceipt(state, title, receipt, json);
       return;

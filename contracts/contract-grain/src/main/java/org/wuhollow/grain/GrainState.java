@@ -11,6 +11,7 @@ import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.DeltaRejection;
 import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.Secrets;
 import org.wuhollow.contract.StateEntry;
@@ -19,6 +20,7 @@ import org.wuhollow.grain.model.Freeze;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.Offer;
 import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.SecretMoney;
@@ -121,6 +123,15 @@ final class GrainState implements MemberView {
 
   static Receipt decodeReceipt(StateEntry entry) {
     Receipt receipt = Receipt.decode(entry.value());
+    Offer offer = receipt.offer();
+    // The buyer does not guard the receipt, so its guards could copy any secret of the buyer's
+    // member
+    // into the price, and have one of that member's customers read it.
+    if (offer != null
+        && offer.price().amount() instanceof SecretAmount.Stored price
+        && !price.isWrittenBy(receipt.holding().holderId())) {
+      receipt = receipt.withOffer(null);
+    }
     return receipt.holding().isGuardedBy(entry.guards())
         ? receipt
         : receipt.withStatus(TitleStatus.UNGUARDED);

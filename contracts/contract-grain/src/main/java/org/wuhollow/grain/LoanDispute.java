@@ -69,7 +69,7 @@ record LoanDispute(Request request, LoanId id, LoanTerms terms) {
     if (isOpenEnded()) {
       throw new ContractRejection(
           description
-              + " has a tender, which counts as a dispute; start its dispute period with protect_loan");
+              + " has a tender, which counts as a dispute; protect the loan to start its dispute period");
     }
   }
 

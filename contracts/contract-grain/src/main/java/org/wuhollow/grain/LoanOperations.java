@@ -111,7 +111,7 @@ final class LoanOperations {
           id.describeLoan(state)
               + " was requested under contract version 1, so "
               + state.getName(id.borrowerId())
-              + " must confirm it by repeating request_loan with the same terms");
+              + " must confirm it by requesting it again with the same terms");
     }
     if (terms.status() != TermsStatus.REQUESTED) {
       throw rejectUsedRequest(state, id, terms);

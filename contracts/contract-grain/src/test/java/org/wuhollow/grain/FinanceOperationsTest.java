@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.grain.model.Credit;
+import org.wuhollow.grain.model.Freeze;
 import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.Title;
 
@@ -262,9 +264,13 @@ class FinanceOperationsTest extends GrainTestBase {
     invoke(seller, REQUEST_LOAN + " interest=0");
     invoke(bank, OPEN_LOAN);
 
+    forgeRecord("account/4/4/USD/main", IntegerValues.encode(Long.MAX_VALUE));
     forgeRecord("loan/4/L1", new Loan(Loan.Status.ENFORCED, 2, "missing").encode());
+    forgeRecord("freeze/4/2/USD/main", new Freeze(true, "").encode());
     invoke(seller, REPAY);
-    assertCash("bank", "100000.00");
+    // The forged opening balance, plus the deposit of 100,000.
+    assertCash("bank", "92233720368647758.07");
+    assertCash("seller", "0.00");
     assertFields("get_receipt" + RECEIPT, "holder=seller", "status=live");
   }
 

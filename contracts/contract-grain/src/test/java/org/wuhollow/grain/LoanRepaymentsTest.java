@@ -95,6 +95,11 @@ class LoanRepaymentsTest extends LoanTestBase {
     invoke(seller, REPAY + " amount=10");
     IntStream.range(0, 100).forEach(_ -> invoke(seller, CHANGE + "elevator/1"));
     assertRejected(seller, CHANGE + "elevator/1", "is limited to 100 amendments");
+    invoke(seller, REPAY + " amount=989.99 release=2");
+    // The minimum does not apply to the last payment, however small that is.
+    invoke(seller, REPAY + " amount=0.01 release=1");
+    assertFields(GET, "status=repaid");
+    assertFields("get_receipt warehouse=elevator serial=3", "holder=seller", "status=live");
   }
 
   @ParameterizedTest

@@ -69,7 +69,7 @@ class VersionOneRecordsTest extends GrainTestBase {
   @Test
   void continuesLoans() {
     String opening = "open_loan borrower=seller loan=L2 bank_account=main";
-    assertRejected(bank, opening, "seller must confirm it by repeating request_loan");
+    assertRejected(bank, opening, "seller must confirm it by requesting it again");
     assertRejected(seller, LOAN_REQUEST + "L2 receipts=elevator/4", "already exists");
     invoke(seller, LOAN_REQUEST + "L2 receipts=elevator/2");
     invoke(bank, opening);

@@ -109,7 +109,7 @@ class VersionThreeLoansTest extends LoanTestBase {
     Instant activation = MATURITY.plus(Duration.ofDays(100));
     harness.setTime(activation);
     assertFields(GET, "status=pending");
-    assertRejected(bank, ENFORCE, "protect_loan");
+    assertRejected(bank, ENFORCE, "protect the loan");
 
     if (isLifted) {
       voteByMajority("lift");

@@ -42,10 +42,12 @@ import org.wuhollow.peer.recovery.BlockHashBackfill;
 import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.peer.report.AccessPolicy;
+import org.wuhollow.peer.report.CustomerSecrets;
 import org.wuhollow.peer.report.InspectionService;
 import org.wuhollow.peer.report.ReportSecrets;
 import org.wuhollow.peer.report.SecretService;
 import org.wuhollow.peer.run.IndexFactory;
+import org.wuhollow.peer.run.StoredBlockSource;
 import org.wuhollow.peer.session.ContractService;
 import org.wuhollow.peer.session.SessionService;
 import org.wuhollow.peer.snapshot.RecoveryService;
@@ -255,6 +257,7 @@ public final class PeerNode implements AutoCloseable {
     var secrets =
         new SecretService(
             context.getKeyring(self.getOrganizationId()),
+            new CustomerSecrets(height -> StoredBlockSource.findBlock(ledger, height)),
             ledger::getConfiguration,
             context.getEncryptionKeys()::reloadKeys);
     resources.push(secrets);

@@ -82,7 +82,7 @@ class BlockViewTest {
         .extracting(view -> view.content().isPresent())
         .containsExactly(false, false, true, true, false);
     assertThat(transactions.get(2).index()).isEqualTo(2);
-    assertThat(transactions.get(2).explanation()).contains("changed key counter/a");
+    assertThat(transactions.get(2).explanation()).contains("changed counter a");
     assertThat(transactions.get(2).content().orElseThrow().arguments())
         .isEqualTo(Map.of("key", "a"));
     assertThat(transactions.get(3).explanation()).contains("withdrew");

@@ -1,9 +1,6 @@
 package org.wuhollow.core.transaction;
 
 import com.google.protobuf.ByteString;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -24,11 +21,7 @@ public final class FlagDescriber {
         result != null && subject >= 0 && subject < result.keys().size()
             ? result.keys().get(subject)
             : null;
-    String key =
-        "key "
-            + (entry == null
-                ? "#" + subject
-                : StateKeys.getContractKey(entry.stateKey()).toStringUtf8());
+    String key = entry == null ? "key #" + subject : describeKey(entry.stateKey(), configuration);
     return switch (flag) {
       case VALID -> "the transaction is valid";
       case CANCELLED ->
@@ -53,8 +46,7 @@ public final class FlagDescriber {
       case DELTA_NOT_INTEGER -> key + " is absent or not an integer";
       case DELTA_OUT_OF_BOUNDS ->
           isAccountDebit(entry)
-              ? "insufficient funds in account "
-                  + nameAccount(Objects.requireNonNull(entry).stateKey(), configuration)
+              ? "insufficient funds in " + key
               : key
                   + (isDebit(entry)
                       ? " holds too little, and would fall below its minimum"
@@ -98,14 +90,12 @@ public final class FlagDescriber {
         && add.deltas().stream().allMatch(delta -> delta.amount() < 0);
   }
 
-  /**
-   * Returns the key without its type, with names for the IDs of the organizations that guard it.
-   */
-  private static String nameAccount(ByteString stateKey, NetworkConfiguration configuration) {
+  /** Returns a key's type and then its other segments, with names for the IDs of its guards. */
+  public static String describeKey(ByteString stateKey, NetworkConfiguration configuration) {
     String[] segments = StateKeys.getContractKey(stateKey).toStringUtf8().split("/", -1);
     Stream.ofNullable(configuration.findContract(Byte.toUnsignedInt(stateKey.byteAt(0))))
         .flatMap(contract -> contract.getGuardRulesList().stream())
-        .filter(rule -> rule.getKeyType().equals("account"))
+        .filter(rule -> rule.getKeyType().equals(segments[0]))
         .flatMap(rule -> rule.getOrganizationSegmentsList().stream())
         .distinct()
         .filter(index -> index < segments.length && segments[index].matches("[0-9]{1,9}"))
@@ -113,7 +103,7 @@ public final class FlagDescriber {
             index ->
                 segments[index] =
                     configuration.getOrganizationName(Integer.parseInt(segments[index])));
-    return Arrays.stream(segments).skip(1).collect(Collectors.joining("/"));
+    return String.join("/", segments).replaceFirst("/", " ");
   }
 
   /** Messages quote no amount, since only the contract knows the unit of its integers. */

@@ -29,6 +29,6 @@ class DeltaDescriptionTest {
     assertThat(
             FlagDescriber.describe(
                 ValidityFlag.DELTA_OUT_OF_BOUNDS, 0, result, ConfigurationFixture.createNetwork()))
-        .isEqualTo("key balance/corn holds too little, and would fall below its minimum");
+        .isEqualTo("balance corn holds too little, and would fall below its minimum");
   }
 }

@@ -82,7 +82,8 @@ final class CallChannel implements StateReader {
   }
 
   /** {@code arguments} is null for a method without parameters. */
-  @Nullable Object callMethod(MessageKind kind, RemoteMethod method, Object @Nullable [] arguments) {
+  @Nullable Object callMethod(
+      MessageKind kind, RemoteMethod method, Object @Nullable [] arguments) {
     var end = new ValueCodec.Endpoint(reader, writer, false);
     return exchangeMessages(
             kind,

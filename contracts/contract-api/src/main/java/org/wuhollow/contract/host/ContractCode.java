@@ -11,19 +11,19 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.contract.StateEntry;
-import org.wuhollow.contract.report.BatchIndexer;
-import org.wuhollow.contract.report.Indexer;
-import org.wuhollow.contract.spi.RecordTypeCodec;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.RecordFormatter;
 import org.wuhollow.contract.SecretReader;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.BatchIndexer;
 import org.wuhollow.contract.report.CommittedEffects;
+import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.Report;
 import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.contract.spi.RecordTypeCodec;
 
 /**
  * The entry points of the child's contract. It asks for reports, the indexer and the formatter only
@@ -90,7 +90,9 @@ final class ContractCode implements ContractInspector {
   @Override
   public Map<String, List<String>> getParameterNamesByReport() {
     Map<String, List<String>> parameterNames = new LinkedHashMap<>();
-    contract.getReports().forEach(one -> parameterNames.putIfAbsent(one.name(), one.parameterNames()));
+    contract
+        .getReports()
+        .forEach(one -> parameterNames.putIfAbsent(one.name(), one.parameterNames()));
     return parameterNames;
   }
 

@@ -23,7 +23,7 @@ final class FrameOutput {
     ByteBuffer sent = frame.putInt(0, getLength());
     int byteCount = sent.position();
     frame = retainedBuffer.position(Integer.BYTES);
-    output.write(sent.array(), 0, byteCount);
+    output.write(sent.array(), sent.arrayOffset(), byteCount);
     output.flush();
   }
 

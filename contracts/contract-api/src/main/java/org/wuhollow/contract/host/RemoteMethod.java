@@ -51,7 +51,9 @@ final class RemoteMethod {
             .filter(method -> !Modifier.isStatic(method.getModifiers()))
             .sorted(Comparator.comparing(Method::toString))
             .toList();
-    return methods.stream().map(method -> new RemoteMethod(methods.indexOf(method), method)).toList();
+    return methods.stream()
+        .map(method -> new RemoteMethod(methods.indexOf(method), method))
+        .toList();
   }
 
   static RemoteMethod findMethod(List<RemoteMethod> methods, Method method) {

@@ -129,7 +129,9 @@ final class ValueCodec {
       return forItems(item, Collection.class::cast, LinkedHashSet::new);
     } else if (container == Optional.class) {
       return forItems(
-          item, value -> ((Optional<?>) value).stream().toList(), items -> items.stream().findFirst());
+          item,
+          value -> ((Optional<?>) value).stream().toList(),
+          items -> items.stream().findFirst());
     } else if (container == Map.class) {
       return forMap(item, forType(type.getActualTypeArguments()[1]));
     }
@@ -139,7 +141,8 @@ final class ValueCodec {
   private static ValueCodec forItems(
       ValueCodec item, Function<Object, Collection<?>> splitter, Function<List<?>, ?> joiner) {
     return new ValueCodec(
-        (value, end) -> end.writer.writeList(splitter.apply(value), one -> item.writeValue(one, end)),
+        (value, end) ->
+            end.writer.writeList(splitter.apply(value), one -> item.writeValue(one, end)),
         end -> {
           List<@Nullable Object> items = new ArrayList<>();
           for (int count = end.reader.readItemCount(); count > 0; count--) {
@@ -171,7 +174,8 @@ final class ValueCodec {
   private static ValueCodec forRecord(Class<?> type) {
     List<RecordComponent> components = List.of(type.getRecordComponents());
     List<Method> accessors = components.stream().map(RecordComponent::getAccessor).toList();
-    List<ValueCodec> codecs = components.stream().map(one -> forType(one.getGenericType())).toList();
+    List<ValueCodec> codecs =
+        components.stream().map(one -> forType(one.getGenericType())).toList();
     Object[] componentTypes = components.stream().map(RecordComponent::getType).toArray();
     Constructor<?> constructor =
         Arrays.stream(type.getConstructors())

@@ -71,8 +71,9 @@ public record Invocation(
 
   /**
    * Returns the caller of a function that a contract calls without a permit, which it may not see.
+   * The roles stay, since they can confine the identity.
    */
-  public static Caller createHiddenCaller(Organization organization) {
-    return new Caller(organization, HIDDEN_IDENTITY, Set.of());
+  public static Caller createHiddenCaller(Caller caller) {
+    return new Caller(caller.organization(), HIDDEN_IDENTITY, caller.roles());
   }
 }

@@ -114,6 +114,11 @@ final class SecretRecorder implements Secrets {
   }
 
   @Override
+  public SecretReader forCustomer(int organizationId, String customer) {
+    return getReader().forCustomer(organizationId, customer);
+  }
+
+  @Override
   public OptionalLong findUnits(byte[] encrypted) {
     return getReader().findUnits(encrypted);
   }
@@ -158,7 +163,7 @@ final class SecretRecorder implements Secrets {
       throw new ContractRejection(
           verdict == SecretVault.REFUSED
               ? "a check of secret amounts fails"
-              : messages.get(verdict).formatMessage(invocation.secrets().getReader()));
+              : messages.get(verdict).formatMessage(getCallerReader()));
     }
   }
 
@@ -206,7 +211,11 @@ final class SecretRecorder implements Secrets {
 
   private SecretReader getReader() {
     requireKind(true);
-    return invocation.secrets().getReader();
+    return getCallerReader();
+  }
+
+  private SecretReader getCallerReader() {
+    return ConfinedReader.confineReader(invocation.secrets().getReader(), invocation.caller());
   }
 
   private void requireKind(boolean isQuery) {

@@ -340,6 +340,14 @@ public final class Simulation implements ContractContext {
   }
 
   private void invokeFunction() {
+    if (!function.isQuery()
+        && !function.allowsConfined()
+        && invocation.caller().findCustomer().isPresent()) {
+      throw new ContractRejection(
+          "the identity is confined to customer "
+              + invocation.caller().findCustomer().orElseThrow()
+              + ", so it cannot call this function");
+    }
     try {
       function.handler().invoke(this);
     } catch (ContractRejection e) {

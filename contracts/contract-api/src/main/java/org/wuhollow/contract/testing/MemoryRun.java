@@ -94,7 +94,7 @@ final class MemoryRun implements CallSequence.Environment {
     SecretVault vault = createVault(contract, call);
     var invocation =
         new Invocation(
-            call.isSigned() ? caller : Invocation.createHiddenCaller(caller.organization()),
+            call.isSigned() ? caller : Invocation.createHiddenCaller(caller),
             call.arguments(),
             network.time.toEpochMilli(),
             transactionId,

@@ -31,22 +31,33 @@ import org.wuhollow.contract.spi.StateReader;
 
 /** The secrets of all members of a harness. A value lists its readers, but is not encrypted. */
 final class MemorySecrets {
-  private record PlainValue(List<Integer> readerIds, boolean isAmount, String text)
+  private record PlainValue(List<Integer> readerIds, boolean isAmount, String text, int writerId)
       implements SecretCipher.Value {
+    /** Imitates the header of an encrypted value, with the writer as its only reader. */
+    private static final int HEADER_BYTES = 41;
+
+    private static final int READERS_OFFSET = 34;
     private static final Pattern FORMAT = Pattern.compile("(?s)([0-9]+(?:,[0-9]+)*)([=:])(.*)");
 
     static Optional<PlainValue> decode(byte[] encoded) {
-      if (encoded.length == 0 || encoded[0] != SecretAmount.Stored.MARKER) {
+      if (encoded.length < HEADER_BYTES || encoded[0] != SecretAmount.Stored.MARKER) {
         return Optional.empty();
       }
-      return Optional.of(FORMAT.matcher(new String(encoded, 1, encoded.length - 1, UTF_8)))
+      return Optional.of(
+              FORMAT.matcher(
+                  new String(encoded, HEADER_BYTES, encoded.length - HEADER_BYTES, UTF_8)))
           .filter(Matcher::matches)
           .map(
               match ->
                   new PlainValue(
                       Stream.of(match.group(1).split(",", -1)).map(Integer::valueOf).toList(),
                       match.group(2).equals("="),
-                      match.group(3)));
+                      match.group(3),
+                      readWriterId(encoded)));
+    }
+
+    private static int readWriterId(byte[] encoded) {
+      return (encoded[READERS_OFFSET + 1] & 0x7f) | (encoded[READERS_OFFSET + 2] << 7);
     }
 
     @Override
@@ -63,8 +74,10 @@ final class MemorySecrets {
     public byte[] encode() {
       String readers = readerIds.stream().map(String::valueOf).collect(Collectors.joining(","));
       byte[] content = (readers + (isAmount ? "=" : ":") + text).getBytes(UTF_8);
-      return ByteBuffer.allocate(1 + content.length)
+      return ByteBuffer.allocate(HEADER_BYTES + content.length)
           .put(SecretAmount.Stored.MARKER)
+          .put(READERS_OFFSET, new byte[] {1, (byte) (writerId | 0x80), (byte) (writerId >> 7)})
+          .position(HEADER_BYTES)
           .put(content)
           .array();
     }
@@ -208,14 +221,14 @@ final class MemorySecrets {
         if (isOpeningState) {
           throw new ContractRejection("an opening state is public, so it cannot hold secret text");
         }
-        return new PlainValue(readerIds, false, getArgumentText(index));
+        return new PlainValue(readerIds, false, getArgumentText(index), callerId);
       }
 
       @Override
       public Value sealAmount(long units, List<Integer> readerIds) {
         return isOpeningState
             ? new PublicValue(readerIds, units)
-            : new PlainValue(readerIds, true, Long.toString(units));
+            : new PlainValue(readerIds, true, Long.toString(units), callerId);
       }
 
       @Override

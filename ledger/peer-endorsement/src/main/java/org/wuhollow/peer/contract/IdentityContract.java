@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.wuhollow.contract.Arguments;
+import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractDescriptor;
@@ -34,6 +35,8 @@ import org.wuhollow.protocol.FunctionDefinition;
 /** Lets an organization's admin enroll and revoke its client identities. */
 public final class IdentityContract implements Contract {
   private static final Pattern ROLE = Pattern.compile("[a-z][a-z0-9_-]{0,31}");
+  private static final Pattern CUSTOMER_ROLE =
+      Pattern.compile(Caller.CUSTOMER_ROLE_PREFIX + "[A-Za-z0-9._-]{1,32}");
   private static final int MAX_ROLES_BYTES = 512;
   private static final int MAX_PAGE_ROWS = 1_000;
   private static final int KEY_PREFIX_BYTES = 8;
@@ -92,11 +95,24 @@ public final class IdentityContract implements Contract {
           "this key of identity %1$s is revoked; enroll a new one, which the command generates once identities/%1$s.key is deleted"
               .formatted(getName(key)));
     }
+    List<String> roles = parseRoles(context);
+    // An identity can read the secrets of all transactions that were sent under its name.
+    if (existing.isPresent()
+        && !Caller.findCustomer(existing.get().getRolesList()).equals(Caller.findCustomer(roles))) {
+      throw new ContractRejection(
+          "identity "
+              + getName(key)
+              + " was enrolled for "
+              + Caller.findCustomer(existing.get().getRolesList())
+                  .map(customer -> "customer " + customer)
+                  .orElse("no customer")
+              + ", which never changes; enroll another name");
+    }
     context.put(
         key,
         ClientRecord.newBuilder()
             .setPublicKey(publicKey)
-            .addAllRoles(parseRoles(context))
+            .addAllRoles(roles)
             .addAllRevokedKeyPrefixes(revokedKeyPrefixes)
             .build()
             .toByteArray());
@@ -189,8 +205,16 @@ public final class IdentityContract implements Contract {
             .distinct()
             .sorted()
             .toList();
+    if (roles.stream().filter(role -> role.startsWith(Caller.CUSTOMER_ROLE_PREFIX)).count() > 1) {
+      throw new ContractRejection("an identity can be confined to only one customer");
+    }
     for (String role : roles) {
-      if (!ROLE.matcher(role).matches()) {
+      if (role.startsWith(Caller.CUSTOMER_ROLE_PREFIX)) {
+        if (!CUSTOMER_ROLE.matcher(role).matches()) {
+          throw new ContractRejection(
+              "a customer's ID must have 1 to 32 letters, digits, '.', '_' or '-'");
+        }
+      } else if (!ROLE.matcher(role).matches()) {
         throw new ContractRejection("role '" + role + "' does not match " + ROLE);
       }
     }
@@ -220,6 +244,8 @@ public final class IdentityContract implements Contract {
             .put("public_key", HexFormat.of().formatHex(client.getPublicKey().toByteArray()))
             .put("revoked", client.getIsRevoked());
     client.getRolesList().forEach(json.putArray("roles")::add);
+    Caller.findCustomer(client.getRolesList())
+        .ifPresent(customer -> json.put("customer", customer));
     return json;
   }
 

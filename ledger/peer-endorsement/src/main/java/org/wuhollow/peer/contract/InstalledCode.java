@@ -35,10 +35,7 @@ public final class InstalledCode {
 
   /** The processes of one contract, whatever its version. */
   record Processes(
-      ProcessPool pool,
-      Semaphore reportPermits,
-      Semaphore indexPermits,
-      Semaphore formatPermits) {
+      ProcessPool pool, Semaphore reportPermits, Semaphore indexPermits, Semaphore formatPermits) {
     Processes(ContractStore store) {
       this(
           new ProcessPool(store, /* keepsOldest= */ false),
@@ -87,7 +84,8 @@ public final class InstalledCode {
 
   /** Throws a rejection if the contract's {@code checkEffects} does. */
   public void checkEffects(CommittedEffects effects, Invocation invocation, StateReader state) {
-    var _ = runCall(ChildCall.ofEffectsCheck(effects, invocation, state), processes.reportPermits());
+    var _ =
+        runCall(ChildCall.ofEffectsCheck(effects, invocation, state), processes.reportPermits());
   }
 
   public byte[] encodeRecordTypes() {
@@ -107,7 +105,8 @@ public final class InstalledCode {
         .map(
             formatted ->
                 new ContractInspector.FormattedRecord(
-                    JsonObjects.compactObject(formatted.json()).orElse(""), formatted.requestedSecrets()))
+                    JsonObjects.compactObject(formatted.json()).orElse(""),
+                    formatted.requestedSecrets()))
         .toList();
   }
 

@@ -10,6 +10,7 @@ import org.wuhollow.contract.spi.Call;
 import org.wuhollow.contract.spi.CallSequence;
 import org.wuhollow.contract.spi.ContractCalls;
 import org.wuhollow.contract.spi.FunctionTarget;
+import org.wuhollow.contract.spi.FundsUnavailableException;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SecretVault;
@@ -17,8 +18,10 @@ import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.FlagDescriber;
 import org.wuhollow.core.transaction.OperationResults;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.Failure;
 
@@ -112,11 +115,10 @@ final class CallEnvironment implements CallSequence.Environment {
     }
     OrganizationDirectory organizations = runner.getDirectory(configuration);
     Organization organization = organizations.findById(callerId).orElseThrow();
+    var caller = new Caller(organization, proposal.identity(), creator.roles());
     var invocation =
         new Invocation(
-            call.isSigned()
-                ? new Caller(organization, proposal.identity(), creator.roles())
-                : Invocation.createHiddenCaller(organization),
+            call.isSigned() ? caller : Invocation.createHiddenCaller(caller),
             call.arguments(),
             proposal.timestampMs(),
             transactionId,
@@ -124,12 +126,21 @@ final class CallEnvironment implements CallSequence.Environment {
             configuration.getLimits().getMaxRangeRows(),
             vaults.createVault(call),
             calls);
-    SimulationResult result =
-        runner.runFunction(
-            Objects.requireNonNull(configuration.findContract(target.contractId())),
-            target.functionId(),
-            invocation,
-            state);
+    SimulationResult result;
+    try {
+      result =
+          runner.runFunction(
+              Objects.requireNonNull(configuration.findContract(target.contractId())),
+              target.functionId(),
+              invocation,
+              state);
+    } catch (FundsUnavailableException e) {
+      throw new RequestFailure(
+          Failure.Code.FUNDS_UNAVAILABLE,
+          "insufficient funds in "
+              + FlagDescriber.describeKey(
+                  StateKeys.create(target.contractId(), e.getAccountKey()), configuration));
+    }
     if (!target.isQuery() && reads.exceedsBudget()) {
       throw new ContractRejection(
           "the transaction exceeds the read budget of a block; read fewer keys, ranges or bytes");

@@ -2,7 +2,9 @@ package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.wuhollow.contract.Caller;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.VerifyingKey;
@@ -14,6 +16,11 @@ import org.wuhollow.core.crypto.VerifyingKey;
  * @param keys one key, or all of an admin's
  */
 public record Credential(long identityVersion, List<VerifyingKey> keys, Set<String> roles) {
+  /** Returns the customer to which the identity is confined, if any. */
+  public Optional<String> findCustomer() {
+    return Caller.findCustomer(roles);
+  }
+
   public boolean hasSigned(
       SignatureDomain domain, Hash networkId, ByteString payload, ByteString signature) {
     for (VerifyingKey key : keys) {

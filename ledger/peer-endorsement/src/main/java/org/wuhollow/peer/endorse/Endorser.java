@@ -198,7 +198,7 @@ public final class Endorser {
       var run =
           new ProposalRun(
               runner, signed, call, id, creator, proposal.organizationId() == organizationId);
-      checkReference(run.getPlainProposal());
+      checkReference(run.getPlainProposal(), creator);
       FunctionRunner.checkProposalSize(signed.getProposal(), configuration);
       try {
         return new FinishedRun(proposal, authorization, run, run.computeResult());
@@ -289,9 +289,14 @@ public final class Endorser {
           || (entry != null && entry.storedGuards().contains(creatorId));
     }
 
-    private void checkReference(Proposal proposal) {
+    private void checkReference(Proposal proposal, Credential creator) {
       if (proposal.organizationId() == organizationId) {
-        RequestFailure.throwIfPresent(references.checkReference(proposal, snapshot.getHeight()));
+        RequestFailure.throwIfPresent(
+            ConfinedReferences.restrictFailure(
+                references.checkReference(proposal, snapshot.getHeight()),
+                proposal,
+                creator,
+                snapshot));
       }
     }
 

@@ -101,11 +101,12 @@ public final class FunctionRunner {
       return invocation
           .secrets()
           .runSimulation(() -> runtime.runFunction(contract, functionId, invocation, state));
-    } catch (FundsUnavailableException e) {
-      throw new RequestFailure(Failure.Code.FUNDS_UNAVAILABLE, String.valueOf(e.getMessage()));
     } catch (ContractUnavailableException | MissingKeyException e) {
       throw new RequestFailure(Failure.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
-    } catch (ContractRejection | UncheckedIOException | RequestFailure e) {
+    } catch (ContractRejection
+        | FundsUnavailableException
+        | UncheckedIOException
+        | RequestFailure e) {
       // A refusal, or a fault of this peer or of the request, is no failure of the contract.
       throw e;
     } catch (RuntimeException e) {

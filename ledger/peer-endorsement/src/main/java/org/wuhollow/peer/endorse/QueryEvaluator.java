@@ -84,7 +84,9 @@ public final class QueryEvaluator {
     Authenticator.checkConnection(query, connectionOrganizationId, configuration);
     Credential creator = authenticator.authenticateReader(snapshot, query, signed.getSignature());
     if (query.isReferenceCall()) {
-      RequestFailure.throwIfPresent(references.checkReference(query, snapshot.getHeight()));
+      RequestFailure.throwIfPresent(
+          ConfinedReferences.restrictFailure(
+              references.checkReference(query, snapshot.getHeight()), query, creator, snapshot));
       return ByteString.EMPTY;
     }
     byte[] value = CallEnvironment.runQuery(runner, snapshot, query, creator);

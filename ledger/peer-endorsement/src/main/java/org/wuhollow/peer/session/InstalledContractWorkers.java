@@ -18,7 +18,8 @@ import org.wuhollow.protocol.SessionRequest;
 
 /**
  * Gives each installed contract a queue and workers of its own. No other worker can call a child
- * process, so a slow contract delays only the requests in the queues of installed ones. Thread-safe.
+ * process, so a slow contract delays only the requests in the queues of installed ones.
+ * Thread-safe.
  */
 final class InstalledContractWorkers implements AutoCloseable {
   private final int workersPerContract;

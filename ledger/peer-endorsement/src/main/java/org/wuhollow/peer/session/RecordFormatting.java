@@ -68,7 +68,7 @@ final class RecordFormatting {
     if (definition == null || definition.getVersion() < selector.getMinVersion()) {
       throw Status.UNAVAILABLE
           .withDescription(
-              "the peer's configuration lacks version %d of contract %s"
+              "the peer's configuration lacks version %s of contract %s"
                   .formatted(selector.getMinVersion(), selector.getContract()))
           .asRuntimeException();
     }

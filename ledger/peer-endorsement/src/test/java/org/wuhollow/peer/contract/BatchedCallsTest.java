@@ -57,7 +57,8 @@ class BatchedCallsTest {
         }
         applyMode(mode, context);
       }
-      context.setReturnValue(mode.equals("large") ? new byte[3 << 20] : values.toString().getBytes(UTF_8));
+      context.setReturnValue(
+          mode.equals("large") ? new byte[3 << 20] : values.toString().getBytes(UTF_8));
     }
 
     @SuppressWarnings({"InfiniteRecursion", "ModifiedButNotUsed", "SystemExitOutsideMain"})
@@ -187,7 +188,8 @@ class BatchedCallsTest {
   void callsThatExceedALimitOnlyTogetherSucceed() {
     IntFunction<String> results = scheduleCalls(Collections.nCopies(3, new Call("large", 1)));
 
-    IntStream.range(0, 3).forEach(index -> assertThat(results.apply(index).length()).isEqualTo(3 << 20));
+    IntStream.range(0, 3)
+        .forEach(index -> assertThat(results.apply(index).length()).isEqualTo(3 << 20));
   }
 
   @Test

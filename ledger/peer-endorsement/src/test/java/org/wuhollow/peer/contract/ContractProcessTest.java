@@ -55,7 +55,12 @@ class ContractProcessTest {
     private static void requestLongKey() {
       try {
         new FileOutputStream(FileDescriptor.out)
-            .write(ByteBuffer.allocate(9 + 513).putInt(5 + 513).put(GET_MESSAGE_KIND).putInt(513).array());
+            .write(
+                ByteBuffer.allocate(9 + 513)
+                    .putInt(5 + 513)
+                    .put(GET_MESSAGE_KIND)
+                    .putInt(513)
+                    .array());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -116,7 +116,8 @@ class InstalledCodeTest {
 
     @Override
     public void addTotals(KeyEffect effect, ObjLongConsumer<String> totals) {
-      totals.accept(effect.function() + (effect.value() == null), effect.replacedInteger().orElse(-1));
+      totals.accept(
+          effect.function() + (effect.value() == null), effect.replacedInteger().orElse(-1));
     }
 
     @Override
@@ -196,7 +197,8 @@ class InstalledCodeTest {
     List<Indexer.KeyEffect> effects =
         List.of(
             new Indexer.KeyEffect("put", "a", null, 1, new byte[0], true, OptionalLong.of(7)),
-            new Indexer.KeyEffect("put", "b", new byte[1], 0, new byte[0], false, OptionalLong.empty()));
+            new Indexer.KeyEffect(
+                "put", "b", new byte[1], 0, new byte[0], false, OptionalLong.empty()));
 
     assertThat(code.getIndexer().getScope()).isEqualTo(local.getScope());
     assertThat(code.getIndexer().indexEntries(entries)).isEqualTo(local.indexEntries(entries));
@@ -243,7 +245,9 @@ class InstalledCodeTest {
     code.checkEffects(effects, ContractJars.createInvocation("a"), new EchoStateReader());
 
     assertThatThrownBy(
-            () -> code.checkEffects(effects, ContractJars.createInvocation("b"), new EchoStateReader()))
+            () ->
+                code.checkEffects(
+                    effects, ContractJars.createInvocation("b"), new EchoStateReader()))
         .isInstanceOf(ContractRejection.class)
         .hasMessage("the key is unchanged");
   }
@@ -255,7 +259,8 @@ class InstalledCodeTest {
 
   private String runLocally(String mode) {
     var function =
-        ContractFunction.ofQuery("run", context -> ReportingContract.runReport(context, source), "mode");
+        ContractFunction.ofQuery(
+            "run", context -> ReportingContract.runReport(context, source), "mode");
     return new String(
         Simulation.run(function, ContractJars.createInvocation(mode), new EchoStateReader())
             .returnValue(),

@@ -45,7 +45,8 @@ class NestedCallsTest {
     private static void relayText(ContractContext context) {
       String text = context.getArguments().getText("text");
       if (text.startsWith(">")) {
-        CallResult result = context.callContract("other", "relay", Map.of("text", text.substring(1)));
+        CallResult result =
+            context.callContract("other", "relay", Map.of("text", text.substring(1)));
         text = new String(result.returnValue(), UTF_8) + result.secretArguments().keySet();
       }
       context.setReturnValue(text.getBytes(UTF_8));
@@ -85,8 +86,10 @@ class NestedCallsTest {
                                   runningCallers.countDown();
                                   Uninterruptibles.awaitUninterruptibly(runningCallers);
                                   String text =
-                                      runRelay(1 - index, arguments.get("text"), ContractCalls.NONE);
-                                  return new CallResult(text.getBytes(UTF_8), Map.of(contract, new byte[1]));
+                                      runRelay(
+                                          1 - index, arguments.get("text"), ContractCalls.NONE);
+                                  return new CallResult(
+                                      text.getBytes(UTF_8), Map.of(contract, new byte[1]));
                                 })),
                 task -> new Thread(task).start());
 

@@ -164,7 +164,7 @@ class SecretEndorsementTest {
     assertRefusal(
         () -> runAt(3, request, own.forwardedValues(), false),
         Failure.Code.FUNDS_UNAVAILABLE,
-        "insufficient funds in cash/3/2");
+        "insufficient funds in cash member3/member2");
   }
 
   @Test

@@ -1,6 +1,8 @@
 package org.wuhollow.peer.report;
 
 import io.grpc.BindableService;
+import io.grpc.Context;
+import io.grpc.Contexts;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -9,6 +11,8 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.Status;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.SignatureDomain;
@@ -44,6 +48,16 @@ public final class AccessPolicy implements ServerInterceptor {
           SecretServiceGrpc.getListEncryptionKeysMethod().getFullMethodName(),
           InspectionServiceGrpc.getListConfigurationUpdatesMethod().getFullMethodName());
 
+  /** These return only public data, or enforce the confinement themselves. */
+  private static final Set<String> CONFINED_METHODS =
+      Set.of(
+          DeliveryServiceGrpc.getDeliverMethod().getFullMethodName(),
+          DeliveryServiceGrpc.getDeliverCommittedMethod().getFullMethodName(),
+          InspectionServiceGrpc.getFindReferenceMethod().getFullMethodName(),
+          InspectionServiceGrpc.getAttestMethod().getFullMethodName(),
+          SecretServiceGrpc.getRevealSecretsMethod().getFullMethodName());
+
+  private static final Context.Key<Confinement> CONFINEMENT = Context.key("wuhollow-confinement");
   private final int organizationId;
   private final LedgerView ledger;
   private final CredentialStore credentials = new CredentialStore(new Budget(CACHE_BYTES));
@@ -51,6 +65,13 @@ public final class AccessPolicy implements ServerInterceptor {
   public AccessPolicy(int organizationId, LedgerView ledger) {
     this.organizationId = organizationId;
     this.ledger = ledger;
+  }
+
+  /**
+   * Returns the confinement of the identity whose RPC handler runs on this thread, if it has one.
+   */
+  static Optional<Confinement> findCurrentConfinement() {
+    return Optional.ofNullable(CONFINEMENT.get());
   }
 
   public BindableService restrictService(BindableService service) {
@@ -88,7 +109,27 @@ public final class AccessPolicy implements ServerInterceptor {
     if (!readerCall.checkAccess()) {
       return new ServerCall.Listener<>() {};
     }
-    return new SimpleForwardingServerCallListener<>(next.startCall(readerCall, headers)) {
+    Confinement confinement =
+        Objects.requireNonNull(readerCall.verified)
+            .findCustomer()
+            .map(customer -> new Confinement(organizationId, reader.identity(), customer))
+            .orElse(null);
+    if (confinement != null && !CONFINED_METHODS.contains(methodName)) {
+      call.close(
+          Status.PERMISSION_DENIED.withDescription(
+              "identity "
+                  + reader.identity()
+                  + " is confined to customer "
+                  + confinement.customer()
+                  + ", so it cannot make this request"),
+          new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    return new SimpleForwardingServerCallListener<>(
+        confinement == null
+            ? next.startCall(readerCall, headers)
+            : Contexts.interceptCall(
+                Context.current().withValue(CONFINEMENT, confinement), readerCall, headers, next)) {
       @Override
       public void onComplete() {
         // The service did not end a denied call, so it has to learn of the end as a cancellation.

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -34,18 +36,26 @@ public final class SecretService extends SecretServiceGrpc.SecretServiceImplBase
   private static final int MAX_OPEN_CALLS = 64;
 
   private final Keyring keyring;
+  private final CustomerSecrets customerSecrets;
   private final Supplier<NetworkConfiguration> configurationSupplier;
   private final Supplier<List<ByteString>> keyLoader;
   private final ExecutorService executor = Threads.createPool("reveal", 1);
+
+  /** Calls of confined identities read blocks, which must not delay the member's own. */
+  private final ExecutorService confinedExecutor = Threads.createPool("reveal-confined", 1);
+
+  private final Semaphore confinedPermits = new Semaphore(MAX_OPEN_CALLS);
   private final Semaphore ownPermits = new Semaphore(MAX_OPEN_CALLS);
   private final Semaphore publicPermits = new Semaphore(MAX_OPEN_CALLS);
 
   /** {@code keyLoader} loads new key files, and returns the public keys of all loaded keys. */
   public SecretService(
       Keyring keyring,
+      CustomerSecrets customerSecrets,
       Supplier<NetworkConfiguration> configurationSupplier,
       Supplier<List<ByteString>> keyLoader) {
     this.keyring = keyring;
+    this.customerSecrets = customerSecrets;
     this.configurationSupplier = configurationSupplier;
     this.keyLoader = keyLoader;
   }
@@ -60,7 +70,12 @@ public final class SecretService extends SecretServiceGrpc.SecretServiceImplBase
               Status.PERMISSION_DENIED,
               "a peer reveals secrets only to identities of its own organization"));
     } else {
-      startCall(ownPermits, responses, () -> openSecrets(request));
+      Optional<Confinement> confinement = AccessPolicy.findCurrentConfinement();
+      startCall(
+          confinement.isPresent() ? confinedExecutor : executor,
+          confinement.isPresent() ? confinedPermits : ownPermits,
+          responses,
+          () -> openSecrets(request, confinement));
     }
   }
 
@@ -68,6 +83,7 @@ public final class SecretService extends SecretServiceGrpc.SecretServiceImplBase
   public void listEncryptionKeys(
       EncryptionKeysRequest request, StreamObserver<EncryptionKeysResponse> responses) {
     startCall(
+        executor,
         publicPermits,
         responses,
         () -> EncryptionKeysResponse.newBuilder().addAllPublicKeys(keyLoader.get()).build());
@@ -76,9 +92,10 @@ public final class SecretService extends SecretServiceGrpc.SecretServiceImplBase
   @Override
   public void close() {
     executor.close();
+    confinedExecutor.close();
   }
 
-  private RevealResponse openSecrets(RevealRequest request) {
+  private RevealResponse openSecrets(RevealRequest request, Optional<Confinement> confinement) {
     if (request.getSecretsCount() > MAX_SECRET_COUNT) {
       throw createError(
           Status.INVALID_ARGUMENT,
@@ -94,17 +111,27 @@ public final class SecretService extends SecretServiceGrpc.SecretServiceImplBase
           "the peer lacks configuration " + request.getMinConfigurationNumber());
     }
     RevealResponse.Builder response = RevealResponse.newBuilder();
-    for (ByteString secret : request.getSecretsList()) {
+    BitSet permitted =
+        confinement
+            .map(present -> customerSecrets.selectSecrets(configuration, present, request))
+            .orElse(null);
+    for (int index = 0; index < request.getSecretsCount(); index++) {
       response.addValueKeys(
-          keyring
-              .openValue(configuration, SecretValue.decode(secret))
-              .map(Opening::valueKey)
-              .orElse(ByteString.EMPTY));
+          permitted != null && !permitted.get(index)
+              ? ByteString.EMPTY
+              : keyring
+                  .openValue(configuration, SecretValue.decode(request.getSecrets(index)))
+                  .map(Opening::valueKey)
+                  .orElse(ByteString.EMPTY));
     }
     return response.build();
   }
 
-  private <T> void startCall(Semaphore permits, StreamObserver<T> responses, Supplier<T> handler) {
+  private static <T> void startCall(
+      ExecutorService executor,
+      Semaphore permits,
+      StreamObserver<T> responses,
+      Supplier<T> handler) {
     if (!permits.tryAcquire()) {
       responses.onError(
           createError(Status.RESOURCE_EXHAUSTED, MAX_OPEN_CALLS + " requests are pending"));

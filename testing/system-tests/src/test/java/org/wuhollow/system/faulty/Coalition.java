@@ -77,6 +77,11 @@ final class Coalition implements AutoCloseable {
         new Change.Write(ByteString.copyFrom(value), guards));
   }
 
+  KeyEntry createDeletion(String key) {
+    return new KeyEntry(
+        StateKeys.create(getGrain().getId(), key), KeyEntry.NOT_READ, new Change.Delete());
+  }
+
   TransactionResult createResult(OrganizationSet furtherRequired, KeyEntry... writes) {
     return new TransactionResult(
         getGrain().getVersion(),

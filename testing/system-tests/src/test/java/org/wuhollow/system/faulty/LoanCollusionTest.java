@@ -5,23 +5,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Loan;
+import org.wuhollow.grain.model.LoanProtection;
+import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.Ruling;
+import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.Site;
+import org.wuhollow.grain.model.TermsStatus;
+import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.WeightUnit;
 import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
@@ -40,6 +51,9 @@ class LoanCollusionTest {
           "warehouse3",
           "trader2",
           "trader3");
+  private static final List<String> MAJORITY =
+      Stream.concat(COLLUDERS.stream(), Stream.of("trader4")).toList();
+  private static final Goods GOODS = new Goods("ames", Commodity.CORN, "2", WeightUnit.LB);
   private static final int DEFAULTED = 1;
   private static final int RELEASED = 2;
   private static final int ATTACKED = 3;
@@ -61,6 +75,7 @@ class LoanCollusionTest {
       // The audit rightly fails after the forgeries that follow.
       cluster.assertConsistent();
       disputeWhileTheBankRewritesItsRecord();
+      forgeRecordsOfTheDispute();
       forgeTransfersOfTheCollateral();
     }
   }
@@ -180,39 +195,94 @@ class LoanCollusionTest {
     assertThat(readHolding("bank1", ATTACKED)).isEqualTo("trader1 pledged");
   }
 
+  /** Terms without periods, or a deleted dispute, would let the bank enforce at once. */
+  private void forgeRecordsOfTheDispute() throws Exception {
+    submitForgeries(COLLUDERS, "dispute", this::forgeDisputeRecords);
+    assertThat(readDisputeStatus()).isEqualTo("pending");
+    enforceLoan(ATTACKED).assertFailure("is disputed");
+
+    // A majority can write the ruling, but still neither the terms nor the dispute.
+    submitForgeries(MAJORITY, "dispute", this::forgeDisputeRecords);
+    assertThat(readDisputeStatus()).isEqualTo("lifted");
+    enforceLoan(ATTACKED).assertFailure("is disputed");
+  }
+
+  private List<KeyEntry> forgeDisputeRecords(Coalition coalition) {
+    int bankId = coalition.getOrganizationId("bank1");
+    int borrowerId = coalition.getOrganizationId("trader1");
+    String name = loanArguments.get(ATTACKED).split("=", -1)[1];
+    var receipt = new Title.OfReceipt(coalition.getOrganizationId("warehouse1"), ATTACKED);
+    var terms =
+        new LoanTerms(
+            TermsStatus.OPEN,
+            SecretMoney.ofPublic(new Money("USD", 1)),
+            SecretAmount.ofPublic(0),
+            0,
+            "main",
+            List.of(new LoanTerms.Collateral(receipt, 1_000, GOODS, 1)),
+            LoanTerms.Servicing.NONE,
+            LoanTerms.Amendment.NONE,
+            0,
+            new LoanProtection(0, 0, 0),
+            "");
+    return List.of(
+        coalition.createWrite(
+            GrainKeys.buildLoanTermsKey(bankId, borrowerId, name), terms.encode(), null),
+        coalition.createDeletion(GrainKeys.buildDisputeKey(bankId, borrowerId, name)),
+        coalition.createWrite(
+            GrainKeys.buildRulingKey(bankId, borrowerId, name),
+            new Ruling(Ruling.Decision.LIFT, List.of()).encode(),
+            null));
+  }
+
+  private String readDisputeStatus() throws IOException {
+    return cluster
+        .queryGrain("bank1", "get_loan bank=bank1" + loanArguments.get(ATTACKED))
+        .assertSuccess()
+        .parseJson()
+        .findPath("dispute")
+        .path("status")
+        .asText();
+  }
+
   private void forgeTransfersOfTheCollateral() throws Exception {
-    forgeTransfers(COLLUDERS);
+    submitForgeries(COLLUDERS, "transfer", LoanCollusionTest::forgeTransfer);
     assertThat(readHolding("bank1", ATTACKED)).isEqualTo("trader1 pledged");
 
     // This shows that only the eighth endorsement was missing.
-    forgeTransfers(Stream.concat(COLLUDERS.stream(), Stream.of("trader4")).toList());
+    submitForgeries(MAJORITY, "transfer", LoanCollusionTest::forgeTransfer);
     assertThat(readHolding("bank1", ATTACKED)).isEqualTo("bank1 live");
   }
 
+  private static List<KeyEntry> forgeTransfer(Coalition coalition) {
+    int bankId = coalition.getOrganizationId("bank1");
+    return List.of(
+        coalition.createWrite(
+            GrainKeys.buildReceiptKey(coalition.getOrganizationId("warehouse1"), ATTACKED),
+            Receipt.ofLot(GOODS, 1_000, bankId, "T" + ATTACKED).encode(),
+            OrganizationSet.of(bankId)));
+  }
+
   /** Tries each way to list the borrower or the majority, and waits for the verdicts. */
-  private void forgeTransfers(List<String> names) throws Exception {
+  private void submitForgeries(
+      List<String> names, String subject, Function<Coalition, List<KeyEntry>> forger)
+      throws Exception {
     try (Coalition coalition = createCoalition(names)) {
-      int bankId = coalition.getOrganizationId("bank1");
       OrganizationSet borrower = OrganizationSet.of(coalition.getOrganizationId("trader1"));
-      KeyEntry transfer =
-          coalition.createWrite(
-              GrainKeys.buildReceiptKey(coalition.getOrganizationId("warehouse1"), ATTACKED),
-              Receipt.ofLot(
-                      new Goods("ames", Commodity.CORN, "2", WeightUnit.LB),
-                      1_000,
-                      bankId,
-                      "T" + ATTACKED)
-                  .encode(),
-              OrganizationSet.of(bankId));
-      String marker = names.size() + " members";
-      coalition.submitResults(
-          coalition.createResult(OrganizationSet.EMPTY, transfer),
-          coalition.createResult(borrower, transfer),
-          coalition.createResult(OrganizationSet.of(NetworkConfiguration.MAJORITY_ID), transfer),
-          coalition
-              .createResult(OrganizationSet.EMPTY, transfer)
-              .withOverridableOrganizations(borrower),
-          coalition.createResult(OrganizationSet.EMPTY, createMarker(coalition, marker)));
+      List<TransactionResult> results = new ArrayList<>();
+      for (KeyEntry change : forger.apply(coalition)) {
+        results.add(coalition.createResult(OrganizationSet.EMPTY, change));
+        results.add(coalition.createResult(borrower, change));
+        results.add(
+            coalition.createResult(OrganizationSet.of(NetworkConfiguration.MAJORITY_ID), change));
+        results.add(
+            coalition
+                .createResult(OrganizationSet.EMPTY, change)
+                .withOverridableOrganizations(borrower));
+      }
+      String marker = subject + " by " + names.size() + " members";
+      results.add(coalition.createResult(OrganizationSet.EMPTY, createMarker(coalition, marker)));
+      coalition.submitResults(results.toArray(TransactionResult[]::new));
       FaultyCluster.waitUntil("the bundle commits", () -> readMarker().contains(marker));
     }
   }

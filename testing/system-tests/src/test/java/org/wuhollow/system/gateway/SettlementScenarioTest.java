@@ -92,10 +92,10 @@ class SettlementScenarioTest {
     commitCall(
         "trader1",
         "offer_trade warehouse=warehouse1 serial=1 buyer=warehouse1 bank=bank1 account=main price=4000");
-    assertRejected("warehouse1", settlement, "set_correspondent");
+    assertRejected("warehouse1", settlement, "correspondent agreement");
     commitCall(
         "shipper1", "set_correspondent bank=bank1 account=main bank_account=main limit=4000");
-    assertFundsUnavailable("warehouse1", settlement, "account/3/4/USD/main");
+    assertFundsUnavailable("warehouse1", settlement, "account bank1/shipper1/USD/main");
     assertBalance("shipper1", "warehouse1", "5000.00");
 
     commitCall("bank1", "deposit_cash owner=shipper1 account=main amount=4500");
@@ -284,15 +284,11 @@ class SettlementScenarioTest {
     }
   }
 
-  private void assertFundsUnavailable(String member, String call, String accountKey) {
+  private void assertFundsUnavailable(String member, String call, String account) {
     if (gateways.isEmpty()) {
-      invokeGrain(member, call).assertUnsettled("does not cover", accountKey);
+      invokeGrain(member, call).assertUnsettled("does not cover", account);
     } else {
-      gateways
-          .get(member)
-          .submitCall(call)
-          .join()
-          .assertProblem(503, "funds_unavailable", accountKey);
+      gateways.get(member).submitCall(call).join().assertProblem(503, "funds_unavailable", account);
     }
   }
 
