@@ -24,6 +24,10 @@
       <artifactId>wuhollow-contract-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-csv</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>

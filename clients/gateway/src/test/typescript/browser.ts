@@ -4,12 +4,14 @@ import { after, afterEach } from "node:test";
 import { chromium, type Page } from "playwright-core";
 import { gateways, synchronizeGateways, type UserName } from "./gateways.js";
 
-export const VIEWPORT = { width: 1360, height: 820 };
+export const VIEWPORT = { width: 1280, height: 800 };
 export const TIMEOUT_MS = Number(process.env.WUHOLLOW_BROWSER_TIMEOUT_MS ?? 90_000);
 const browser = await chromium.launch({
   executablePath: process.env.WUHOLLOW_CHROMIUM,
   args: ["--disable-gpu", "--disable-quic"],
 });
+/** Set if a proxy with a self-signed certificate stands before each gateway. */
+const proxyUrls: Record<string, string> = JSON.parse(process.env.WUHOLLOW_PROXY_URLS ?? "{}");
 const browserErrors: string[] = [];
 after(() => browser.close());
 afterEach(() => assert.deepEqual(browserErrors.splice(0), []));
@@ -17,7 +19,8 @@ afterEach(() => assert.deepEqual(browserErrors.splice(0), []));
 /** Opens a tab in a new browser profile, or in that of `otherTab`. */
 export async function signIn(name: UserName, token = gateways[name].token, otherTab?: Page) {
   const context =
-    otherTab?.context() ?? (await browser.newContext({ viewport: VIEWPORT, timezoneId: "UTC" }));
+    otherTab?.context() ??
+    (await browser.newContext({ viewport: VIEWPORT, timezoneId: "UTC", ignoreHTTPSErrors: true }));
   const page = await context.newPage();
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => browserErrors.push(error.message));
@@ -27,7 +30,7 @@ export async function signIn(name: UserName, token = gateways[name].token, other
       browserErrors.push(message.text());
     }
   });
-  const response = await page.goto(gateways[name].url);
+  const response = await page.goto(proxyUrls[name] ?? gateways[name].url);
   assert.match(response?.headers()["content-security-policy"] ?? "", /^default-src 'none'/);
   await page.getByLabel("Token").fill(token);
   await clickButton(page, "Sign in");
@@ -160,4 +163,14 @@ export async function downloadFile(page: Page, button: string) {
   const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, button)]);
   const buffer = await readFile(await download.path());
   return { name: download.suggestedFilename(), mimeType: "application/octet-stream", buffer };
+}
+
+export async function openConsole(name: UserName, label: string, otherTab?: Page) {
+  const page = await signIn(name, undefined, otherTab);
+  await openPage(page, label);
+  return page;
+}
+
+export async function exportCsv(page: Page) {
+  return (await downloadFile(page, "Export CSV")).buffer.toString();
 }

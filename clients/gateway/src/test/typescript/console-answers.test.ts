@@ -8,11 +8,12 @@ import {
   closeAllPages,
   confirmForm,
   dismissConfirmedSubmission,
-  downloadFile,
+  exportCsv,
   fillFields,
   findMemberRow,
   findRow,
   findSubmissions,
+  openConsole,
   openPage,
   reviewForm,
   saveScreenshot,
@@ -23,53 +24,12 @@ import {
   TIMEOUT_MS,
   waitForText,
 } from "./browser.js";
-import {
-  createGatewayClient,
-  expectSuccess,
-  gateways,
-  submitBatch,
-  synchronizeGateways,
-  type UserName,
-} from "./gateways.js";
+import { createGatewayClient, expectSuccess, gateways, synchronizeGateways } from "./gateways.js";
+import { commitCalls, fetchBalance, GOODS, issueReceipts, registerSite } from "./records.js";
 
 // Each test has its own records and browser profiles. The last one kills peers.
 
-const GOODS = { site: "ames", owner: "trader1", commodity: "corn", grade: "2", gross: "56000" };
 const DEPOSIT_URL = "**/transactions/deposit_cash";
-
-async function commitCalls(
-  name: UserName,
-  transaction: string,
-  ...calls: Record<string, string>[]
-) {
-  const results = await submitBatch(name, transaction, calls);
-  assert.deepEqual(
-    results.filter(({ status }) => status !== 200),
-    [],
-  );
-  await synchronizeGateways();
-  return String(Math.max(...results.map(({ body }) => Number(body.height))));
-}
-
-function registerSite(site: string, unit = "lb") {
-  return commitCalls("warehouse1", "register_site", { site, unit, location: "Iowa", license: "L" });
-}
-
-function issueReceipts(serials: number[], values: Record<string, string> = {}) {
-  const calls = serials.map((serial) => ({
-    ...GOODS,
-    serial: `${serial}`,
-    ticket: `T${serial}`,
-    ...values,
-  }));
-  return commitCalls("warehouse1", "issue_receipt", ...calls);
-}
-
-async function openConsole(name: UserName, label: string, otherTab?: Page) {
-  const page = await signIn(name, undefined, otherTab);
-  await openPage(page, label);
-  return page;
-}
 
 async function openTellerConsole(account: string) {
   await commitCalls("bank1", "open_account", { owner: "trader1", account });
@@ -79,13 +39,6 @@ async function openTellerConsole(account: string) {
 async function reviewDeposit(page: Page, account: string, amount: string) {
   await clickButton(page, "Deposit cash");
   return reviewForm(page, { owner: "trader1", account, amount });
-}
-
-async function fetchBalance(account: string) {
-  await synchronizeGateways();
-  const params = { query: { bank: "bank1", owner: "trader1", account } };
-  const path = "/v1/contracts/grain/queries/get_account";
-  return (await expectSuccess(createGatewayClient("bank1").GET(path, { params }))).result.balance;
 }
 
 async function runWhilePaused<Result>(namePattern: RegExp, action: () => Promise<Result>) {
@@ -103,10 +56,6 @@ async function waitUntil(description: string, isSatisfied: () => Promise<boolean
     assert.ok(Date.now() < deadlineMs, `timed out waiting until ${description}`);
     await sleep(1_000);
   }
-}
-
-async function exportCsv(page: Page) {
-  return (await downloadFile(page, "Export CSV")).buffer.toString();
 }
 
 /** Returns a proposal with the approvals of all other members. */
@@ -923,7 +872,9 @@ test("a draft states no status, and keeps its approval across other files and a 
   const { proposal, approvals } = await approveChange("suspend");
   await openProposal(page, { proposal, approvals: [] });
   assert.match(await page.getByText("counts in no policy").innerText(), /would suspend shipper1/);
+  await waitForText(page, "3 more approvals");
   await clickButton(page, "Approve as trader1");
+  await waitForText(page, "2 more approvals");
   const approvers = page.locator("dt:text-is('Approved by') + dd");
   await approvers.getByText("trader1").waitFor();
   await openProposal(page, { proposal, approvals: approvals.slice(0, 1) });
@@ -950,6 +901,9 @@ test("governance follows a suspension that another member submits", async () => 
   await expectSuccess(createGatewayClient("bank1").POST("/v1/governance/submit", { body }));
   await findMemberRow(page, "shipper1").getByText("suspended").waitFor();
   await page.locator(".badge", { hasText: "applied" }).waitFor();
+  const suspended = await openConsole("shipper1", "Holdings");
+  await suspended.getByText("shipper1 is suspended.").waitFor();
+  assert.equal(await page.getByText("is suspended.").count(), 0);
 });
 
 test("the reinstatement after that is explained, and its unanswered submission is not called a failure", async () => {

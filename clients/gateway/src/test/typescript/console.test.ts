@@ -595,6 +595,8 @@ test("an outage neither prevents signing in nor signs anyone out", async () => {
   await buyer.reload();
   await waitForText(buyer, "you can neither read nor submit");
   const page = await signIn("unused");
+  await page.getByText("No peer of trader2 is ready.").first().waitFor({ timeout: 20_000 });
+  await page.getByRole("navigation").getByRole("link", { name: "Network" }).click();
   await page.getByText("you can neither read nor submit").waitFor({ timeout: 20_000 });
 
   await buyer.route("**/v1/**", (route) => route.abort());

@@ -6,12 +6,12 @@ type TextValues = Record<string, string | undefined>;
 /** What a page of the console is rendered from. */
 interface PageContext {
   session: Schemas["Session"];
-  parameters: Record<string, string>;
+  parameters: TextValues;
   /** The time to which expiry and maturity refer. */
   timeMs: number;
   /** Aborted when the user leaves the page. */
   signal: AbortSignal;
-  operations: import("../../main/resources/console/operations.js").Operations;
+  operations: import("../../main/resources/console/transactions/operations.js").Operations;
 }
 
 /** The parts of the OpenAPI document from which forms are built. */

@@ -1,4 +1,4 @@
-import { encodeQuery } from "./dom.js";
+import { encodeQuery } from "./ui/dom.js";
 
 // Session storage ends with the tab, and is never sent without being asked for, as a cookie is.
 const TOKEN_KEY = "wuhollow-token";
@@ -6,6 +6,13 @@ const TOKEN_KEY = "wuhollow-token";
 const GET_TIMEOUT_MS = 20_000;
 const POST_TIMEOUT_MS = 35_000;
 const MAX_EXACT_DIGIT_COUNT = 15;
+const JSON_HEADERS = { "Content-Type": "application/json" };
+const NO_ANSWER = /** @type {const} */ ({
+  code: "unresolved",
+  detail: "The gateway did not answer.",
+});
+
+export const GRAIN_PATH = "/v1/contracts/grain";
 
 export class ApiError extends Error {
   /** @param {Pick<Schemas["Problem"], "code" | "detail" | "settled">} problem */
@@ -58,11 +65,7 @@ export function fetchJson(path, query = {}, signal) {
  * @returns {Promise<Result>}
  */
 export function postJson(path, values, headers) {
-  return sendRequest(
-    path,
-    { method: "POST", body: JSON.stringify(values), signal: AbortSignal.timeout(POST_TIMEOUT_MS) },
-    { "Content-Type": "application/json", ...headers },
-  );
+  return sendRequest(path, createPost(values), { ...JSON_HEADERS, ...headers });
 }
 
 /**
@@ -75,8 +78,35 @@ function keepExactNumber(_name, value, context) {
     : value;
 }
 
+/**
+ * Returns the results by the index of their item. An item without a result is not settled.
+ * @param {Schemas["BatchItem"][]} items
+ * @returns {Promise<Map<number, Schemas["BatchResult"]>>}
+ */
+export async function postBatch(items) {
+  /** @type {Schemas["BatchResult"][]} */
+  const results = await sendRequest("/v1/batch", createPost(items), JSON_HEADERS, (text) =>
+    text.trimEnd().split("\n").map(parseJson),
+  );
+  return new Map(results.map((result) => [result.item, result]));
+}
+
+/** @param {object} body */
+function createPost(body) {
+  return {
+    method: "POST",
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(POST_TIMEOUT_MS),
+  };
+}
+
+/** @param {string} text */
+function parseJson(text) {
+  return JSON.parse(text, keepExactNumber);
+}
+
 /** @param {string} url @param {RequestInit} options @param {Record<string, string>} headers */
-async function sendRequest(url, options, headers) {
+async function sendRequest(url, options, headers, parseSuccess = parseJson) {
   let response;
   let body;
   try {
@@ -84,12 +114,32 @@ async function sendRequest(url, options, headers) {
       ...options,
       headers: { ...headers, Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     });
-    body = JSON.parse(await response.text(), keepExactNumber);
+    body = (response.ok ? parseSuccess : parseJson)(await response.text());
   } catch {
-    throw new ApiError({ code: "unresolved", detail: "The gateway did not answer." });
+    throw new ApiError(NO_ANSWER);
   }
   if (!response.ok) {
     throw new ApiError(body);
   }
   return body;
+}
+
+/**
+ * Runs a grain query once for each of `calls`. The result of a rejected call is undefined.
+ * @template Result
+ * @param {string} query @param {Record<string, string>[]} calls
+ */
+export async function runQueries(query, calls) {
+  const items = calls.map((call) => ({ contract: "grain", query, arguments: call }));
+  const results = items.length > 0 ? await postBatch(items) : undefined;
+  return items.map((_, index) => {
+    const body = results?.get(index)?.body ?? NO_ANSWER;
+    if (!("code" in body)) {
+      return /** @type {Result} */ (body.result);
+    }
+    if (body.code !== "rejected") {
+      throw new ApiError(body);
+    }
+    return undefined;
+  });
 }

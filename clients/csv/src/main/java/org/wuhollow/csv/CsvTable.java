@@ -36,7 +36,12 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
   public record Row(long number, Map<String, String> cells) {}
 
   public static CsvTable read(Path file, ReadOptions options) throws IOException {
-    String text = readText(file, options);
+    String name = file.toString();
+    return parse(decodeText(readBytes(file), name, options), name, options, MAX_ROW_COUNT);
+  }
+
+  /** {@code fileName} names {@code text} in error messages. */
+  public static CsvTable parse(String text, String fileName, ReadOptions options, int maxRowCount) throws IOException {
     Header header = findHeader(text, options);
     header.checkColumns(options);
     var table = new CsvTable(new ArrayList<>(), new ArrayList<>());
@@ -46,16 +51,19 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
           table.checkTitle(record, header, options);
         } else if (record.getRecordNumber() > header.rowNumber()
             && !record.stream().map(CsvTable::trimCell).allMatch(String::isEmpty)) {
+          if (table.rows.size() + table.errors.size() == maxRowCount) {
+            throw new IllegalArgumentException("the file has more than " + maxRowCount + " rows; split it");
+          }
           table.addRow(record, header, options);
         }
       }
     } catch (UncheckedIOException e) {
       throw new IllegalArgumentException(
           "%s is not valid CSV: %s; close each quoted cell, and double the quotes inside it"
-              .formatted(file, Objects.requireNonNull(e.getCause()).getMessage()));
+              .formatted(fileName, Objects.requireNonNull(e.getCause()).getMessage()));
     }
     if (table.rows.isEmpty() && table.errors.isEmpty()) {
-      throw new IllegalArgumentException(file + " has no rows below its header");
+      throw new IllegalArgumentException(fileName + " has no rows below its header");
     }
     return table;
   }
@@ -81,10 +89,6 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
   }
 
   private void addRow(CSVRecord record, Header header, ReadOptions options) {
-    if (rows.size() + errors.size() == MAX_ROW_COUNT) {
-      throw new IllegalArgumentException(
-          "the file has more than " + MAX_ROW_COUNT + " rows; split it");
-    }
     long rowNumber = record.getRecordNumber();
     List<List<String>> columns = header.columns();
     // An unquoted delimiter in a number shifts the later cells, even if the last is then empty.
@@ -118,7 +122,7 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
             new RowError(
                 rowNumber,
                 String.valueOf(index + 1),
-                "'" + cell + "' has no header; name the column, or pass --ignore-column ''"));
+                "'" + cell + "' has no header; name the column, or " + options.style().describeUnnamedColumnFix()));
         return;
       }
       names.stream()
@@ -135,7 +139,7 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
   }
 
   /** The header is the row, under any delimiter, that names the most columns. */
-  private static Header findHeader(String text, ReadOptions options) throws IOException {
+  public static Header findHeader(String text, ReadOptions options) throws IOException {
     List<Header> candidates = new ArrayList<>();
     for (char delimiter : DELIMITERS) {
       try (CSVParser parser = openParser(text, delimiter)) {
@@ -155,9 +159,9 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
                 new IllegalArgumentException(
                     String.format(
                         Locale.ROOT,
-                        "none of the first %d rows is a header with the columns %s; save the sheet as CSV, and pass --column 'HEADER=NAME' for other headers or --encoding for UTF-16",
+                        "none of the first %d rows is a header with the columns %s; save the sheet as CSV, and %s",
                         MAX_HEADER_ROW_NUMBER,
-                        String.join(", ", options.kind().getRequiredColumns()))));
+                        String.join(", ", options.kind().getRequiredColumns()), options.style().describeMissingHeaderFix())));
   }
 
   private static CSVParser openParser(String text, char delimiter) throws IOException {
@@ -166,7 +170,7 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
         CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true).get());
   }
 
-  private static String readText(Path file, ReadOptions options) throws IOException {
+  private static byte[] readBytes(Path file) throws IOException {
     if (Files.isDirectory(file)) {
       throw new IllegalArgumentException(file + " is a directory; name a CSV file");
     }
@@ -179,13 +183,18 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
           String.format(
               Locale.ROOT, "%s is larger than %d MiB; split it", file, MAX_FILE_BYTES >> 20));
     }
+    return bytes;
+  }
+
+  /** {@code fileName} names {@code bytes} in the error message. */
+  public static String decodeText(byte[] bytes, String fileName, ReadOptions options) {
     try {
       return CharMatcher.is('\uFEFF')
           .trimLeadingFrom(options.encoding().newDecoder().decode(ByteBuffer.wrap(bytes)));
     } catch (CharacterCodingException e) {
       throw new IllegalArgumentException(
-          "%s is not %s text; save it as CSV UTF-8, or pass --encoding, such as windows-1252 or UTF-16"
-              .formatted(file, options.encoding()));
+          "%s is not %s text; save it as CSV UTF-8, or %s, such as windows-1252 or UTF-16"
+              .formatted(fileName, options.encoding(), options.style().describeEncodingFix()));
     }
   }
 }

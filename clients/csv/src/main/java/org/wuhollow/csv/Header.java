@@ -14,12 +14,13 @@ import java.util.stream.Stream;
  * @param columns by cell index: the names of its columns, {@link #IGNORED}, or empty for an empty
  *     header
  */
-record Header(long rowNumber, char delimiter, List<List<String>> columns) {
+public record Header(long rowNumber, char delimiter, List<String> cells, List<List<String>> columns) {
   static final String IGNORED = "-";
+  private static final int MAX_PROBLEM_COUNT = 20;
 
   static Header parse(long rowNumber, char delimiter, List<String> cells, ReadOptions options) {
     return new Header(
-        rowNumber, delimiter, cells.stream().map(cell -> findColumns(cell, options)).toList());
+        rowNumber, delimiter, cells, cells.stream().map(cell -> findColumns(cell, options)).toList());
   }
 
   long countKnownColumns(ImportKind kind) {
@@ -36,7 +37,7 @@ record Header(long rowNumber, char delimiter, List<List<String>> columns) {
   }
 
   /** Refuses unknown columns too, because a misspelled optional column would change weights. */
-  void checkColumns(ReadOptions options) {
+  public List<String> listProblems(ReadOptions options) {
     List<String> problems = new ArrayList<>();
     Set<String> present = new HashSet<>();
     List<String> known = options.kind().getColumns();
@@ -47,8 +48,7 @@ record Header(long rowNumber, char delimiter, List<List<String>> columns) {
             column -> {
               if (!known.contains(column)) {
                 problems.add(
-                    "column '%s' is unknown; pass --column '%1$s=NAME' or --ignore-column '%1$s'"
-                        .formatted(column));
+                    "column '" + column + "' is unknown; " + options.style().describeUnknownColumnFix(column));
               } else if (!present.add(column)) {
                 problems.add("column " + column + " is given twice");
               }
@@ -56,18 +56,22 @@ record Header(long rowNumber, char delimiter, List<List<String>> columns) {
     for (String column : options.kind().getRequiredColumns()) {
       if (!present.contains(column)) {
         problems.add(
-            "column %s is missing; pass --column 'HEADER=%1$s' or --set %1$s=VALUE"
-                .formatted(column));
+            "column " + column + " is missing; " + options.style().describeMissingColumnFix(column));
       }
     }
+    return problems.stream().limit(MAX_PROBLEM_COUNT).toList();
+  }
+
+  void checkColumns(ReadOptions options) {
+    List<String> problems = listProblems(options);
     if (!problems.isEmpty()) {
       throw new IllegalArgumentException(
           String.format(
               Locale.ROOT,
               "the header in row %d is invalid:%n  %s%nThe columns are %s.",
               rowNumber,
-              String.join("\n  ", problems.stream().limit(20).toList()),
-              String.join(", ", known)));
+              String.join("\n  ", problems),
+              String.join(", ", options.kind().getColumns())));
     }
   }
 

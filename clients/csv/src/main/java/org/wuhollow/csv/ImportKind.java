@@ -7,10 +7,10 @@ import java.util.stream.Stream;
 public enum ImportKind {
   TICKETS(
       List.of("ticket", "serial", "site", "owner", "commodity", "grade", "gross", "tare"),
-      List.of("moisture", "base_moisture", "shrink", "crop_year", "unit", "memo")),
+      List.of("moisture", "base_moisture", "shrink", "crop_year", "unit", "memo", "customer")),
   RECEIPTS(
       List.of("serial", "site", "holder", "commodity", "grade", "quantity"),
-      List.of("ticket", "crop_year", "unit", "memo"));
+      List.of("ticket", "crop_year", "unit", "memo", "customer"));
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<String> requiredColumns;
@@ -23,11 +23,11 @@ public enum ImportKind {
     this.columns = Stream.concat(requiredColumns.stream(), optionalColumns.stream()).toList();
   }
 
-  List<String> getRequiredColumns() {
+  public List<String> getRequiredColumns() {
     return requiredColumns;
   }
 
-  List<String> getColumns() {
+  public List<String> getColumns() {
     return columns;
   }
 

@@ -70,7 +70,7 @@ public final class ImportPlanner {
   private ImportPlanner(ReadOptions options, Warehouse warehouse) {
     this.kind = options.kind();
     this.warehouse = warehouse;
-    this.numbers = new NumberParser(options.decimalSeparator());
+    this.numbers = new NumberParser(options);
     this.caller = harness.addOrganization(warehouse.name(), "warehouse");
     warehouse.organizationNames().stream()
         .filter(name -> !name.equals(warehouse.name()))

@@ -25,12 +25,14 @@ final class NumberParser {
   private record ColumnMark(String column, String mark) {}
 
   private final @Nullable DecimalSeparator declaredSeparator;
+  private final String separatorOption;
   private final Set<DecimalSeparator> fileSeparators = EnumSet.noneOf(DecimalSeparator.class);
   private final Multiset<ColumnMark> observedMarks = HashMultiset.create();
   private final Multiset<ColumnMark> provenMarks = HashMultiset.create();
 
-  NumberParser(@Nullable DecimalSeparator declaredSeparator) {
-    this.declaredSeparator = declaredSeparator;
+  NumberParser(ReadOptions options) {
+    declaredSeparator = options.decimalSeparator();
+    separatorOption = options.style().formatOption("decimal-separator");
   }
 
   /** Records the notation that {@code text} proves. Call it for all numbers before parsing any. */
@@ -62,7 +64,7 @@ final class NumberParser {
           column,
           "'%s' is not a number of 0 or more in plain digits%s"
               .formatted(
-                  text, declaredSeparator == null ? "" : " with the given --decimal-separator"));
+                  text, declaredSeparator == null ? "" : " with the given " + separatorOption));
     }
     return values.size() == 1 ? values.getFirst() : resolveAmbiguity(column, text, values);
   }
@@ -88,7 +90,7 @@ final class NumberParser {
     }
     throw new CellException(
         column,
-        "'%s' is ambiguous: %s with --decimal-separator point, %s with --decimal-separator comma"
-            .formatted(text, values.getFirst().toPlainString(), values.getLast().toPlainString()));
+        "'%s' is ambiguous: %s with %s point, %s with %3$s comma"
+            .formatted(text, values.getFirst().toPlainString(), separatorOption, values.getLast().toPlainString()));
   }
 }

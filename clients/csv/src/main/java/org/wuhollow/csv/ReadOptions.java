@@ -18,4 +18,15 @@ public record ReadOptions(
     @Nullable DecimalSeparator decimalSeparator,
     Map<String, List<String>> columnsByHeader,
     List<String> ignoredHeaders,
-    Map<String, String> constantsByColumn) {}
+    Map<String, String> constantsByColumn,
+    OptionStyle style) {
+  public ReadOptions(
+      ImportKind kind,
+      Charset encoding,
+      @Nullable DecimalSeparator decimalSeparator,
+      Map<String, List<String>> columnsByHeader,
+      List<String> ignoredHeaders,
+      Map<String, String> constantsByColumn) {
+    this(kind, encoding, decimalSeparator, columnsByHeader, ignoredHeaders, constantsByColumn, OptionStyle.COMMAND_LINE);
+  }
+}

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,6 +31,7 @@ import org.wuhollow.protocol.ConfigurationProposal;
 import org.wuhollow.protocol.ConfigurationUpdate;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.Policy;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 
 /**
@@ -252,6 +255,40 @@ public record UpdateProposal(
         .filter(Objects::nonNull)
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns the fewest further approvals that can suffice. Empty unless the governance policy only
+   * counts members, since otherwise it depends on who approves.
+   */
+  public OptionalInt countMissingApprovals() {
+    Policy policy = base.getMessage().getGovernancePolicy();
+    if (!policy.hasMajority() && !policy.hasAnyOrganizations()) {
+      return OptionalInt.empty();
+    }
+    Set<Integer> signerIds = new HashSet<>();
+    approvals.forEach(approval -> signerIds.add(approval.getOrganizationId()));
+    int initialCount = signerIds.size();
+    for (int id : UpdateRules.getAffectedOrganizations(base.getMessage(), getNext()).toList()) {
+      int successorId = UpdateRules.findActingSuccessor(base.getMessage(), id);
+      if (!signerIds.contains(id)) {
+        signerIds.add(successorId == 0 ? id : successorId);
+      }
+    }
+    for (Organization member : base.getOrganizations()) {
+      OrganizationSet memberIds =
+          OrganizationSet.copyOf(
+              signerIds.stream().filter(id -> base.findOrganization(id) != null).toList());
+      if (!base.isSatisfied(policy, memberIds) && !isSuspended(member)) {
+        signerIds.add(member.getId());
+      }
+    }
+    return OptionalInt.of(signerIds.size() - initialCount);
+  }
+
+  private boolean isSuspended(Organization member) {
+    return base.getMessage().getSuspensionsList().stream()
+        .anyMatch(entry -> entry.getOrganizationId() == member.getId());
   }
 
   /** Returns why the approvals so far do not suffice, or empty if they do. */

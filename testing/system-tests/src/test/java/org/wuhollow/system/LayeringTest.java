@@ -32,7 +32,7 @@ class LayeringTest {
     "grain, contract",
     "peer, protocol core storage transport node contract",
     "client, protocol core transport",
-    "gateway, protocol core transport client contract governance",
+    "gateway, protocol core transport client contract governance csv",
     "governance, protocol core storage transport node contract peer.contract client",
     "csv, protocol core client contract grain",
     "audit, protocol",

@@ -78,6 +78,7 @@ public final class ApiRoutes {
         .addRoutes(tokenRouter, requestMemory);
     addReadRoutes();
     addGovernanceRoutes();
+    addImportRoute();
     addPublicRoutes();
     return router;
   }
@@ -125,16 +126,27 @@ public final class ApiRoutes {
   }
 
   private void addGovernanceStep(String path, BiFunction<byte[], Caller, Object> step) {
-    tokenRouter.addRoute("POST", path, (request, caller) -> admitStep(request, caller, step));
+    tokenRouter.addRoute("POST", path, (request, caller) -> admitStep(request, caller, MAX_PROPOSAL_BODY_BYTES, step));
+  }
+
+  private void addImportRoute() {
+    var imports = new ImportPlanRoute(client, reader);
+    BiFunction<byte[], Caller, Object> step =
+        (body, caller) -> {
+          Object plan = imports.planImport(body, caller);
+          checkAccess(caller);
+          return plan;
+        };
+    tokenRouter.addRoute("POST", "/v1/import-plans", (request, caller) -> admitStep(request, caller, ImportPlanRoute.MAX_BODY_BYTES, step));
   }
 
   private Endpoint.Admission admitStep(
-      Request request, Caller caller, BiFunction<byte[], Caller, Object> step) {
+      Request request, Caller caller, int maxBodyBytes, BiFunction<byte[], Caller, Object> step) {
     Parameters.parse(request);
     RequestBodies.checkMediaType(request);
     CallOptions options = CallOptions.parse(request);
     return new Endpoint.Admission(
-        MAX_PROPOSAL_BODY_BYTES,
+        maxBodyBytes,
         (body, exchange) ->
             BlockingCalls.startTimedCall(
                 responder -> {

@@ -2,13 +2,13 @@ package org.wuhollow.gateway.api;
 
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.Response;
 import org.wuhollow.gateway.http.Router;
@@ -47,9 +47,9 @@ final class ConsoleFiles {
   }
 
   private static void addRoutes(Router router, Path directory) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-      for (Path file : files) {
-        String name = file.getFileName().toString();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        String name = directory.relativize(file).toString().replace('\\', '/');
         String contentType =
             Objects.requireNonNull(
                 CONTENT_TYPES.get(name.substring(name.lastIndexOf('.') + 1)), name);

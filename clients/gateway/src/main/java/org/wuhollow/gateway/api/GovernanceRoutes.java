@@ -170,16 +170,17 @@ final class GovernanceRoutes {
     }
   }
 
-  private static ObjectNode describeMember(NetworkConfiguration current, Organization member) {
-    ObjectNode json =
-        Json.createObject()
-            .put("name", member.getName())
-            .put("suspended", false)
-            .put("may_transact", true);
-    member.getRolesList().forEach(json.putArray("roles")::add);
+  static void putSuspension(ObjectNode json, NetworkConfiguration current, int memberId) {
+    json.put("suspended", false).put("may_transact", true);
     current.getMessage().getSuspensionsList().stream()
-        .filter(entry -> entry.getOrganizationId() == member.getId())
+        .filter(entry -> entry.getOrganizationId() == memberId)
         .forEach(entry -> json.put("suspended", true).put("may_transact", entry.getMayTransact()));
+  }
+
+  private static ObjectNode describeMember(NetworkConfiguration current, Organization member) {
+    ObjectNode json = Json.createObject().put("name", member.getName());
+    putSuspension(json, current, member.getId());
+    member.getRolesList().forEach(json.putArray("roles")::add);
     Organization successor = current.findOrganization(member.getSuccessorId());
     return successor == null ? json : json.put("successor", successor.getName());
   }

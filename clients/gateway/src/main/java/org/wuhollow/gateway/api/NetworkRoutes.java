@@ -73,6 +73,7 @@ final class NetworkRoutes {
             .put("may_approve", caller.mayApprove())
             .put("expires", caller.expiry().toString());
     json.put("roles_known", roles.isPresent());
+    GovernanceRoutes.putSuspension(json, configuration, client.getOrganizationId());
     roles.orElse(List.of()).forEach(json.putArray("roles")::add);
     ArrayNode members = json.putArray("members");
     for (Organization member : configuration.getOrganizations()) {

@@ -70,6 +70,7 @@ final class ProposalDocuments {
       Optional<String> refusal = proposal.findRefusal();
       json.put("state", refusal.isEmpty() ? "approved" : "pending");
       refusal.ifPresent(reason -> json.put("detail", reason));
+      proposal.countMissingApprovals().ifPresent(count -> json.put("missing_count", count));
     }
     ArrayNode approvals = json.put("proposal", proposal.encode()).putArray("approvals");
     proposal.approvals().forEach(item -> approvals.add(ApprovalFiles.encodeApproval(item)));

@@ -169,6 +169,21 @@ paths:
         "200":
           description: One BatchResult a line. OpenAPI 3.1 has no type for that, so a generated client returns the bytes.
           content: {application/x-ndjson: {schema: {type: string, format: binary}}}
+  /v1/import-plans:
+    post:
+      operationId: plan_import
+      summary: Check a CSV file of scale tickets or opening receipts against the ledger. Nothing is submitted.
+      description: Submit the arguments of each absent row as issue_receipt. The contract accepts a ticket once.
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ImportFile"}}}
+      responses:
+        "200":
+          description: The file was read. It can be imported if there are no errors.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ImportPlan"}}}
   /v1/references:
     get:
       operationId: get_reference
@@ -429,6 +444,57 @@ components:
             - $ref: "#/components/schemas/Problem"
             - $ref: "#/components/schemas/Commit"
             - $ref: "#/components/schemas/QueryAnswer"
+    ImportFile:
+      type: object
+      required: [file]
+      additionalProperties: false
+      properties:
+        file: {type: string, contentEncoding: base64, description: "Up to 2,000 rows."}
+        kind: {type: string, enum: [tickets, receipts], description: "Default: tickets."}
+        encoding: {type: string, description: "Default: UTF-8."}
+        decimal_separator: {type: string, enum: [point, comma], description: "Required if a number such as 1,234 is ambiguous."}
+        columns:
+          type: object
+          additionalProperties: {type: string}
+          description: By header, the columns that it supplies, separated by commas. An empty text ignores the header.
+        constants: {type: object, additionalProperties: {type: string}, description: The values of absent columns.}
+    ImportPlan:
+      type: object
+      required: [known_columns, required_columns, headers, rows, errors, totals]
+      properties:
+        known_columns: {type: array, items: {type: string}}
+        required_columns: {type: array, items: {type: string}}
+        headers: {type: array, items: {$ref: "#/components/schemas/ImportHeader"}}
+        rows: {type: array, items: {$ref: "#/components/schemas/ImportRow"}, description: The valid rows.}
+        errors: {type: array, items: {$ref: "#/components/schemas/ImportRowError"}}
+        totals: {type: array, items: {$ref: "#/components/schemas/ImportTotal"}, description: Empty if there are errors.}
+    ImportHeader:
+      type: object
+      required: [text, columns]
+      properties: {text: {type: string}, columns: {type: array, items: {type: string}}}
+    ImportRow:
+      type: object
+      required: [row, status, arguments, lot]
+      properties:
+        row: {type: integer, description: As a spreadsheet numbers it.}
+        status: {type: string, enum: [absent, present], description: Whether the ledger has this ticket with equal values.}
+        arguments: {type: object, additionalProperties: {type: string}, description: Those of issue_receipt.}
+        lot: {type: object, additionalProperties: {type: string}, description: The result of get_lot once it is issued.}
+    ImportRowError:
+      type: object
+      required: [row, column, message]
+      properties: {row: {type: integer}, column: {type: string, description: Empty for the whole row.}, message: {type: string}}
+    ImportTotal:
+      type: object
+      required: [site, commodity, unit, row_count, gross, tare, net]
+      properties:
+        site: {type: string}
+        commodity: {type: string}
+        unit: {type: string}
+        row_count: {type: integer}
+        gross: {type: string}
+        tare: {type: string}
+        net: {type: string}
     QueryAnswer:
       allOf:
         - $ref: "#/components/schemas/ReturnValue"
@@ -444,8 +510,10 @@ components:
     Session:
       type: object
       required: [organization, identity, read_only, expires, roles, roles_known, members, genesis_hash,
-        height, connected, may_approve, former_members]
+        height, connected, may_approve, former_members, suspended, may_transact]
       properties:
+        suspended: {type: boolean, description: The caller's organization is suspended.}
+        may_transact: {type: boolean, description: False if its suspension also stops its transactions.}
         height: {$ref: "#/components/schemas/Height"}
         connected: {type: boolean, description: A peer of the organization is reachable and current.}
         genesis_hash: {$ref: "#/components/schemas/Hash"}
@@ -513,6 +581,7 @@ components:
         signed: {type: array, items: {type: string}}
         state: {type: string, enum: [pending, approved, applied, stale]}
         detail: {type: string, description: Why the approvals of a pending proposal do not suffice.}
+        missing_count: {type: integer, description: "The fewest further approvals that can suffice, if the policy only counts members."}
     AppliedProposal:
       type: object
       required: [configuration_number, height]

@@ -1,16 +1,13 @@
 package org.wuhollow.system.gateway;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.cli.command.BundledDefinitions;
@@ -27,6 +24,11 @@ class ConsoleTest {
   private static final List<String> ORGANIZATIONS =
       List.of("trader1", "trader2", "warehouse1", "shipper1", "bank1", "bank2", "shipper2");
 
+  private interface BrowserTests {
+    void runTests(TestCluster cluster, Map<String, TestGateway> gateways, Map<String, String> environment)
+        throws IOException, InterruptedException;
+  }
+
   @Test
   void consoleWorksInChromium(@TempDir Path directory) throws IOException, InterruptedException {
     runBrowserTests("test:console", directory, ORGANIZATIONS, 2);
@@ -42,11 +44,40 @@ class ConsoleTest {
         1);
   }
 
+  @Test
+  void consoleServesDailyWorkThroughATlsProxy(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    String nginx = NodeTests.requireProgram("nginx");
+    runOnNetwork(
+        directory.resolve("cluster"),
+        List.of("trader1", "warehouse1", "shipper1", "bank1", "bank2"),
+        1,
+        (cluster, gateways, environment) -> {
+          try (var proxy = new TlsProxy(nginx, directory.resolve("proxy"), gateways)) {
+            environment.put("WUHOLLOW_PROXY_URLS", Json.MAPPER.writeValueAsString(proxy.getUrlsByName()));
+            NodeTests.runScript("test:console-roles", cluster, gateways, environment);
+          }
+        });
+  }
+
   private static void runBrowserTests(
       String script, Path directory, List<String> organizations, int peersPerOrganization)
       throws IOException, InterruptedException {
-    Optional<String> chromium = findChromium();
-    NodeTests.checkPrerequisite(chromium.isPresent(), "chromium is not installed");
+    runOnNetwork(
+        directory,
+        organizations,
+        peersPerOrganization,
+        (cluster, gateways, environment) -> NodeTests.runScript(script, cluster, gateways, environment));
+  }
+
+  private static void runOnNetwork(
+      Path directory, List<String> organizations, int peersPerOrganization, BrowserTests tests)
+      throws IOException, InterruptedException {
+    Map<String, String> environment = new HashMap<>();
+    environment.put(
+        "WUHOLLOW_CHROMIUM",
+        Objects.requireNonNullElseGet(
+            System.getenv("WUHOLLOW_CHROMIUM"), () -> NodeTests.requireProgram("chromium")));
     NodeTests.assumeInstalled();
     NetworkSpecification specification =
         new NetworkSpecification()
@@ -76,12 +107,8 @@ class ConsoleTest {
       for (String name : specification.getNodeNames()) {
         pids.put(name, cluster.getProcesses().findPid(name).orElseThrow());
       }
-      NodeTests.runScript(
-          script,
-          cluster,
-          gateways,
-          Map.of(
-              "WUHOLLOW_CHROMIUM", chromium.orElseThrow(), "WUHOLLOW_NODE_PIDS", pids.toString()));
+      environment.put("WUHOLLOW_NODE_PIDS", pids.toString());
+      tests.runTests(cluster, gateways, environment);
       // The tests expel any shipper2, and the last one kills peers.
       for (String name :
           specification.getNodeNames().stream()
@@ -94,16 +121,5 @@ class ConsoleTest {
     } finally {
       gateways.values().forEach(TestGateway::close);
     }
-  }
-
-  private static Optional<String> findChromium() {
-    return Optional.ofNullable(System.getenv("WUHOLLOW_CHROMIUM"))
-        .or(
-            () ->
-                Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-                    .map(entry -> Path.of(entry, "chromium"))
-                    .filter(Files::isExecutable)
-                    .map(Path::toString)
-                    .findFirst());
   }
 }

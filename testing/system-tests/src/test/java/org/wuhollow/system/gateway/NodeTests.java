@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.system.TestCluster;
 
@@ -75,6 +78,27 @@ final class NodeTests {
     Map<String, String> variables = new HashMap<>(environment);
     variables.put("WUHOLLOW_GATEWAYS", settings.toString());
     runProgram(PACKAGE_DIRECTORY, variables, "npm", "run", script);
+  }
+
+  /** Returns the path of the program {@code name}, without which the test is skipped. */
+  static String requireProgram(String name) {
+    Optional<Path> program =
+        Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+            .map(entry -> Path.of(entry, name))
+            .filter(Files::isExecutable)
+            .findFirst();
+    checkPrerequisite(program.isPresent(), name + " is not installed");
+    return program.orElseThrow().toString();
+  }
+
+  /** Writes the self-signed certificate {@code name}.pem of 127.0.0.1, and {@code name}.key. */
+  static void createCertificate(Path directory, String name) throws IOException, InterruptedException {
+    runProgram(
+        directory,
+        Map.of(),
+        ("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=gateway"
+                + " -addext subjectAltName=IP:127.0.0.1 -keyout %s.key -out %s.pem".formatted(name, name))
+            .split(" ", -1));
   }
 
   static void runProgram(Path workingDirectory, Map<String, String> environment, String... command)

@@ -199,13 +199,7 @@ class WebClientsTest {
         .runCommand("gateway --as bank1 --port " + URI.create(bankUrl).getPort())
         .assertFailure("--port");
     for (String name : List.of("own", "other")) {
-      NodeTests.runProgram(
-          directory,
-          Map.of(),
-          ("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=gateway"
-                  + " -addext subjectAltName=IP:127.0.0.1 -keyout %s.key -out %s.pem"
-                      .formatted(name, name))
-              .split(" ", -1));
+      NodeTests.createCertificate(directory, name);
     }
     String certificate = directory.resolve("own.pem").toString();
     cluster

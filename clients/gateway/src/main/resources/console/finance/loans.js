@@ -1,0 +1,136 @@
+import { createFilteredList, createLoader, getFilters } from "../lists/lists.js";
+import { createElement } from "../ui/dom.js";
+import { formatMoney, formatNumber, formatTime, hasPassed } from "../ui/format.js";
+import { createPagedTable } from "../ui/tables.js";
+import {
+  createBadge,
+  createCard,
+  createHeader,
+  createReceiptLink,
+  createStack,
+} from "../ui/widgets.js";
+import { createLoanActions, hasDisputes } from "./loan-actions.js";
+
+/** @param {PageContext} context */
+export async function renderLoans(context) {
+  /** @type {import("../ui/tables.js").Column<Schemas["Loan"]>[]} */
+  const columns = [
+    ["Loan", (loan) => createStack(loan.loan, `From ${loan.bank}`, `To ${loan.borrower}`)],
+    ["Amount", describeAmounts, "secret"],
+    ["Maturity", describeDeadlines, "wrap"],
+    [
+      "Receipts",
+      ({ receipts, amendment, currency }) =>
+        createElement(
+          "div",
+          { class: "stack" },
+          ...describeCollateral(receipts, currency),
+          amendment && createElement("small", {}, "Requested instead:"),
+          ...describeCollateral(amendment?.receipts ?? [], currency),
+        ),
+    ],
+    [
+      "Status",
+      (loan) =>
+        createElement(
+          "div",
+          { class: "stack" },
+          createBadge(
+            loan.status === "open" && hasPassed(loan.maturity, context.timeMs)
+              ? "overdue"
+              : loan.status,
+          ),
+          describeDispute(loan),
+        ),
+      "wrap",
+    ],
+    ["", (loan) => createLoanActions(context, loan)],
+  ];
+  const filters = { party: context.session.organization, bank: undefined, status: undefined };
+  return [
+    createHeader(
+      "Loans",
+      "Cash against pledged receipts.",
+      context.operations.createAction("request_loan"),
+    ),
+    await createFilteredList(
+      context,
+      { path: "reports/loans", filters },
+      columns,
+      "No loans or requests match.",
+    ),
+    ...(hasDisputes(context.operations)
+      ? [
+          createCard(
+            "Disputes of all members",
+            await createPagedTable(
+              columns,
+              createLoader(
+                {
+                  path: "reports/loans",
+                  filters: { ...getFilters(context, {}), status: "disputed" },
+                },
+                context.signal,
+              ),
+              "No loan is disputed.",
+            ),
+          ),
+        ]
+      : []),
+  ];
+}
+
+/** @param {Schemas["Loan"]} loan */
+function describeAmounts({ status, principal, repayment, repaid, outstanding, currency }) {
+  /** @param {string} label @param {string | null | undefined} amount */
+  const formatLine = (label, amount) =>
+    amount !== undefined && `${label} ${formatMoney(amount, currency)}`;
+  return createStack(
+    status === "open" ? formatLine("Outstanding", outstanding) : formatLine("Principal", principal),
+    status === "open" && formatLine("Principal", principal),
+    formatLine("With interest", repayment),
+    status === "enforced" && formatLine("Repaid", repaid),
+  );
+}
+
+/** @param {Schemas["Loan"]} loan */
+function describeDeadlines({ maturity, grace_end, dispute_end }) {
+  return createElement(
+    "div",
+    { class: "stack" },
+    formatTime(maturity),
+    grace_end && createElement("small", {}, `Grace until ${formatTime(grace_end)}`),
+    dispute_end && createElement("small", {}, `If disputed, ${formatTime(dispute_end)}`),
+  );
+}
+
+/** @param {Schemas["Collateral"][]} receipts @param {string} currency */
+function describeCollateral(receipts, currency) {
+  return receipts.flatMap((receipt) => [
+    createReceiptLink(receipt),
+    receipts.length > 1 &&
+      receipt.share &&
+      createElement(
+        "small",
+        {},
+        receipt.release_amount
+          ? `Free after ${formatMoney(receipt.release_amount, currency)}`
+          : `Share ${formatNumber(receipt.share)}`,
+      ),
+  ]);
+}
+
+/** @param {Schemas["Loan"]} loan */
+function describeDispute({ dispute, arbiter }) {
+  return createElement(
+    "div",
+    { class: "stack" },
+    dispute && createElement("small", {}, "Dispute:"),
+    dispute && createBadge(dispute.status),
+    dispute?.reason,
+    ...(dispute?.votes ?? []).map(({ member, decision }) =>
+      createElement("small", {}, `${member}: ${decision}`),
+    ),
+    arbiter && createElement("small", {}, `Arbiter: ${arbiter}`),
+  );
+}

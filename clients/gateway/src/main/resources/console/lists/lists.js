@@ -1,0 +1,177 @@
+import { ApiError, fetchJson, GRAIN_PATH } from "../api.js";
+import { buildPageUrl, createButton, createElement } from "../ui/dom.js";
+import { createField, listMembers, readFields } from "../ui/fields.js";
+import { createPagedTable } from "../ui/tables.js";
+import { createAlert, createCard } from "../ui/widgets.js";
+import { exportReports } from "./report-export.js";
+
+/**
+ * A report or a list query of the grain contract. It applies `serverDefaults` to omitted filters.
+ * @typedef {{path: string, filters: TextValues, serverDefaults?: TextValues, rowsName?: string, cursorNames?: [string, string]}} Source
+ */
+
+/**
+ * @template Row
+ * @param {Source} source
+ * @param {AbortSignal} [signal]
+ * @returns {import("../ui/tables.js").PageLoader<Row>}
+ */
+export function createLoader({ path, filters, rowsName = "rows", cursorNames }, signal) {
+  const [parameterName, fieldName] = cursorNames ?? ["cursor", "next_cursor"];
+  return async (cursor) => {
+    /** @type {Record<string, unknown>} */
+    const answer = await fetchJson(
+      `${GRAIN_PATH}/${path}`,
+      { ...filters, [parameterName]: cursor },
+      signal,
+    );
+    const page = /** @type {Record<string, unknown>} */ (answer.result ?? answer);
+    return {
+      rows: /** @type {Row[]} */ (page[rowsName]),
+      next: /** @type {string | undefined} */ (page[fieldName]),
+    };
+  };
+}
+
+/**
+ * Returns a table under a form for the filters, whose defaults are in `source.filters`.
+ * @template Row
+ * @param {PageContext} context
+ * @param {Source} source
+ * @param {import("../ui/tables.js").Column<Row>[]} columns
+ * @param {string} emptyText
+ * @param {string[]} otherExportPaths the page's other reports that take the same filters
+ */
+export async function createFilteredList(
+  context,
+  source,
+  columns,
+  emptyText,
+  otherExportPaths = [],
+) {
+  const filtered = { ...source, filters: getFilters(context, source.filters) };
+  const form = createFilterForm(context, source);
+  const table = await createPagedTable(columns, createLoader(filtered, context.signal), emptyText);
+  const paths = [source.path, ...otherExportPaths].map((path) => `${GRAIN_PATH}/${path}`);
+  const exportButton = createButton("Export CSV", async () => {
+    exportButton.disabled = true;
+    await exportReports(context.operations.openApi, paths, filtered.filters).catch((error) =>
+      table.prepend(createAlert(error)),
+    );
+    exportButton.disabled = false;
+  });
+  form.append(exportButton);
+  return createCard("", form, table);
+}
+
+/** @param {PageContext} context @param {string} path of a report or a query */
+export function listParameters({ operations }, path) {
+  return operations.openApi.paths[`${GRAIN_PATH}/${path}`]?.get?.parameters ?? [];
+}
+
+/** @param {PageContext} context @param {Source} source */
+export function createFilterForm(context, source) {
+  const filters = getFilters(context, source.filters);
+  const parameters = listParameters(context, source.path);
+  const fields = Object.keys(filters).map((name) => {
+    const parameter = parameters.find((candidate) => candidate.name === name);
+    const field = {
+      name,
+      schema: parameter?.schema ?? {},
+      isRequired: name === "party" || (parameter?.required ?? false),
+      value: filters[name] ?? source.serverDefaults?.[name],
+    };
+    return createField(field, context.session, true);
+  });
+  const form = createElement(
+    "form",
+    { class: "filters" },
+    ...fields,
+    createElement("button", {}, "Apply"),
+  );
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const { sort, descending } = context.parameters;
+    const url = buildPageUrl(getPageName(), {
+      sort,
+      descending,
+      ...readFields(form),
+      filtered: "true",
+    });
+    if (url === location.hash) {
+      dispatchEvent(new HashChangeEvent("hashchange"));
+    }
+    location.hash = url;
+  });
+  return form;
+}
+
+/**
+ * Every report also has the filter `height`.
+ * @param {PageContext} context
+ * @param {TextValues} defaults
+ * @returns {TextValues}
+ */
+export function getFilters({ parameters }, defaults) {
+  const filters = parameters.filtered
+    ? Object.fromEntries(Object.keys(defaults).map((name) => [name, parameters[name]]))
+    : defaults;
+  return { ...filters, height: getHeight(parameters) };
+}
+
+/** @param {TextValues} parameters */
+function getHeight({ height }) {
+  return height?.replace(/,(?=\d{3}(,|$))/g, "");
+}
+
+/**
+ * Returns the time of the block that the filter `height` selects, and otherwise the present.
+ * @param {TextValues} parameters @param {AbortSignal} signal
+ */
+export async function fetchListTimeMs(parameters, signal) {
+  const height = getHeight(parameters);
+  if (!height) {
+    return Date.now();
+  }
+  if (Number(height) === 0) {
+    return 0;
+  }
+  try {
+    /** @type {Schemas["Block"]} */
+    const block = await fetchJson(
+      `/v1/blocks/${encodeURIComponent(height)}`,
+      { limit: "1" },
+      signal,
+    );
+    return Date.parse(block.time);
+  } catch (error) {
+    if (error instanceof ApiError && ["invalid_request", "not_found"].includes(error.code)) {
+      // The list reports a malformed or future height, below the form in which to correct it.
+      return Date.now();
+    }
+    throw error;
+  }
+}
+
+/**
+ * Returns the user's organization if it has `role`, and otherwise the first member that does.
+ * @param {Schemas["Session"]} session
+ * @param {string} role
+ */
+export function selectMember(session, role) {
+  const names = listMembers(session, role) ?? [];
+  return names.includes(session.organization) ? session.organization : names[0];
+}
+
+function getPageName() {
+  return location.hash.slice(1).split("?")[0] ?? "";
+}
+
+/**
+ * Records view state, such as the sort order, so that a refresh, a reload and Back keep it.
+ * @param {PageContext} context @param {TextValues} changes
+ */
+export function savePageParameters({ parameters }, changes) {
+  Object.assign(parameters, changes);
+  history.replaceState(null, "", buildPageUrl(getPageName(), parameters));
+}

@@ -1,0 +1,104 @@
+import { postJson, runQueries } from "../api.js";
+import { findOpenOffer } from "../titles/titles.js";
+import { createElement } from "../ui/dom.js";
+import { formatReceiptName, getLastSegment } from "../ui/format.js";
+import { createNotice } from "../ui/widgets.js";
+import { describeChanges, summarizeLot } from "./changes.js";
+import { isGrainPath } from "./grain-values.js";
+import { listLotWarnings, listPriceWarnings, listSiteWarnings } from "./plausibility.js";
+import { listShortfallNotices } from "./shortfalls.js";
+
+/** The functions whose caller pays or lends for receipts. */
+const ACQUISITIONS = ["settle_trade", "open_loan", "approve_collateral_change", "decide_credit"];
+/** The functions whose purpose is to end or to replace an offer. */
+const OFFER_FUNCTIONS = ["settle_trade", "cancel_offer", "offer_trade"];
+
+/**
+ * Runs a transaction at a peer, and describes what it would do.
+ * @param {Schemas["Session"]} session @param {string} path @param {Record<string, string>} values
+ * @returns {Promise<{nodes: Node[], review: import("../transactions/submissions.js").Review}>}
+ */
+export async function fetchEffects(session, path, values) {
+  /** @type {Schemas["Preview"]} */
+  const preview = await postJson(path.replace("/transactions/", "/previews/"), values, {
+    "Timeout-Seconds": "10",
+  });
+  const { changes, digest } = preview;
+  const nodes = [
+    createElement(
+      "div",
+      { class: "preview" },
+      createElement("h3", {}, "If you submit this now"),
+      describeChanges(preview, true),
+    ),
+    ...(isGrainPath(path) ? await listGrainNotices(session, getLastSegment(path), changes) : []),
+  ];
+  const deltas = changes.flatMap(({ key, amount }) => (amount ? [key, amount] : [])).join(" ");
+  /** @type {Schemas["Lot"][]} */
+  const lots = listRecords(changes, "lot");
+  return { nodes, review: { digest, deltas, subject: lots.map(summarizeLot).join("; ") } };
+}
+
+/** @param {Schemas["Session"]} session @param {string} functionName @param {Schemas["Change"][]} changes */
+async function listGrainNotices(session, functionName, changes) {
+  /** @type {Schemas["Receipt"][]} */
+  const receipts = listRecords(changes, "receipt");
+  /** @type {Schemas["Lot"][]} */
+  const lots = listRecords(changes, "lot");
+  /** @type {Schemas["Site"][]} */
+  const sites = listRecords(changes, "site");
+  const warnings = [
+    ...lots.flatMap(listLotWarnings),
+    ...(OFFER_FUNCTIONS.includes(functionName)
+      ? receipts.flatMap(listPriceWarnings)
+      : await listCancelledOffers(receipts)),
+    ...(await Promise.all(sites.map(({ site }) => listSiteWarnings(session, site)))).flat(),
+  ];
+  return [
+    ...[...new Set(warnings)].map((text) => createNotice(text)),
+    ...listDiscrepancyNotices(changes),
+    ...(ACQUISITIONS.includes(functionName) ? await listShortfallNotices(receipts) : []),
+  ];
+}
+
+/** @template Value @param {Schemas["Change"][]} changes @param {string} kind */
+function listRecords(changes, kind) {
+  return changes.flatMap(({ value }) =>
+    value?.kind === kind ? [/** @type {Value} */ (value)] : [],
+  );
+}
+
+/** @param {Schemas["Receipt"][]} receipts as the transaction would leave them */
+async function listCancelledOffers(receipts) {
+  const current = await fetchReceipts(receipts.filter(({ offer }) => !offer));
+  return current.flatMap((receipt) => {
+    const offer = findOpenOffer(receipt);
+    return offer
+      ? `This cancels the offer of ${formatReceiptName(receipt)} to ${offer.buyer}.`
+      : [];
+  });
+}
+
+/** Omits those that do not exist yet. @param {Schemas["Receipt"][]} receipts */
+async function fetchReceipts(receipts) {
+  /** @type {(Schemas["Receipt"] | undefined)[]} */
+  const results = await runQueries(
+    "get_receipt",
+    receipts.map(({ warehouse, serial }) => ({ warehouse, serial })),
+  );
+  return results.filter((receipt) => receipt !== undefined);
+}
+
+/** @param {Schemas["Change"][]} changes */
+function listDiscrepancyNotices(changes) {
+  // The credit's own record does not state this status, but the presented title does.
+  const isPresentation = changes.some(({ value }) => value?.status === "presented");
+  return changes.flatMap(({ value }) => {
+    const discrepancies = /** @type {string[]} */ (value?.discrepancies ?? []);
+    return value?.kind === "credit" && isPresentation && discrepancies.length > 0
+      ? createNotice(
+          `The bank cannot honor this presentation: ${discrepancies.join("; ")}. The title stays locked until the bank refuses it or the credit expires.`,
+        )
+      : [];
+  });
+}

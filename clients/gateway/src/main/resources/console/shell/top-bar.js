@@ -1,0 +1,31 @@
+import { buildPageUrl, createButton, createElement } from "../ui/dom.js";
+import { signOut } from "./sign-in.js";
+
+/** @param {Schemas["Session"]} session */
+export function createTopBar(session) {
+  const input = createElement("input", {
+    type: "search",
+    required: true,
+    "aria-label": "Search",
+    placeholder: "Find a serial, ticket, block, transaction ID or reference",
+  });
+  const search = createElement("form", {}, input);
+  search.addEventListener("submit", (event) => {
+    event.preventDefault();
+    location.hash = buildPageUrl("search", { text: input.value.trim() });
+    search.reset();
+  });
+  const access = session.read_only ? "read-only" : session.roles.join(", ");
+  return createElement(
+    "div",
+    { class: "top-bar" },
+    search,
+    createElement(
+      "div",
+      { class: "stack" },
+      createElement("strong", {}, `${session.identity} of ${session.organization}`),
+      createElement("small", {}, access),
+    ),
+    createButton("Sign out", signOut),
+  );
+}

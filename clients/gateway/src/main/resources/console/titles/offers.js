@@ -1,0 +1,55 @@
+import { createFilteredList, listParameters } from "../lists/lists.js";
+import { formatMoney, formatNumber, formatTime, hasPassed } from "../ui/format.js";
+import { createBadge, createHeader, createReceiptLink, createStack } from "../ui/widgets.js";
+import { createActionColumn } from "./title-actions.js";
+import { COMMODITY_COLUMN, describeShortfall } from "./titles.js";
+
+/** @param {PageContext} context */
+export async function renderOffers(context) {
+  /** @type {import("../ui/tables.js").Column<Schemas["Receipt"]>[]} */
+  const columns = [
+    ["Receipt", createReceiptLink],
+    ["Site", (receipt) => createStack(receipt.site, describeShortfall(receipt)), "wrap"],
+    COMMODITY_COLUMN,
+    ["Bushels", ({ bushels }) => formatNumber(bushels), "number"],
+    ["Seller", ({ holder }) => holder],
+    ["Buyer", ({ offer }) => offer?.buyer],
+
+    [
+      "Price",
+      ({ offer }) =>
+        offer && createStack(formatMoney(offer.price, offer.currency), `at ${offer.bank}`),
+      "secret",
+    ],
+    [
+      "Expires",
+      ({ offer, correction }) =>
+        offer &&
+        createStack(
+          hasPassed(offer.expires, context.timeMs)
+            ? createBadge("expired")
+            : formatTime(offer.expires),
+          correction && `Correction ${correction} is requested`,
+        ),
+      "wrap",
+    ],
+    createActionColumn(context),
+  ];
+  const { organization } = context.session;
+  const path = "reports/offers";
+  // Version 3 of grain, which runs until an upgrade is activated, selects offers only by buyer.
+  const hasPartyFilter = listParameters(context, path).some(({ name }) => name === "party");
+  return [
+    createHeader("Offers", "When you buy, the receipt and the cash move together."),
+    await createFilteredList(
+      context,
+      hasPartyFilter
+        ? { path, filters: { party: organization, seller: undefined, buyer: undefined } }
+        : { path, filters: { buyer: organization }, serverDefaults: { buyer: organization } },
+      columns,
+      hasPartyFilter
+        ? "No open offers match."
+        : "There are no open offers to this buyer. Holdings shows a seller's offers.",
+    ),
+  ];
+}

@@ -1,0 +1,50 @@
+import { createFilteredList } from "../lists/lists.js";
+import { createElement } from "../ui/dom.js";
+import { formatWeight } from "../ui/format.js";
+import { createHeader, createReceiptLink, createStack } from "../ui/widgets.js";
+import { createActionColumn } from "./title-actions.js";
+import { COMMODITY_COLUMN, createStatusColumn } from "./titles.js";
+
+/** @param {PageContext} context */
+export async function renderShipments(context) {
+  /** @type {import("../ui/tables.js").Column<Schemas["Shipment"]>[]} */
+  const columns = [
+    [
+      "Shipment",
+      (bill) =>
+        createStack(
+          `${bill.shipper}/${bill.shipment}`,
+          createElement("span", {}, "From ", createReceiptLink(bill)),
+        ),
+      "wrap",
+    ],
+    ["Destination", (bill) => `${bill.destination}, ${bill.destination_site}`, "wrap"],
+    COMMODITY_COLUMN,
+    [
+      "Quantity",
+      ({ quantity, unit, outturn, loss, tolerance, accepted_outturn: accepted }) =>
+        createStack(
+          formatWeight(quantity, unit),
+          accepted &&
+            `Accepted ${formatWeight(accepted.quantity, accepted.unit)}, grade ${accepted.grade}`,
+          tolerance && `Tolerance ${tolerance}%`,
+          outturn && `Outturn ${formatWeight(outturn, unit)}`,
+          loss && `Loss ${formatWeight(loss, unit)}`,
+        ),
+      "number",
+    ],
+    ["Holder", (bill) => bill.holder],
+    createStatusColumn(context),
+    createActionColumn(context),
+  ];
+  const filters = { party: context.session.organization, shipper: undefined, status: undefined };
+  return [
+    createHeader("Shipments", "Bills of lading that a member holds, carries or receives."),
+    await createFilteredList(
+      context,
+      { path: "reports/shipments", filters },
+      columns,
+      "No shipments match.",
+    ),
+  ];
+}

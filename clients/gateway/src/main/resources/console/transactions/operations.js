@@ -1,0 +1,88 @@
+import { GRAIN_PATH } from "../api.js";
+import { createButton } from "../ui/dom.js";
+import { TransactionForm } from "./form.js";
+
+/** The transactions of the OpenAPI document, as forms. */
+export class Operations {
+  /**
+   * @param {OpenApiDocument} openApi
+   * @param {Schemas["Session"]} session
+   * @param {import("./submissions.js").Submissions} submissions
+   * @param {{handleFormOpen: () => void, handleCommit: (...description: Content[]) => void}} listener
+   */
+  constructor(openApi, session, submissions, { handleFormOpen, handleCommit }) {
+    this.openApi = openApi;
+    this.session = session;
+    this.submissions = submissions;
+    this.handleFormOpen = handleFormOpen;
+    this.handleCommit = handleCommit;
+  }
+
+  /**
+   * Only hides what the contract would reject.
+   * @param {string | undefined} role
+   */
+  hasRole(role) {
+    const { roles, identity, read_only } = this.session;
+    if (read_only || role === undefined) {
+      return !read_only;
+    }
+    if (role === "owner") {
+      return identity === "admin" || roles.includes("trader");
+    }
+    return role === "admin" ? identity === "admin" : roles.includes(role);
+  }
+
+  /** Until an upgrade is activated, every amount is public. */
+  hasSecrets() {
+    return this.listFields("deposit_cash").amount?.["x-secret"] ?? false;
+  }
+
+  /** @param {string} name of a grain function */
+  listFields(name) {
+    return (
+      this.findOperation(name)?.requestBody.content["application/json"].schema.properties ?? {}
+    );
+  }
+
+  listAllowed() {
+    return Object.entries(this.openApi.paths).flatMap(([path, { post }]) =>
+      post && path.includes("/transactions/") && this.hasRole(post["x-role"])
+        ? [{ path, operation: post }]
+        : [],
+    );
+  }
+
+  /**
+   * Returns a button for a grain function, or undefined if the user may not call it.
+   * @param {string} name
+   * @param {TextValues} values prefilled; names that the function lacks are ignored
+   * @param {string} [label]
+   */
+  createAction(name, values = {}, label) {
+    const path = `${GRAIN_PATH}/transactions/${name}`;
+    const operation = this.findOperation(name);
+    return operation && this.hasRole(operation["x-role"])
+      ? createButton(label ?? operation.summary, () => this.openForm(path, operation, values))
+      : undefined;
+  }
+
+  /** Names the functions in a contract's `message` as the console labels them. @param {string} message */
+  formatMessage(message) {
+    return message.replace(/(?<![\w'/.-])[a-z]+(?:_[a-z]+)+(?![\w'/-])/g, (name) => {
+      const summary = this.findOperation(name)?.summary;
+      return summary ? `“${summary}”` : name;
+    });
+  }
+
+  /** @param {string} name of a grain function */
+  findOperation(name) {
+    return this.openApi.paths[`${GRAIN_PATH}/transactions/${name}`]?.post;
+  }
+
+  /** @param {string} path @param {OpenApiOperation} operation @param {TextValues} values */
+  openForm(path, operation, values) {
+    this.handleFormOpen();
+    new TransactionForm(this, path, operation, values).showDialog();
+  }
+}

@@ -1,0 +1,266 @@
+import { ApiError, fetchJson, postJson } from "../api.js";
+import { canonicalizeValues } from "../review/grain-values.js";
+import { encodeQuery } from "../ui/dom.js";
+
+const SETTLE_INTERVAL_MS = 2_000;
+const ATTEMPT_HEADERS = { "Timeout-Seconds": "10" };
+/** An older submission is only looked up, since the user may have done its work in another way. */
+const MAX_REPEAT_AGE_MS = 10 * 60_000;
+/** A submission that is acknowledged later than this is delayed: other tabs keep listing it. */
+export const MAX_PROMPT_ACKNOWLEDGEMENT_MS = 2_000;
+/** Applies to the delayed submissions and to the others separately. */
+const MAX_ACKNOWLEDGED_COUNT = 50;
+const TAB_START_KEY = "wuhollow-tab-start-ms";
+
+/**
+ * @typedef {{state: "committed", commit: {height: string, transaction_id?: string, result?: unknown}}
+ *   | {state: "rejected" | "cancelled", detail: string}} Outcome
+ */
+
+/**
+ * @typedef {object} Review What a submission keeps of the preview that its user saw.
+ * @property {string} digest
+ * @property {string} [subject] what its confirmation names, such as a ticket and its weight
+ * @property {string} deltas its additions to balances, which are the same in every unit
+ */
+
+/**
+ * @typedef {object} Submission
+ * @property {string} key its Idempotency-Key
+ * @property {string} path
+ * @property {string} summary
+ * @property {Record<string, string>} values
+ * @property {string} identity
+ * @property {number} timeMs
+ * @property {string} [cause] why the last attempt settled nothing
+ * @property {Review} [review] absent if release 0.2.0 stored the submission
+ * @property {boolean} [hasOtherEffects] than those of its review, which cancels it
+ * @property {boolean} [isCancelling]
+ * @property {Outcome} [outcome]
+ * @property {number} [acknowledgedMs] when the first tab acknowledged the outcome
+ */
+
+/**
+ * The submissions whose outcome the user has not acknowledged. Each is stored before it is sent, so
+ * it survives its form, a reload and the browser. Dispatches "change".
+ *
+ * All tabs share the records, in local storage. An acknowledged record stays there for the tabs that
+ * were open before; each marks its own acknowledgement in session storage.
+ */
+export class Submissions extends EventTarget {
+  /** @type {Set<string>} */
+  #activeKeys = new Set();
+  #prefix;
+  #session;
+
+  /** @param {Schemas["Session"]} session */
+  constructor(session) {
+    super();
+    this.#session = session;
+    // One entry each, so that two tabs do not overwrite each other's list.
+    this.#prefix = `wuhollow-submission/${session.genesis_hash}/${session.organization}/`;
+    sessionStorage.setItem(
+      TAB_START_KEY,
+      sessionStorage.getItem(TAB_START_KEY) ?? String(Date.now()),
+    );
+    addEventListener("storage", () => this.dispatchEvent(new Event("change")));
+    this.#settleAll();
+  }
+
+  /**
+   * Returns the submissions that this tab has yet to acknowledge.
+   * @param {number} sinceMs also includes all that another tab has acknowledged since this time
+   */
+  listAll(sinceMs = Infinity) {
+    const tabStartMs = Number(sessionStorage.getItem(TAB_START_KEY));
+    return this.#listStored().filter(
+      (submission) =>
+        sessionStorage.getItem(this.#prefix + submission.key) === null &&
+        (submission.acknowledgedMs ?? Infinity) >= (isDelayed(submission) ? tabStartMs : sinceMs),
+    );
+  }
+
+  #listStored() {
+    return Object.keys(localStorage)
+      .filter((name) => name.startsWith(this.#prefix))
+      .flatMap((name) => this.findByKey(name.slice(this.#prefix.length)) ?? [])
+      .sort((first, second) => first.timeMs - second.timeMs);
+  }
+
+  /** @param {string} key @returns {Submission | undefined} */
+  findByKey(key) {
+    return JSON.parse(localStorage.getItem(this.#prefix + key) ?? "null") ?? undefined;
+  }
+
+  /**
+   * Returns the submissions to `path` that have committed, or still can.
+   * @param {string} path @param {number} sinceMs as in `listAll`
+   */
+  listSimilar(path, sinceMs) {
+    return this.listAll(sinceMs).filter(
+      (other) => other.path === path && (other.outcome?.state ?? "committed") === "committed",
+    );
+  }
+
+  /**
+   * Returns those of `listSimilar` that have the same values, in any notation.
+   * @param {string} path @param {Record<string, string>} values @param {number} sinceMs
+   * @param {Review} [review] shows what omitted values and other units stand for
+   */
+  listDuplicates(path, values, sinceMs, review) {
+    const request = { values, review };
+    return this.listSimilar(path, sinceMs).filter((submission) => {
+      const other = { ...submission, isSubmitted: true };
+      return isSameRequest(
+        canonicalizeValues(path, request, other),
+        canonicalizeValues(path, other, request),
+      );
+    });
+  }
+
+  /**
+   * @param {string} path @param {string} summary @param {Record<string, string>} values
+   * @param {Review} review
+   */
+  addSubmission(path, summary, values, review) {
+    const key = crypto.randomUUID();
+    const submission = {
+      key,
+      path,
+      summary,
+      values,
+      review,
+      identity: this.#session.identity,
+      timeMs: Date.now(),
+    };
+    this.#saveSubmission(submission);
+    this.sendSubmission(submission);
+    return submission;
+  }
+
+  /** @param {Submission} submission */
+  async sendSubmission({ key, path, values, review }) {
+    if (!this.#activeKeys.has(key)) {
+      this.#activeKeys.add(key);
+      await this.#recordAnswer(
+        key,
+        postJson(path, values, {
+          ...ATTEMPT_HEADERS,
+          "Idempotency-Key": key,
+          ...(review && { "Preview-Digest": review.digest }),
+        }),
+      );
+      this.#activeKeys.delete(key);
+    }
+  }
+
+  /** The outcome is still "committed" if the submission reaches the ledger first. @param {string} key */
+  cancelSubmission(key) {
+    this.#updateSubmission(key, { isCancelling: true });
+    return this.#recordAnswer(
+      key,
+      postJson(`/v1/references/cancel?${encodeQuery({ key })}`, {}, ATTEMPT_HEADERS),
+    );
+  }
+
+  /** Removes a settled submission from the list of this tab, and of later ones. @param {string} key */
+  acknowledgeOutcome(key) {
+    const submission = this.findByKey(key);
+    if (submission?.outcome) {
+      sessionStorage.setItem(this.#prefix + key, "acknowledged");
+      this.#saveSubmission({ acknowledgedMs: Date.now(), ...submission });
+      this.#pruneAcknowledged();
+    }
+  }
+
+  #pruneAcknowledged() {
+    const acknowledged = this.#listStored()
+      .filter(({ acknowledgedMs }) => acknowledgedMs !== undefined)
+      .sort((first, second) => Number(second.acknowledgedMs) - Number(first.acknowledgedMs));
+    for (const { key } of [
+      ...acknowledged.filter(isDelayed).slice(MAX_ACKNOWLEDGED_COUNT),
+      ...acknowledged.filter((submission) => !isDelayed(submission)).slice(MAX_ACKNOWLEDGED_COUNT),
+    ]) {
+      localStorage.removeItem(this.#prefix + key);
+      sessionStorage.removeItem(this.#prefix + key);
+    }
+  }
+
+  /** One at a time, because a browser opens few connections. */
+  async #settleAll() {
+    for (const { key } of this.listAll()) {
+      const submission = this.findByKey(key);
+      if (submission && !submission.outcome) {
+        await this.#settleSubmission(submission);
+      }
+    }
+    setTimeout(() => this.#settleAll(), SETTLE_INTERVAL_MS);
+  }
+
+  /** @param {Submission} submission */
+  #settleSubmission(submission) {
+    const { key, identity, timeMs, isCancelling } = submission;
+    const isWritable = !this.#session.read_only;
+    if (isWritable && isCancelling) {
+      return this.cancelSubmission(key);
+    }
+    return isWritable &&
+      identity === this.#session.identity &&
+      Date.now() - timeMs < MAX_REPEAT_AGE_MS
+      ? this.sendSubmission(submission)
+      : this.#recordAnswer(key, fetchJson("/v1/references", { key }));
+  }
+
+  /** @param {string} key @param {Promise<Schemas["Commit"] | Schemas["Settlement"]>} request */
+  async #recordAnswer(key, request) {
+    try {
+      const answer = await request;
+      this.#updateSubmission(key, {
+        outcome:
+          "outcome" in answer && answer.outcome !== "committed"
+            ? { state: answer.outcome, detail: answer.detail ?? "" }
+            : { state: "committed", commit: answer },
+      });
+    } catch (error) {
+      if (!(error instanceof ApiError)) {
+        throw error;
+      }
+      const { code, message } = error;
+      if (code === "effects_changed") {
+        this.#updateSubmission(key, { hasOtherEffects: true });
+        await this.cancelSubmission(key);
+        return;
+      }
+      this.#updateSubmission(
+        key,
+        error.isSettled
+          ? { outcome: { state: code === "cancelled" ? code : "rejected", detail: message } }
+          : { cause: message.replace(/^not settled: .*?Cause: /, "") },
+      );
+    }
+  }
+
+  /** @param {string} key @param {Partial<Submission>} change */
+  #updateSubmission(key, change) {
+    const submission = this.findByKey(key);
+    if (submission && !submission.outcome) {
+      this.#saveSubmission({ ...submission, ...change });
+    }
+  }
+
+  /** @param {Submission} submission */
+  #saveSubmission(submission) {
+    localStorage.setItem(this.#prefix + submission.key, JSON.stringify(submission));
+    this.dispatchEvent(new Event("change"));
+  }
+}
+
+/** @param {TextValues} first @param {TextValues} second */
+function isSameRequest(first, second) {
+  return Object.keys({ ...first, ...second }).every((name) => first[name] === second[name]);
+}
+
+/** @param {Submission} submission */
+function isDelayed({ timeMs, acknowledgedMs = Infinity }) {
+  return acknowledgedMs - timeMs > MAX_PROMPT_ACKNOWLEDGEMENT_MS;
+}

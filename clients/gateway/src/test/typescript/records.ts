@@ -1,0 +1,51 @@
+import assert from "node:assert/strict";
+import {
+  createGatewayClient,
+  expectSuccess,
+  submitBatch,
+  synchronizeGateways,
+  type UserName,
+} from "./gateways.js";
+
+export const GOODS = {
+  site: "ames",
+  owner: "trader1",
+  commodity: "corn",
+  grade: "2",
+  gross: "56000",
+};
+
+export async function commitCalls(
+  name: UserName,
+  transaction: string,
+  ...calls: Record<string, string>[]
+) {
+  const results = await submitBatch(name, transaction, calls);
+  assert.deepEqual(
+    results.filter(({ status }) => status !== 200),
+    [],
+  );
+  await synchronizeGateways();
+  return String(Math.max(...results.map(({ body }) => Number(body.height))));
+}
+
+export function registerSite(site: string, unit = "lb") {
+  return commitCalls("warehouse1", "register_site", { site, unit, location: "Iowa", license: "L" });
+}
+
+export function issueReceipts(serials: number[], values: Record<string, string> = {}) {
+  const calls = serials.map((serial) => ({
+    ...GOODS,
+    serial: `${serial}`,
+    ticket: `T${serial}`,
+    ...values,
+  }));
+  return commitCalls("warehouse1", "issue_receipt", ...calls);
+}
+
+export async function fetchBalance(account: string) {
+  await synchronizeGateways();
+  const params = { query: { bank: "bank1", owner: "trader1", account } };
+  const path = "/v1/contracts/grain/queries/get_account";
+  return (await expectSuccess(createGatewayClient("bank1").GET(path, { params }))).result.balance;
+}
