@@ -25,7 +25,14 @@ import {
   waitForText,
 } from "./browser.js";
 import { createGatewayClient, expectSuccess, gateways, synchronizeGateways } from "./gateways.js";
-import { commitCalls, fetchBalance, GOODS, issueReceipts, registerSite } from "./records.js";
+import {
+  commitCalls,
+  fetchBalance,
+  GOODS,
+  issueReceipts,
+  registerSite,
+  requestLoan,
+} from "./records.js";
 
 // Each test has its own records and browser profiles. The last one kills peers.
 
@@ -492,14 +499,7 @@ test("holdings follow a change beyond the visible rows", async () => {
 
 async function openLoan(loan: string, serial: number, maturity: string) {
   await issueReceipts([serial]);
-  await commitCalls("trader1", "request_loan", {
-    bank: "bank1",
-    loan,
-    receipts: `warehouse1/${serial}`,
-    principal: "10",
-    maturity,
-    account: "main",
-  });
+  await requestLoan(loan, serial, { maturity });
   await commitCalls("bank1", "open_loan", { borrower: "trader1", loan, bank_account: "main" });
 }
 

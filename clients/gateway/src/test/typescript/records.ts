@@ -49,3 +49,27 @@ export async function fetchBalance(account: string) {
   const path = "/v1/contracts/grain/queries/get_account";
   return (await expectSuccess(createGatewayClient("bank1").GET(path, { params }))).result.balance;
 }
+
+export async function openAccount(
+  bank: UserName,
+  account: Record<string, string>,
+  amount?: string,
+) {
+  await commitCalls(bank, "open_account", account);
+  if (amount) {
+    await commitCalls(bank, "deposit_cash", { ...account, amount });
+  }
+}
+
+/** trader1 asks bank1. */
+export function requestLoan(loan: string, serial: number, values: Record<string, string> = {}) {
+  return commitCalls("trader1", "request_loan", {
+    bank: "bank1",
+    loan,
+    receipts: `warehouse1/${serial}`,
+    principal: "10",
+    maturity: "2099-01-01T00:00:00Z",
+    account: "main",
+    ...values,
+  });
+}

@@ -1,7 +1,15 @@
+import { runQueries } from "../api.js";
 import { createFilteredList, createLoader, getFilters } from "../lists/lists.js";
+import { listMembers } from "../ui/fields.js";
 import { formatMoney } from "../ui/format.js";
 import { createPagedTable } from "../ui/tables.js";
-import { createActions, createCard, createHeader } from "../ui/widgets.js";
+import {
+  createActions,
+  createBadge,
+  createCard,
+  createHeader,
+  createParty,
+} from "../ui/widgets.js";
 
 /** @type {import("../ui/tables.js").Column<Schemas["Correspondent"]>[]} */
 const CORRESPONDENT_COLUMNS = [
@@ -20,28 +28,15 @@ export async function renderAccounts(context) {
     owner: undefined,
     currency: undefined,
   };
+  const confirmingBanks = await fetchConfirmingBanks(context);
   /** @type {import("../ui/tables.js").Column<Schemas["Account"]>[]} */
   const columns = [
-    ["Bank", (row) => row.bank],
-    ["Owner", (row) => row.owner],
     ["Account", (row) => row.account],
+    ["Bank", (row) => row.bank],
+    ["Owner", (row) => createParty(row.owner, row.customer)],
     ["Balance", (row) => formatMoney(row.balance, row.currency), "secret"],
-    [
-      "",
-      ({ bank, owner, account, currency }) =>
-        createActions(
-          bank === session.organization &&
-            operations.createAction("deposit_cash", { owner, account, currency }),
-          bank === session.organization &&
-            operations.createAction(
-              "request_reversal",
-              { owner, account, currency },
-              "Reverse a deposit",
-            ),
-          owner === session.organization &&
-            operations.createAction("withdraw_cash", { bank, account, currency }),
-        ),
-    ],
+    ["", (row) => row.frozen && createBadge("frozen")],
+    ["", (row) => createAccountActions(context, row, confirmingBanks)],
   ];
   const loadCorrespondents = createLoader(
     { path: "reports/correspondents", filters: getFilters(context, { party: filters.party }) },
@@ -52,6 +47,7 @@ export async function renderAccounts(context) {
       "Accounts",
       "The accounts that a member owns or keeps, at every bank.",
       operations.createAction("open_account"),
+      operations.createAction("set_withdrawal_policy"),
       operations.createAction("set_correspondent"),
     ),
     await createFilteredList(
@@ -73,4 +69,39 @@ export async function renderAccounts(context) {
         ]
       : []),
   ];
+}
+
+/** Returns the banks that confirm each withdrawal of the user's member. @param {PageContext} context */
+async function fetchConfirmingBanks({ session, operations }) {
+  if (!operations.findOperation("request_withdrawal")) {
+    return [];
+  }
+  const banks = listMembers(session, "bank") ?? [];
+  /** @type {({confirmation: string} | undefined)[]} */
+  const policies = await runQueries(
+    "get_withdrawal_policy",
+    banks.map((bank) => ({ bank, owner: session.organization })),
+  );
+  return banks.filter((_, index) => policies[index]?.confirmation === "required");
+}
+
+/** @param {PageContext} context @param {Schemas["Account"]} row @param {string[]} confirmingBanks */
+function createAccountActions({ session, operations }, row, confirmingBanks) {
+  const { bank = "", owner = "", customer, account, currency, frozen } = row;
+  const key = { bank, owner, customer, account, currency };
+  const isBank = bank === session.organization;
+  const canDebit = operations.actsFor(owner, customer) && !frozen;
+  return createActions(
+    canDebit && operations.createAction("transfer_cash", key, "Pay"),
+    canDebit &&
+      (confirmingBanks.includes(bank)
+        ? operations.createAction("request_withdrawal", key, "Request a withdrawal")
+        : operations.createAction("withdraw_cash", key, "Withdraw")),
+    isBank && operations.createAction("deposit_cash", key, "Deposit"),
+    isBank && operations.createAction("request_reversal", key, "Reverse a deposit"),
+    isBank &&
+      (frozen
+        ? operations.createAction("unfreeze_account", key, "Unfreeze")
+        : operations.createAction("freeze_account", key, "Freeze")),
+  );
 }

@@ -1,16 +1,28 @@
 import { createFilteredList } from "../lists/lists.js";
 import { createElement } from "../ui/dom.js";
-import { formatMoney, formatTime, formatWeight, hasPassed } from "../ui/format.js";
-import { createActions, createBadge, createHeader, createReceiptLink } from "../ui/widgets.js";
+import { formatMoney, formatParty, formatTime, formatWeight, hasPassed } from "../ui/format.js";
+import {
+  createActions,
+  createBadge,
+  createHeader,
+  createReceiptLink,
+  createStack,
+} from "../ui/widgets.js";
 
 /** @param {PageContext} context */
 export async function renderCredits(context) {
   /** @type {import("../ui/tables.js").Column<Schemas["Credit"]>[]} */
   const columns = [
-    ["Credit", (credit) => credit.credit],
-    ["Bank", (credit) => credit.bank],
-    ["Applicant", (credit) => credit.applicant],
-    ["Beneficiary", (credit) => credit.beneficiary],
+    [
+      "Credit",
+      (credit) =>
+        createStack(
+          credit.credit,
+          `At ${credit.bank}`,
+          `From ${formatParty(credit.applicant, credit.customer)}`,
+          `To ${formatParty(credit.beneficiary, credit.beneficiary_customer)}`,
+        ),
+    ],
     ["Amount", (credit) => formatMoney(credit.amount, credit.currency), "secret"],
     [
       "Goods",
@@ -63,16 +75,23 @@ function describeDocuments({ presentation, discrepancies }) {
   );
 }
 
-/** @param {PageContext} context @param {Schemas["Credit"]} credit */
-function createCreditActions(
-  { session, operations },
-  { bank, applicant, beneficiary, credit, status, expires, presentation },
-) {
+/** @param {PageContext} context @param {Schemas["Credit"]} terms */
+export function createCreditActions({ session, operations }, terms) {
+  const { bank, applicant, beneficiary, credit, status, expires, presentation } = terms;
   const key = { bank, applicant, beneficiary, credit };
+  const applicantKey = { ...key, customer: terms.customer };
+  const beneficiaryKey = { ...key, customer: terms.beneficiary_customer };
   const isBank = bank === session.organization;
-  const isClosable = status === "honored" || (status === "open" && hasPassed(expires));
+  const isApplicant = operations.actsFor(applicant, applicantKey.customer);
+  const isBeneficiary = operations.actsFor(beneficiary, beneficiaryKey.customer);
+  const isExpired = hasPassed(expires);
+  const isClosable = status === "honored" || (status === "open" && isExpired);
   return createActions(
-    isBank && status === "requested" && operations.createAction("open_credit", key, "Open"),
+    isBank &&
+      status === "requested" &&
+      !isExpired &&
+      operations.createAction("open_credit", key, "Open"),
+    isBank && status === "requested" && operations.createAction("decline_credit", key, "Decline"),
     isBank &&
       status === "presented" &&
       operations.createAction(
@@ -81,16 +100,16 @@ function createCreditActions(
         "Decide",
       ),
     isBank && isClosable && operations.createAction("close_credit", key, "Close"),
-    applicant === session.organization &&
+    isApplicant &&
       status === "requested" &&
-      operations.createAction("withdraw_credit_request", key, "Withdraw"),
-    beneficiary === session.organization &&
+      operations.createAction("withdraw_credit_request", applicantKey, "Withdraw"),
+    isBeneficiary &&
       status === "open" &&
-      !hasPassed(expires) &&
-      operations.createAction("present_documents", key, "Present"),
-    beneficiary === session.organization &&
+      !isExpired &&
+      operations.createAction("present_documents", beneficiaryKey, "Present"),
+    isBeneficiary &&
       status === "presented" &&
-      hasPassed(expires) &&
-      operations.createAction("reclaim_documents", key, "Reclaim"),
+      isExpired &&
+      operations.createAction("reclaim_documents", beneficiaryKey, "Reclaim"),
   );
 }

@@ -3,10 +3,10 @@ import { createActions } from "../ui/widgets.js";
 
 /** @param {PageContext} context @param {Schemas["Loan"]} terms */
 function createDisputeActions({ session, operations }, terms) {
-  const { bank, borrower, loan, dispute, dispute_end } = terms;
-  const key = { bank, borrower, loan };
+  const { bank, borrower, loan, customer, dispute, dispute_end } = terms;
+  const key = { bank, borrower, loan, customer };
   const isBank = bank === session.organization;
-  const isBorrower = borrower === session.organization;
+  const isBorrower = operations.actsFor(borrower, customer);
   const isUndecided = dispute?.status === "pending" || dispute?.status === "barred";
   const enforcementTime = (dispute ? dispute_end : terms.grace_end) ?? terms.maturity;
   return [
@@ -33,12 +33,13 @@ function createDisputeActions({ session, operations }, terms) {
 /** @param {PageContext} context @param {Schemas["Loan"]} terms */
 export function createLoanActions(context, terms) {
   const { session, operations } = context;
-  const { bank, borrower, loan, status, receipts, amendment } = terms;
-  const key = { bank, borrower, loan };
+  const { bank, borrower, loan, customer, status, receipts, amendment } = terms;
+  const key = { bank, borrower, loan, customer };
   const isBank = bank === session.organization;
-  const isBorrower = borrower === session.organization;
+  const isBorrower = operations.actsFor(borrower, customer);
   return createActions(
     isBank && status === "requested" && operations.createAction("open_loan", key, "Open"),
+    isBank && status === "requested" && operations.createAction("decline_loan", key, "Decline"),
     isBank &&
       status === "open" &&
       amendment &&

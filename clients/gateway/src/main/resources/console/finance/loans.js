@@ -1,6 +1,6 @@
 import { createFilteredList, createLoader, getFilters } from "../lists/lists.js";
 import { createElement } from "../ui/dom.js";
-import { formatMoney, formatNumber, formatTime, hasPassed } from "../ui/format.js";
+import { formatMoney, formatNumber, formatParty, formatTime, hasPassed } from "../ui/format.js";
 import { createPagedTable } from "../ui/tables.js";
 import {
   createBadge,
@@ -15,7 +15,15 @@ import { createLoanActions, hasDisputes } from "./loan-actions.js";
 export async function renderLoans(context) {
   /** @type {import("../ui/tables.js").Column<Schemas["Loan"]>[]} */
   const columns = [
-    ["Loan", (loan) => createStack(loan.loan, `From ${loan.bank}`, `To ${loan.borrower}`)],
+    [
+      "Loan",
+      (loan) =>
+        createStack(
+          loan.loan,
+          `From ${loan.bank}`,
+          `To ${formatParty(loan.borrower, loan.customer)}`,
+        ),
+    ],
     ["Amount", describeAmounts, "secret"],
     ["Maturity", describeDeadlines, "wrap"],
     [

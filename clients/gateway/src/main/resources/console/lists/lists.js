@@ -64,7 +64,7 @@ export async function createFilteredList(
   return createCard("", form, table);
 }
 
-/** @param {PageContext} context @param {string} path of a report or a query */
+/** @param {Pick<PageContext, "operations">} context @param {string} path of a report or a query */
 export function listParameters({ operations }, path) {
   return operations.openApi.paths[`${GRAIN_PATH}/${path}`]?.get?.parameters ?? [];
 }

@@ -7,6 +7,7 @@ import {
   formatMoney,
   formatNumber,
   formatOffer,
+  formatParty,
   formatReceiptName,
   formatWeight,
 } from "../ui/format.js";
@@ -114,7 +115,8 @@ function describeChange(
 
 /** @param {Fields} fields @param {string} unit @returns {[string, Content]} */
 function describeDelta(fields, unit) {
-  const { delta = "", bank, owner, account, currency } = fields;
+  const { delta = "", bank, account, currency } = fields;
+  const owner = formatParty(fields.owner, fields.customer);
   if (currency === undefined) {
     return [`Stock of ${formatStockName(fields)}`, describeStockDelta(delta, unit)];
   }
@@ -156,7 +158,7 @@ function describeTitle(title) {
   return [
     `${formatWeight(quantity, unit)} (${formatNumber(bushels)} bu) of ${commodity}, grade ${grade}`,
     "shipment" in title ? `from ${title.warehouse}/${title.site}` : `at ${title.site}`,
-    isInForce(title) && `held by ${holder}`,
+    isInForce(title) && `held by ${formatParty(holder, title.customer)}`,
     status !== "live" && (bank ? `${status} to ${bank}` : status),
     "offer" in title && title.offer && `offered for ${formatOffer(title.offer)}`,
     "destination" in title && `bound for ${title.destination}/${title.destination_site}`,

@@ -1,79 +1,49 @@
 import { fetchJson, GRAIN_PATH } from "../api.js";
-import { createButton, createElement } from "../ui/dom.js";
+import { findOwnCustomer } from "../session.js";
+import { createElement } from "../ui/dom.js";
 import { findControl, readFields } from "../ui/fields.js";
-import { formatMoney } from "../ui/format.js";
 import { createNotice } from "../ui/widgets.js";
+import { suggestAccounts } from "./account-suggestions.js";
 
-const MAX_SUGGESTION_COUNT = 5;
-
-/** @param {HTMLFormElement} form @param {string} functionName @param {Schemas["Session"]} session */
-export function adaptGrainForm(form, functionName, { organization }) {
+/** @param {HTMLFormElement} form @param {string} functionName @param {PageContext["operations"]} operations
+ * @param {TextValues} sharedValues arguments that the form has no field for */
+export function adaptGrainForm(form, functionName, operations, sharedValues = {}) {
+  const { session } = operations;
+  const { organization } = session;
   findControl(form, "quantities")
     ?.parentElement?.querySelector("small")
     ?.replaceChildren(
       "Separated by semicolons, as in 25,500; 10,000. A remainder gets its own receipt.",
     );
   if (functionName !== "open_account") {
-    suggestAccounts(form, "account", ({ bank, owner }) =>
-      form.elements.namedItem("owner")
-        ? { bank: organization, owner }
-        : { bank: functionName === "settle_trade" ? undefined : bank, owner: organization },
+    suggestAccounts(
+      form,
+      "account",
+      (values) => {
+        const { bank, owner, customer = findOwnCustomer(session) } = { ...sharedValues, ...values };
+        return form.elements.namedItem("owner")
+          ? { bank: organization, owner, customer }
+          : {
+              bank: functionName === "settle_trade" ? undefined : bank,
+              owner: organization,
+              customer,
+            };
+      },
+      operations,
     );
   }
-  suggestAccounts(form, "bank_account", () => ({ bank: organization, owner: organization }));
+  suggestAccounts(
+    form,
+    "bank_account",
+    () => ({ bank: organization, owner: organization }),
+    operations,
+  );
   if (functionName === "accept_outturn" || functionName === "deliver_shipment") {
     showDestinationUnit(form, functionName === "accept_outturn" ? "quantity" : "gross");
   }
   if (functionName === "decide_credit") {
     addPayerChoice(form);
   }
-}
-
-/**
- * Offers the existing accounts that fit the other fields, below the field `name`.
- * @param {HTMLFormElement} form @param {string} name
- * @param {(values: Record<string, string>) => {bank?: string, owner?: string}} getParties
- */
-async function suggestAccounts(form, name, getParties) {
-  const input = findControl(form, name);
-  if (!input) {
-    return;
-  }
-  const list = createElement("div", { class: "suggestions" });
-  input.parentElement?.append(list);
-  /** @type {{rows: Schemas["Account"][]}} */
-  const { rows } = await fetchJson("/v1/contracts/grain/reports/accounts", { limit: "1000" }).catch(
-    () => ({ rows: [] }),
-  );
-  /** @param {Schemas["Account"]} account */
-  const selectAccount = ({ bank, owner, account, currency }) => {
-    const values = name === "account" ? { bank, owner, account, currency } : { [name]: account };
-    for (const [fieldName, value] of Object.entries(values)) {
-      Object.assign(findControl(form, fieldName) ?? {}, { value });
-    }
-    form.dispatchEvent(new Event("input"));
-  };
-  const showSuggestions = () => {
-    const { bank, owner } = getParties(readFields(form));
-    list.replaceChildren(
-      ...rows
-        .filter(
-          (row) =>
-            row.bank === (bank ?? row.bank) &&
-            row.owner === (owner ?? row.owner) &&
-            row.account.startsWith(input.value),
-        )
-        .slice(0, MAX_SUGGESTION_COUNT)
-        .map((row) =>
-          createButton(
-            `${row.account} of ${row.owner} at ${row.bank}: ${formatMoney(row.balance, row.currency)}`,
-            () => selectAccount(row),
-          ),
-        ),
-    );
-  };
-  form.addEventListener("input", showSuggestions);
-  showSuggestions();
 }
 
 /** The destination can weigh in another unit than the bill of lading. @param {HTMLFormElement} form @param {string} name */

@@ -1,3 +1,4 @@
+import { describeAccess } from "../session.js";
 import { buildPageUrl, createButton, createElement } from "../ui/dom.js";
 import { signOut } from "./sign-in.js";
 
@@ -15,7 +16,6 @@ export function createTopBar(session) {
     location.hash = buildPageUrl("search", { text: input.value.trim() });
     search.reset();
   });
-  const access = session.read_only ? "read-only" : session.roles.join(", ");
   return createElement(
     "div",
     { class: "top-bar" },
@@ -24,7 +24,7 @@ export function createTopBar(session) {
       "div",
       { class: "stack" },
       createElement("strong", {}, `${session.identity} of ${session.organization}`),
-      createElement("small", {}, access),
+      createElement("small", {}, describeAccess(session)),
     ),
     createButton("Sign out", signOut),
   );

@@ -1,12 +1,15 @@
 import { createFilteredList, createLoader, getFilters } from "../lists/lists.js";
-import { formatMoney, formatWeight } from "../ui/format.js";
+import { formatMoney, formatParty, formatWeight } from "../ui/format.js";
 import { createPagedTable } from "../ui/tables.js";
 import {
   createActions,
   createBadge,
   createCard,
   createHeader,
+  createParty,
   createReceiptLink,
+  createStack,
+  createTransactionLink,
 } from "../ui/widgets.js";
 
 /** @param {PageContext} context */
@@ -17,37 +20,22 @@ export async function renderCorrections(context) {
   const correctionColumns = [
     ["Correction", (row) => row.correction],
     ["Voids", createReceiptLink],
-    ["Holder", (row) => row.holder],
+    ["Holder", (row) => createParty(row.holder, row.customer)],
     ["Replacement", describeReplacement, "wrap"],
     ["Reason", (row) => row.reason, "wrap"],
     ["Status", (row) => createBadge(row.status)],
-    [
-      "",
-      ({ status, warehouse, holder, correction }) =>
-        status === "requested" &&
-        createConsentActions(context, "correction", warehouse, holder, {
-          warehouse,
-          holder,
-          correction,
-        }),
-    ],
+    ["", (row) => createCorrectionActions(context, row)],
   ];
   /** @type {import("../ui/tables.js").Column<Schemas["Reversal"]>[]} */
   const reversalColumns = [
     ["Reversal", (row) => row.reversal],
-    ["Bank", (row) => row.bank],
-    ["Owner", (row) => row.owner],
-    ["Account", (row) => row.account],
+    ["Owner", (row) => createParty(row.owner, row.customer)],
+    ["Account", (row) => createStack(row.account, `at ${row.bank}`)],
     ["Amount", (row) => formatMoney(row.amount, row.currency), "secret"],
-    ["Deposit", (row) => row.deposit, "wrap"],
+    ["Deposit", (row) => createTransactionLink(row.deposit)],
     ["Reason", (row) => row.reason, "wrap"],
     ["Status", (row) => createBadge(row.status)],
-    [
-      "",
-      ({ status, bank, owner, reversal }) =>
-        status === "requested" &&
-        createConsentActions(context, "reversal", bank, owner, { bank, owner, reversal }),
-    ],
+    ["", (row) => createReversalActions(context, row)],
   ];
   const loadReversals = createLoader(
     { path: "reports/reversals", filters: getFilters(context, filters) },
@@ -80,7 +68,24 @@ export function describeReplacement({ replacement }) {
     return "None";
   }
   const { serial, quantity, unit, commodity, grade, site, holder } = replacement;
-  return `Receipt ${serial}: ${formatWeight(quantity, unit)} of ${commodity}, grade ${grade}, at ${site}, for ${holder}`;
+  return `Receipt ${serial}: ${formatWeight(quantity, unit)} of ${commodity}, grade ${grade}, at ${site}, for ${formatParty(holder, replacement.customer)}`;
+}
+
+/** @param {PageContext} context @param {Schemas["Correction"]} correction */
+export function createCorrectionActions(
+  context,
+  { status, warehouse, holder, customer, correction },
+) {
+  const key = { warehouse, holder, customer, correction };
+  return (
+    status === "requested" && createConsentActions(context, "correction", warehouse, holder, key)
+  );
+}
+
+/** @param {PageContext} context @param {Schemas["Reversal"]} reversal */
+export function createReversalActions(context, { status, bank, owner, customer, reversal }) {
+  const key = { bank, owner, customer, reversal };
+  return status === "requested" && createConsentActions(context, "reversal", bank, owner, key);
 }
 
 /**
@@ -88,10 +93,14 @@ export function describeReplacement({ replacement }) {
  * @param {string} requester @param {string} approver @param {TextValues} key
  */
 function createConsentActions({ session, operations }, kind, requester, approver, key) {
-  const isApprover = approver === session.organization;
+  const isApprover = operations.actsFor(approver, key.customer);
   return createActions(
     isApprover && operations.createAction(`approve_${kind}`, key, "Approve"),
     (isApprover || requester === session.organization) &&
-      operations.createAction(`cancel_${kind}`, key, isApprover ? "Decline" : "Withdraw"),
+      operations.createAction(
+        `cancel_${kind}`,
+        isApprover ? key : { ...key, customer: undefined },
+        isApprover ? "Decline" : "Withdraw",
+      ),
   );
 }

@@ -3,7 +3,7 @@ import { downloadCsv } from "../lists/csv.js";
 import { createFilterForm, createLoader, getFilters, savePageParameters } from "../lists/lists.js";
 import { MAX_LOADED_ROW_COUNT } from "../lists/report-export.js";
 import { createButton, createElement } from "../ui/dom.js";
-import { formatCount, formatNumber } from "../ui/format.js";
+import { formatCount, formatNumber, formatParty } from "../ui/format.js";
 import { createTable, loadAllPages } from "../ui/tables.js";
 import {
   createActions,
@@ -32,6 +32,7 @@ const EXPORTED_NAMES = [
   "unit",
   "bushels",
   "holder",
+  "customer",
   "status",
   "bank",
   "loan",
@@ -58,7 +59,7 @@ const SORT_KEYS = {
   Quantity: (title) =>
     (Number(title.quantity) * (title.unit === "lb" ? KILOGRAMS_PER_POUND : 1)).toFixed(4),
   Bushels: (title) => title.bushels,
-  Holder: (title) => title.holder,
+  Holder: (title) => formatParty(title.holder, title.customer),
   Status: getTitleStatus,
 };
 

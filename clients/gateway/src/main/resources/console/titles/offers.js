@@ -1,6 +1,12 @@
 import { createFilteredList, listParameters } from "../lists/lists.js";
 import { formatMoney, formatNumber, formatTime, hasPassed } from "../ui/format.js";
-import { createBadge, createHeader, createReceiptLink, createStack } from "../ui/widgets.js";
+import {
+  createBadge,
+  createHeader,
+  createParty,
+  createReceiptLink,
+  createStack,
+} from "../ui/widgets.js";
 import { createActionColumn } from "./title-actions.js";
 import { COMMODITY_COLUMN, describeShortfall } from "./titles.js";
 
@@ -12,8 +18,8 @@ export async function renderOffers(context) {
     ["Site", (receipt) => createStack(receipt.site, describeShortfall(receipt)), "wrap"],
     COMMODITY_COLUMN,
     ["Bushels", ({ bushels }) => formatNumber(bushels), "number"],
-    ["Seller", ({ holder }) => holder],
-    ["Buyer", ({ offer }) => offer?.buyer],
+    ["Seller", ({ holder, customer }) => createParty(holder, customer)],
+    ["Buyer", ({ offer }) => createParty(offer?.buyer, offer?.buyer_customer)],
 
     [
       "Price",

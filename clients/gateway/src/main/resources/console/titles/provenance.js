@@ -1,5 +1,5 @@
 import { buildPageUrl, createSvgElement } from "../ui/dom.js";
-import { formatWeight } from "../ui/format.js";
+import { formatParty, formatWeight } from "../ui/format.js";
 import { isInForce } from "./titles.js";
 
 const MIN_NODE_WIDTH = 150;
@@ -108,8 +108,8 @@ function listLines(record) {
     }[kind],
     `${formatWeight(record.quantity, record.unit)} ${record.commodity}`,
     record.holder
-      ? `${isInForce(record) ? "Holder" : "Last holder"}: ${record.holder}`
-      : `First owner: ${record.owner ?? "none"}`,
+      ? `${isInForce(record) ? "Holder" : "Last holder"}: ${formatParty(record.holder, record.customer)}`
+      : `First owner: ${formatParty(record.owner ?? "none", record.customer)}`,
   ];
 }
 

@@ -2,7 +2,14 @@ import { fetchJson } from "../api.js";
 import { createLoader } from "../lists/lists.js";
 import { listShortfallNotices } from "../review/shortfalls.js";
 import { createElement } from "../ui/dom.js";
-import { formatLabel, formatNumber, formatOffer, formatTime, formatWeight } from "../ui/format.js";
+import {
+  formatLabel,
+  formatNumber,
+  formatOffer,
+  formatParty,
+  formatTime,
+  formatWeight,
+} from "../ui/format.js";
 import { createPagedTable } from "../ui/tables.js";
 import {
   createAlert,
@@ -10,6 +17,7 @@ import {
   createCard,
   createDetails,
   createHeader,
+  createParty,
   createTransactionLink,
 } from "../ui/widgets.js";
 import { drawProvenance } from "./provenance.js";
@@ -24,7 +32,7 @@ const HISTORY_COLUMNS = [
   ["Operation", (row) => formatLabel(row.function ?? "initial_state")],
   ["By", (row) => row.organization && `${row.identity} of ${row.organization}`],
   ["Quantity", ({ receipt }) => formatWeight(receipt.quantity, receipt.unit), "number"],
-  ["Holder", (row) => row.receipt.holder],
+  ["Holder", ({ receipt }) => createParty(receipt.holder, receipt.customer)],
   ["Status", (row) => createBadge(row.receipt.status)],
   ["Transaction", (row) => createTransactionLink(row.transaction_id)],
 ];
@@ -83,7 +91,10 @@ function describeReceipt(receipt) {
       ["Ticket", receipt.ticket],
     ]),
     createDetails([
-      [isInForce(receipt) ? "Holder" : "Last holder", receipt.holder],
+      [
+        isInForce(receipt) ? "Holder" : "Last holder",
+        formatParty(receipt.holder, receipt.customer),
+      ],
       ["Claimed holder", receipt.claimed_holder],
       ["Status", createBadge(receipt.status)],
       ["Bank", receipt.bank],

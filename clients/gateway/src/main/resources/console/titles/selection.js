@@ -4,7 +4,7 @@ import { createActions } from "../ui/widgets.js";
 /** @typedef {Schemas["Title"]} Title */
 
 /** Returns a column of checkboxes, and the operations on the selected receipts. @param {PageContext} context */
-export function createSelection({ session, operations }) {
+export function createSelection({ operations }) {
   /** @type {Set<Title>} */
   const selected = new Set();
   const actions = createActions();
@@ -13,6 +13,7 @@ export function createSelection({ session, operations }) {
     const warehouse = receipts[0]?.warehouse;
     const values = {
       warehouse,
+      customer: receipts[0]?.customer,
       serials: receipts.map((receipt) => receipt.serial).join(", "),
       receipts: receipts.map((receipt) => `${receipt.warehouse}/${receipt.serial}`).join(", "),
     };
@@ -45,7 +46,7 @@ export function createSelection({ session, operations }) {
       operations.hasRole("owner") &&
       !("shipment" in title) &&
       title.status === "live" &&
-      title.holder === session.organization &&
+      operations.actsFor(title.holder, title.customer) &&
       createCheckbox(title),
   ];
   return { column, actions };

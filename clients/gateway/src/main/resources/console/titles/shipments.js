@@ -1,7 +1,7 @@
 import { createFilteredList } from "../lists/lists.js";
 import { createElement } from "../ui/dom.js";
 import { formatWeight } from "../ui/format.js";
-import { createHeader, createReceiptLink, createStack } from "../ui/widgets.js";
+import { createHeader, createParty, createReceiptLink, createStack } from "../ui/widgets.js";
 import { createActionColumn } from "./title-actions.js";
 import { COMMODITY_COLUMN, createStatusColumn } from "./titles.js";
 
@@ -33,7 +33,7 @@ export async function renderShipments(context) {
         ),
       "number",
     ],
-    ["Holder", (bill) => bill.holder],
+    ["Holder", (bill) => createParty(bill.holder, bill.customer)],
     createStatusColumn(context),
     createActionColumn(context),
   ];

@@ -1,3 +1,4 @@
+import { formatReceiptName } from "../ui/format.js";
 import { createActions } from "../ui/widgets.js";
 import { findOpenOffer } from "./titles.js";
 
@@ -7,18 +8,20 @@ import { findOpenOffer } from "./titles.js";
  * @param {Schemas["Receipt"]} receipt
  */
 export function listReceiptActions({ session, operations }, receipt) {
-  const { warehouse, serial, offer, quantity, unit, commodity, grade, site } = receipt;
-  const key = { warehouse, serial };
-  const isHeld = receipt.holder === session.organization && receipt.status === "live";
+  const { warehouse, serial, offer, quantity, unit, commodity, grade, site, customer } = receipt;
+  const key = { warehouse, serial, customer };
+  const isHeld = operations.actsFor(receipt.holder, customer) && receipt.status === "live";
   const isReleasable =
     receipt.status === "pledged" && receipt.bank === session.organization && !receipt.loan;
   return [
     offer &&
-      findOpenOffer(receipt)?.buyer === session.organization &&
+      findOpenOffer(receipt) &&
+      operations.actsFor(offer.buyer, offer.buyer_customer) &&
       operations.createAction(
         "settle_trade",
         {
           ...key,
+          customer: offer.buyer_customer,
           quantity,
           unit,
           commodity,
@@ -40,7 +43,11 @@ export function listReceiptActions({ session, operations }, receipt) {
     isHeld && operations.createAction("ship_lot", key, "Ship"),
     isHeld && operations.createAction("redeem_receipt", key),
     isHeld &&
-      operations.createAction("request_loan", { receipts: `${warehouse}/${serial}` }, "Borrow"),
+      operations.createAction(
+        "request_loan",
+        { receipts: formatReceiptName(receipt), customer },
+        "Borrow",
+      ),
     receipt.status === "live" &&
       warehouse === session.organization &&
       operations.createAction("request_correction", key, "Correct"),
@@ -50,12 +57,13 @@ export function listReceiptActions({ session, operations }, receipt) {
 /** @param {PageContext} context @param {Schemas["Shipment"]} bill */
 function listShipmentActions(
   { session, operations },
-  { shipper, shipment, holder, destination, status },
+  { shipper, shipment, holder, customer, destination, status },
 ) {
-  const key = { shipper, shipment };
-  const [isShipper, isHolder, isDestination] = [shipper, holder, destination].map(
+  const [isShipper, isDestination] = [shipper, destination].map(
     (name) => name === session.organization,
   );
+  const isHolder = operations.actsFor(holder, customer);
+  const key = { shipper, shipment, customer: isHolder ? customer : undefined };
   return [
     status === "requested" &&
       isShipper &&

@@ -1,6 +1,6 @@
 import { createElement } from "../ui/dom.js";
 import { formatNumber, formatWeight, hasPassed } from "../ui/format.js";
-import { createBadge, createReceiptLink, createStack } from "../ui/widgets.js";
+import { createBadge, createParty, createReceiptLink, createStack } from "../ui/widgets.js";
 
 /** @typedef {import("../ui/tables.js").Column<Schemas["Title"]>} TitleColumn */
 
@@ -16,7 +16,7 @@ export const GOODS_COLUMNS = [
   ["Grade", (title) => title.grade],
   ["Quantity", (title) => formatWeight(title.quantity, title.unit), "number"],
   ["Bushels", (title) => formatNumber(title.bushels), "number"],
-  ["Holder", (title) => title.holder],
+  ["Holder", (title) => createParty(title.holder, title.customer)],
 ];
 
 /** @type {TitleColumn} */

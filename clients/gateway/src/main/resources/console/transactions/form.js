@@ -5,6 +5,7 @@ import { isGrainPath, normalizeGrainValues } from "../review/grain-values.js";
 import { createConfirmationButton } from "../ui/confirmation.js";
 import { createButton, createElement, joinText, replaceContent } from "../ui/dom.js";
 import { createField, findControl, readFields } from "../ui/fields.js";
+import { getLastSegment } from "../ui/format.js";
 import { createActions, createAlert, createNotice, createPlaceholder } from "../ui/widgets.js";
 import { FormDraft } from "./form-draft.js";
 import { describeOutcome, describeRequest } from "./submission-list.js";
@@ -61,7 +62,7 @@ export class TransactionForm {
         .map((field) => createField(field, operations.session, false)),
     );
     if (this.#isGrain) {
-      adaptGrainForm(this.#form, path.slice(path.lastIndexOf("/") + 1), operations.session);
+      adaptGrainForm(this.#form, getLastSegment(path), operations);
     }
   }
 

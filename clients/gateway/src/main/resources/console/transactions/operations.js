@@ -1,4 +1,5 @@
 import { GRAIN_PATH } from "../api.js";
+import { findOwnCustomer } from "../session.js";
 import { createButton } from "../ui/dom.js";
 import { TransactionForm } from "./form.js";
 
@@ -24,6 +25,9 @@ export class Operations {
    */
   hasRole(role) {
     const { roles, identity, read_only } = this.session;
+    if (findOwnCustomer(this.session) && role !== "owner") {
+      return false;
+    }
     if (read_only || role === undefined) {
       return !read_only;
     }
@@ -31,6 +35,15 @@ export class Operations {
       return identity === "admin" || roles.includes("trader");
     }
     return role === "admin" ? identity === "admin" : roles.includes(role);
+  }
+
+  /**
+   * Returns whether the user can act for `member`'s `customer`, or without one for `member` itself.
+   * @param {string} member @param {string} [customer]
+   */
+  actsFor(member, customer) {
+    const ownCustomer = findOwnCustomer(this.session);
+    return member === this.session.organization && (!ownCustomer || ownCustomer === customer);
   }
 
   /** Until an upgrade is activated, every amount is public. */

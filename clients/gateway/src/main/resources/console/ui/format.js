@@ -61,10 +61,10 @@ export function hasPassed(time, referenceTimeMs = Date.now()) {
 }
 
 /** @param {Schemas["Offer"]} offer */
-export function formatOffer({ price, currency, buyer, bank, account, expires }) {
+export function formatOffer({ price, currency, buyer, buyer_customer, bank, account, expires }) {
   const money =
     price === null ? `a confidential price in ${currency}` : formatMoney(price, currency);
-  const terms = `${money} to ${buyer}, payable to account ${account} at ${bank}`;
+  const terms = `${money} to ${formatParty(buyer, buyer_customer)}, payable to account ${account} at ${bank}`;
   return `${terms}, ${hasPassed(expires) ? "expired" : "until"} ${formatTime(expires)}`;
 }
 
@@ -91,4 +91,9 @@ export function formatReceiptName({ warehouse, serial }) {
 /** @param {string} path */
 export function getLastSegment(path) {
   return path.slice(path.lastIndexOf("/") + 1);
+}
+
+/** @param {string | undefined} member @param {string | undefined} customer for whom it acts */
+export function formatParty(member, customer) {
+  return customer ? `${member} for ${customer}` : String(member);
 }

@@ -94,6 +94,11 @@ export function createStack(content, ...notes) {
   );
 }
 
+/** @param {string | undefined} member @param {string | undefined} customer for whom it acts */
+export function createParty(member, customer) {
+  return createStack(member, customer && `for ${customer}`);
+}
+
 /** @param {Content[]} lines */
 export function createLines(...lines) {
   return createElement(
