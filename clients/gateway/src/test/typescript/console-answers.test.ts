@@ -738,7 +738,7 @@ test("the export of a daily position names its day", async () => {
 
 test("the export of an empty list has a byte order mark and a header", async () => {
   const page = await openConsole("warehouse1", "Loans");
-  assert.match(await exportCsv(page), /^\ufeffbank,loan,borrower,status,[a-z_,]+\r\n$/);
+  assert.match(await exportCsv(page), /^\ufeffbank,loan,borrower,status,[a-z_.,]+\r\n$/);
 });
 
 test("blocks tell a cancellation from an automatic retry", async () => {

@@ -106,7 +106,7 @@ test("a sale settles across banks after a lack of funds, and leaves the seller's
   await clickButton(trader, "main of trader1 at bank2: 0.00 USD");
   assert.match(
     await submitForm(trader, { buyer: "trader2", price_per_bushel: "4.4725" }),
-    /offered for 4,064\.98 USD to trader2/,
+    /offered for 4,064\.98 USD \(4\.4725 a bushel\) to trader2/,
   );
   await openPage(buyer, "Offers");
   await saveScreenshot(buyer, "offers");

@@ -108,7 +108,7 @@ test("a member sells a customer's receipt for that customer's account", async ()
   await clickButton(seller, "proceeds of trader1 for farm-1 at bank1: 0.00 USD");
   assert.match(
     await reviewForm(seller, { buyer: "shipper1", price_per_bushel: "4,472" }),
-    /Check the price: 4,472\.00 USD a bushel/,
+    /Check the price: 4,472\.00 a bushel/,
   );
   assert.doesNotMatch(await submitForm(seller, { price_per_bushel: "4.472" }), /Check the price/);
 

@@ -94,7 +94,8 @@ function describeAmounts({ status, principal, repayment, repaid, outstanding, cu
   const formatLine = (label, amount) =>
     amount !== undefined && `${label} ${formatMoney(amount, currency)}`;
   return createStack(
-    status === "open" ? formatLine("Outstanding", outstanding) : formatLine("Principal", principal),
+    formatMoney(status === "open" ? (outstanding ?? null) : principal, currency),
+    status === "open" ? "outstanding" : "principal",
     status === "open" && formatLine("Principal", principal),
     formatLine("With interest", repayment),
     status === "enforced" && formatLine("Repaid", repaid),

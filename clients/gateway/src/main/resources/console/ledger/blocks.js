@@ -1,17 +1,8 @@
 import { fetchJson } from "../api.js";
-import { describeChanges } from "../review/changes.js";
 import { createElement, createLink } from "../ui/dom.js";
-import { CONFIDENTIAL, formatLabel, formatNumber, formatTime, truncateText } from "../ui/format.js";
+import { formatCount, formatLabel, formatNumber, formatTime, truncateText } from "../ui/format.js";
 import { createPagedTable } from "../ui/tables.js";
-import {
-  createBadge,
-  createCard,
-  createCode,
-  createDetails,
-  createHeader,
-  createReceiptLink,
-  createSecret,
-} from "../ui/widgets.js";
+import { createBadge, createCard, createCode, createDetails, createHeader } from "../ui/widgets.js";
 
 /** @type {import("../ui/tables.js").Column<Schemas["Block"]>[]} */
 const BLOCK_COLUMNS = [
@@ -49,7 +40,7 @@ const TRANSACTION_COLUMNS = [
         }),
       ),
   ],
-  ["Operation", ({ content, flag }) => content && formatOperation(content, flag)],
+  ["Operation", ({ content, flag }) => content && formatOperation(content, flag), "wrap"],
   ["By", ({ content }) => content && `${content.identity} of ${content.organization}`],
   ["Flag", (row) => createBadge(row.flag, "bad")],
   ["Reason", (row) => row.flag !== "VALID" && row.explanation, "wrap"],
@@ -66,13 +57,17 @@ const RETRY_NOTES_BY_FLAG = {
 };
 
 /** @param {Schemas["TransactionContent"]} content @param {string} flag */
-function formatOperation(content, flag) {
+export function formatOperation(content, flag) {
   const note = RETRY_NOTES_BY_FLAG[flag];
-  return formatLabel(content.function) + (note ? ` (${note})` : "");
+  const names = [...new Set(content.operations?.map((operation) => operation.function))];
+  const label = content.function
+    ? formatLabel(content.function)
+    : `${formatCount(content.operations?.length ?? 0, "operation")}: ${names.map(formatLabel).join(", ")}`;
+  return label + (note ? ` (${note})` : "");
 }
 
 /** @param {string} height */
-function createBlockLink(height) {
+export function createBlockLink(height) {
   return createLink(formatNumber(height), "block", { height });
 }
 
@@ -100,7 +95,7 @@ export async function renderBlocks({ signal }) {
  * @param {string} height @param {TextValues} query @param {AbortSignal} signal
  * @returns {Promise<Schemas["BlockPage"]>}
  */
-function fetchBlock(height, query, signal) {
+export function fetchBlock(height, query, signal) {
   return fetchJson(`/v1/blocks/${encodeURIComponent(height)}`, query, signal);
 }
 
@@ -138,68 +133,5 @@ export async function renderBlock({ parameters: { height = "", only }, signal })
       ]),
     ),
     createCard("Transactions", table),
-  ];
-}
-
-/**
- * @param {PageContext} context
- * @returns {Promise<Schemas["Transaction"] | undefined>}
- */
-async function fetchTransaction({ parameters: { id, key, height, index }, signal }) {
-  if (height) {
-    return (await fetchBlock(height, { from_index: index, limit: "1" }, signal)).transactions[0];
-  }
-  /** @type {{transaction_id: string}} */
-  const found = id ? { transaction_id: id } : await fetchJson("/v1/references", { key }, signal);
-  return fetchJson(`/v1/transactions/${encodeURIComponent(found.transaction_id)}`, {}, signal);
-}
-
-/** @param {Schemas["TransactionContent"]} content @returns {[string, Content][]} */
-function describeArguments(content) {
-  return Object.entries(content.arguments).map(([name, value]) => [
-    name,
-    value === null || content.secret_arguments?.includes(name)
-      ? createSecret(value === null ? CONFIDENTIAL : `${value} (${CONFIDENTIAL})`)
-      : value,
-  ]);
-}
-
-/** @param {PageContext} context */
-export async function renderTransaction(context) {
-  const transaction = await fetchTransaction(context);
-  if (!transaction?.content) {
-    throw new Error(transaction?.explanation ?? "The block has no such transaction.");
-  }
-  const { content, flag } = transaction;
-  const serial = content.arguments.serial ?? undefined;
-  const warehouse = content.arguments.warehouse ?? content.organization;
-  return [
-    createHeader(
-      formatOperation(content, flag),
-      `A transaction of the contract ${content.contract}.`,
-    ),
-    createCard(
-      "",
-      createDetails([
-        ["ID", createCode(content.transaction_id)],
-        ["Flag", createBadge(flag, "bad")],
-        ["Reason", flag !== "VALID" && transaction.explanation],
-        ["Block", createBlockLink(transaction.height)],
-        ["Index", String(transaction.index)],
-        ["By", `${content.identity} of ${content.organization}`],
-        ["Reference", content.reference],
-        ["Receipt", serial && createReceiptLink({ warehouse, serial })],
-        ["Result", content.result !== undefined && createCode(JSON.stringify(content.result))],
-      ]),
-    ),
-    createElement(
-      "div",
-      { class: "columns" },
-      createCard("Arguments", createDetails(describeArguments(content))),
-      createCard(
-        flag === "VALID" ? "Changes" : "Changes that were not applied",
-        describeChanges(content, false),
-      ),
-    ),
   ];
 }

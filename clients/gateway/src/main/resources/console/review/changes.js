@@ -28,7 +28,7 @@ export function describeChanges({ changes, result }, isPreview) {
   const { serials, difference } = /** @type {GrainResult} */ (result ?? {});
   // The contract derives serials from the transaction ID, which the submission does not share.
   const provisionalSerials = (isPreview && serials) || [];
-  return createTable(
+  const table = createTable(
     [
       ["Record", ([label]) => label, "wrap"],
       ["Change", ([, description]) => description, "wrap"],
@@ -40,6 +40,8 @@ export function describeChanges({ changes, result }, isPreview) {
         ...describeAcceptedOutturn(change),
       ]),
   );
+  table.classList.add("long-list");
+  return table;
 }
 
 /** These records only make concurrent transactions conflict. @param {Schemas["Change"]} change */
@@ -160,7 +162,7 @@ function describeTitle(title) {
     "shipment" in title ? `from ${title.warehouse}/${title.site}` : `at ${title.site}`,
     isInForce(title) && `held by ${formatParty(holder, title.customer)}`,
     status !== "live" && (bank ? `${status} to ${bank}` : status),
-    "offer" in title && title.offer && `offered for ${formatOffer(title.offer)}`,
+    "offer" in title && title.offer && `offered for ${formatOffer(title, title.offer)}`,
     "destination" in title && `bound for ${title.destination}/${title.destination_site}`,
     "tolerance" in title && `tolerance ${title.tolerance}%`,
     "outturn" in title && title.outturn && `outturn ${formatWeight(title.outturn, unit)}`,

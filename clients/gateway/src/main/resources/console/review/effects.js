@@ -1,7 +1,15 @@
-import { postJson, runQueries } from "../api.js";
+import { runQueries } from "../api.js";
 import { findOpenOffer } from "../titles/titles.js";
+import { postRequest } from "../transactions/requests.js";
+import { sumDecimals } from "../ui/decimals.js";
 import { createElement } from "../ui/dom.js";
-import { formatReceiptName, getLastSegment } from "../ui/format.js";
+import {
+  formatCount,
+  formatMoney,
+  formatNumber,
+  formatReceiptName,
+  getLastSegment,
+} from "../ui/format.js";
 import { createNotice } from "../ui/widgets.js";
 import { describeChanges, summarizeLot } from "./changes.js";
 import { isGrainPath } from "./grain-values.js";
@@ -15,20 +23,23 @@ const OFFER_FUNCTIONS = ["settle_trade", "cancel_offer", "offer_trade"];
 
 /**
  * Runs a transaction at a peer, and describes what it would do.
- * @param {Schemas["Session"]} session @param {string} path @param {Record<string, string>} values
+ * @param {Schemas["Session"]} session @param {import("../transactions/requests.js").TransactionRequest} request
  * @returns {Promise<{nodes: Node[], review: import("../transactions/submissions.js").Review}>}
  */
-export async function fetchEffects(session, path, values) {
+export async function fetchEffects(session, request) {
+  const { path, parts } = request;
   /** @type {Schemas["Preview"]} */
-  const preview = await postJson(path.replace("/transactions/", "/previews/"), values, {
+  const preview = await postRequest("previews", request, {
     "Timeout-Seconds": "10",
   });
   const { changes, digest } = preview;
+  const dealSummary = parts && summarizeDeal(listRecords(changes, "receipt"), parts);
   const nodes = [
     createElement(
       "div",
       { class: "preview" },
       createElement("h3", {}, "If you submit this now"),
+      dealSummary && createElement("p", {}, `All or none: ${dealSummary}.`),
       describeChanges(preview, true),
     ),
     ...(isGrainPath(path) ? await listGrainNotices(session, getLastSegment(path), changes) : []),
@@ -36,7 +47,10 @@ export async function fetchEffects(session, path, values) {
   const deltas = changes.flatMap(({ key, amount }) => (amount ? [key, amount] : [])).join(" ");
   /** @type {Schemas["Lot"][]} */
   const lots = listRecords(changes, "lot");
-  return { nodes, review: { digest, deltas, subject: lots.map(summarizeLot).join("; ") } };
+  return {
+    nodes,
+    review: { digest, deltas, subject: dealSummary ?? lots.map(summarizeLot).join("; ") },
+  };
 }
 
 /** @param {Schemas["Session"]} session @param {string} functionName @param {Schemas["Change"][]} changes */
@@ -59,6 +73,20 @@ async function listGrainNotices(session, functionName, changes) {
     ...listDiscrepancyNotices(changes),
     ...(ACQUISITIONS.includes(functionName) ? await listShortfallNotices(receipts) : []),
   ];
+}
+
+/** @param {Schemas["Receipt"][]} receipts as the deal leaves them @param {TextValues[]} parts */
+function summarizeDeal(receipts, parts) {
+  const bushels = formatNumber(sumDecimals(receipts.map((receipt) => receipt.bushels)));
+  // A purchase states its prices, and ends the offers. An offer's price can be computed.
+  const prices = [...parts, ...receipts.map(({ offer }) => offer)].filter((terms) => terms?.price);
+  const totals = [...new Set(prices.map((terms) => terms?.currency ?? ""))].map((currency) =>
+    formatMoney(
+      sumDecimals(prices.flatMap((terms) => (terms?.currency === currency && terms.price) || [])),
+      currency,
+    ),
+  );
+  return [formatCount(receipts.length, "receipt"), `${bushels} bu`, ...totals].join(", ");
 }
 
 /** @template Value @param {Schemas["Change"][]} changes @param {string} kind */

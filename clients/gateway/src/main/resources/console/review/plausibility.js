@@ -1,6 +1,6 @@
 import { fetchSites } from "../titles/sites.js";
 import { KILOGRAMS_PER_POUND } from "../titles/weights.js";
-import { formatMoney, formatWeight } from "../ui/format.js";
+import { computePricePerBushel, formatPricePerBushel, formatWeight } from "../ui/format.js";
 
 // Values that the contract accepts, but that are more likely typing errors. None stops a submission.
 
@@ -36,14 +36,13 @@ export function listLotWarnings({ gross, tare, moisture, unit, shipment }) {
 }
 
 /** @param {Schemas["Receipt"]} receipt */
-export function listPriceWarnings({ offer, bushels }) {
-  if (!offer?.price || !PRICE_CURRENCIES.includes(offer.currency)) {
-    return [];
-  }
-  const unitPrice = Number(offer.price) / Number(bushels);
-  return isOutside(unitPrice, PRICE_RANGE)
+export function listPriceWarnings(receipt) {
+  const price = computePricePerBushel(receipt);
+  const isComparable =
+    price !== undefined && PRICE_CURRENCIES.includes(receipt.offer?.currency ?? "");
+  return isComparable && isOutside(price, PRICE_RANGE)
     ? [
-        `Check the price: ${formatMoney(unitPrice.toFixed(2), offer.currency)} a bushel is outside the usual ${PRICE_RANGE.min} to ${PRICE_RANGE.max}.`,
+        `Check the price: ${formatPricePerBushel(receipt)} is outside the usual ${PRICE_RANGE.min} to ${PRICE_RANGE.max}.`,
       ]
     : [];
 }

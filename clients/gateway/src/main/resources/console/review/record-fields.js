@@ -19,15 +19,22 @@ const SECRET_FIELD_NAMES = new Set(
 
 /** Lists the fields of any record, one a line. @param {object} record */
 export function describeFields(record) {
+  return createFieldGrid(
+    listShownFields(record).map(([name, value]) => [name, describeValue(name, value)]),
+  );
+}
+
+/** @param {[string, Content][]} entries */
+export function createFieldGrid(entries) {
   return createElement(
     "div",
     { class: "record" },
-    ...listShownFields(record).map(([name, value]) =>
+    ...entries.map(([name, content]) =>
       createElement(
         "div",
-        { class: typeof value === "object" && value !== null && "nested" },
+        { class: content instanceof HTMLDivElement && "nested" },
         createElement("small", {}, `${formatLabel(name)}: `),
-        describeValue(name, value),
+        content,
       ),
     ),
   );

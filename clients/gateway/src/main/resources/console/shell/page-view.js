@@ -42,7 +42,8 @@ export class PageView {
     for (const type of ["focusin", "click"]) {
       this.main.addEventListener(type, ({ target }) => {
         this.#isModified ||=
-          target instanceof Element && target.matches("input, select, th button, .more");
+          target instanceof Element &&
+          target.matches("input, select, th button, .more, .selection button");
       });
     }
   }

@@ -1,9 +1,10 @@
 import { renderAccounts } from "../finance/accounts.js";
 import { renderCredits } from "../finance/credits.js";
 import { renderLoans } from "../finance/loans.js";
-import { renderBlock, renderBlocks, renderTransaction } from "../ledger/blocks.js";
+import { renderBlock, renderBlocks } from "../ledger/blocks.js";
 import { renderGovernance } from "../ledger/governance.js";
 import { renderNetwork } from "../ledger/network.js";
+import { renderTransaction } from "../ledger/transaction.js";
 import { renderTickets } from "../tickets/tickets-page.js";
 import { renderCollateral } from "../titles/collateral.js";
 import { renderCorrections } from "../titles/corrections.js";

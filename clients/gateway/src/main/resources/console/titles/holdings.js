@@ -14,7 +14,7 @@ import {
   createPlaceholder,
   createTile,
 } from "../ui/widgets.js";
-import { createSelection } from "./selection.js";
+import { createHoldingSelection } from "./selection.js";
 import { createActionColumn } from "./title-actions.js";
 import { createStatusColumn, GOODS_COLUMNS, getTitleStatus } from "./titles.js";
 import { KILOGRAMS_PER_POUND } from "./weights.js";
@@ -133,7 +133,7 @@ function createHoldingsTable(context, rows, isComplete, height) {
   if (rows.length === 0) {
     return createPlaceholder("No titles match.");
   }
-  const selection = createSelection(context);
+  const selection = createHoldingSelection(context);
   const table = createElement("div");
   const columns = [
     selection.column,
@@ -178,7 +178,7 @@ function createHoldingsTable(context, rows, isComplete, height) {
     "div",
     { class: "messages" },
     createActions(
-      selection.actions,
+      selection.element,
       isComplete &&
         createButton("Export CSV", () => downloadCsv("holdings", height, rows, EXPORTED_NAMES)),
     ),

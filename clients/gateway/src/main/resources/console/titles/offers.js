@@ -1,5 +1,11 @@
 import { createFilteredList, listParameters } from "../lists/lists.js";
-import { formatMoney, formatNumber, formatTime, hasPassed } from "../ui/format.js";
+import {
+  formatMoney,
+  formatNumber,
+  formatPricePerBushel,
+  formatTime,
+  hasPassed,
+} from "../ui/format.js";
 import {
   createBadge,
   createHeader,
@@ -7,13 +13,16 @@ import {
   createReceiptLink,
   createStack,
 } from "../ui/widgets.js";
+import { createOfferSelection } from "./selection.js";
 import { createActionColumn } from "./title-actions.js";
 import { COMMODITY_COLUMN, describeShortfall } from "./titles.js";
 
 /** @param {PageContext} context */
 export async function renderOffers(context) {
+  const selection = createOfferSelection(context);
   /** @type {import("../ui/tables.js").Column<Schemas["Receipt"]>[]} */
   const columns = [
+    selection.column,
     ["Receipt", createReceiptLink],
     ["Site", (receipt) => createStack(receipt.site, describeShortfall(receipt)), "wrap"],
     COMMODITY_COLUMN,
@@ -23,8 +32,13 @@ export async function renderOffers(context) {
 
     [
       "Price",
-      ({ offer }) =>
-        offer && createStack(formatMoney(offer.price, offer.currency), `at ${offer.bank}`),
+      (receipt) =>
+        receipt.offer &&
+        createStack(
+          formatMoney(receipt.offer.price, receipt.offer.currency),
+          formatPricePerBushel(receipt),
+          `at ${receipt.offer.bank}`,
+        ),
       "secret",
     ],
     [
@@ -46,7 +60,11 @@ export async function renderOffers(context) {
   // Version 3 of grain, which runs until an upgrade is activated, selects offers only by buyer.
   const hasPartyFilter = listParameters(context, path).some(({ name }) => name === "party");
   return [
-    createHeader("Offers", "When you buy, the receipt and the cash move together."),
+    createHeader(
+      "Offers",
+      "When you buy, the receipt and the cash move together.",
+      selection.element,
+    ),
     await createFilteredList(
       context,
       hasPartyFilter

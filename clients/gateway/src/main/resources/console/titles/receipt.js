@@ -18,6 +18,7 @@ import {
   createDetails,
   createHeader,
   createParty,
+  createSecret,
   createTransactionLink,
 } from "../ui/widgets.js";
 import { drawProvenance } from "./provenance.js";
@@ -100,7 +101,7 @@ function describeReceipt(receipt) {
       ["Bank", receipt.bank],
       ["Loan", receipt.loan],
       ["Credit", receipt.credit],
-      ["Offer", offer && formatOffer(offer)],
+      ["Offer", offer && createSecret(formatOffer(receipt, offer))],
       ["Requested correction", receipt.correction],
       ["Memo", receipt.memo],
       ["Memo of an unknown author", receipt.legacy_memo],

@@ -2,36 +2,45 @@ import { formatReceiptName } from "../ui/format.js";
 import { createActions } from "../ui/widgets.js";
 import { findOpenOffer } from "./titles.js";
 
+/** @param {PageContext["operations"]} operations @param {Schemas["Receipt"]} receipt */
+export function canBuy(operations, receipt) {
+  const offer = findOpenOffer(receipt);
+  return offer !== undefined && operations.actsFor(offer.buyer, offer.buyer_customer);
+}
+
+/** A buyer states the goods and the price that it has read. @param {Schemas["Receipt"]} receipt */
+export function getPurchaseValues({
+  warehouse,
+  serial,
+  quantity,
+  unit,
+  commodity,
+  grade,
+  site,
+  offer,
+}) {
+  return {
+    ...{ warehouse, serial, quantity, unit, commodity, grade, site },
+    price: offer?.price ?? undefined,
+    currency: offer?.currency,
+    customer: offer?.buyer_customer,
+  };
+}
+
 /**
  * Returns the buttons for what the user can do with a receipt in its present state.
  * @param {PageContext} context
  * @param {Schemas["Receipt"]} receipt
  */
 export function listReceiptActions({ session, operations }, receipt) {
-  const { warehouse, serial, offer, quantity, unit, commodity, grade, site, customer } = receipt;
+  const { warehouse, serial, customer } = receipt;
   const key = { warehouse, serial, customer };
   const isHeld = operations.actsFor(receipt.holder, customer) && receipt.status === "live";
   const isReleasable =
     receipt.status === "pledged" && receipt.bank === session.organization && !receipt.loan;
   return [
-    offer &&
-      findOpenOffer(receipt) &&
-      operations.actsFor(offer.buyer, offer.buyer_customer) &&
-      operations.createAction(
-        "settle_trade",
-        {
-          ...key,
-          customer: offer.buyer_customer,
-          quantity,
-          unit,
-          commodity,
-          grade,
-          site,
-          price: offer.price ?? undefined,
-          currency: offer.currency,
-        },
-        "Buy",
-      ),
+    canBuy(operations, receipt) &&
+      operations.createAction("settle_trade", getPurchaseValues(receipt), "Buy"),
     isReleasable && operations.createAction("release_pledge", key, "Release"),
     isHeld &&
       (findOpenOffer(receipt)

@@ -8,6 +8,7 @@ import { createField, findControl, readFields } from "../ui/fields.js";
 import { getLastSegment } from "../ui/format.js";
 import { createActions, createAlert, createNotice, createPlaceholder } from "../ui/widgets.js";
 import { FormDraft } from "./form-draft.js";
+import { describeFailure } from "./requests.js";
 import { describeOutcome, describeRequest } from "./submission-list.js";
 import { MAX_PROMPT_ACKNOWLEDGEMENT_MS } from "./submissions.js";
 
@@ -33,6 +34,7 @@ export class TransactionForm {
   #path;
   #summary;
   #isGrain;
+  #parts;
   #draft;
   /** The fields' texts as the page has prefilled them. */
   #prefill;
@@ -40,18 +42,23 @@ export class TransactionForm {
   /**
    * @param {import("./operations.js").Operations} operations @param {string} path
    * @param {OpenApiOperation} operation @param {TextValues} values
+   * @param {TextValues[]} [parts] makes it an atomic transaction, whose form lacks their fields
    */
-  constructor(operations, path, operation, values) {
+  constructor(operations, path, operation, values, parts) {
+    this.#parts = parts;
     this.#operations = operations;
     this.#path = path;
-    this.#summary = operation.summary;
+    this.#summary = parts
+      ? `${operation.summary}, as one deal of ${parts.length}`
+      : operation.summary;
     this.#isGrain = isGrainPath(path);
     this.#prefill = values;
-    this.#draft = new FormDraft(operations.session, path, values);
+    this.#draft = new FormDraft(operations.session, path, [values, parts]);
     const draftValues = this.#draft.loadValues();
     const { properties, required } = operation.requestBody.content["application/json"].schema;
     this.#fields.append(
       ...Object.entries(properties)
+        .filter(([name]) => !parts?.some((part) => name in part))
         .map(([name, schema]) => ({
           name,
           schema,
@@ -62,7 +69,7 @@ export class TransactionForm {
         .map((field) => createField(field, operations.session, false)),
     );
     if (this.#isGrain) {
-      adaptGrainForm(this.#form, getLastSegment(path), operations);
+      adaptGrainForm(this.#form, getLastSegment(path), operations, parts?.[0]);
     }
   }
 
@@ -150,13 +157,19 @@ export class TransactionForm {
   /** @param {Error} error */
   #showRefusal(error) {
     this.#showEditing(
-      createAlert(`Not submitted: ${this.#operations.formatMessage(error.message)}`),
+      createAlert(
+        `Not submitted: ${this.#operations.formatMessage(describeFailure(error, this.#parts))}`,
+      ),
     );
   }
 
   /** @param {Record<string, string>} values @param {Review} [review] */
   #listDuplicates(values, review) {
-    return this.#operations.submissions.listDuplicates(this.#path, values, this.#openedMs, review);
+    return this.#operations.submissions.listDuplicates(
+      this.#createRequest(values),
+      this.#openedMs,
+      review,
+    );
   }
 
   /** @param {Record<string, string>} values @param {Review} review @param {string[]} separateKeys */
@@ -231,7 +244,7 @@ export class TransactionForm {
           ? {
               nodes: [
                 createNotice(
-                  `This would now be rejected: ${this.#operations.formatMessage(error.message)}`,
+                  `This would now be rejected: ${this.#operations.formatMessage(describeFailure(error, this.#parts))}`,
                 ),
               ],
               review,
@@ -253,7 +266,12 @@ export class TransactionForm {
 
   /** @param {Record<string, string>} values */
   #fetchEffects(values) {
-    return fetchEffects(this.#operations.session, this.#path, values);
+    return fetchEffects(this.#operations.session, this.#createRequest(values));
+  }
+
+  /** @param {Record<string, string>} values */
+  #createRequest(values) {
+    return { path: this.#path, values, parts: this.#parts };
   }
 
   /** @param {Record<string, string>} values @param {Review} review @param {string[]} separateKeys */
@@ -264,9 +282,8 @@ export class TransactionForm {
       this.#repeatSubmission(duplicate);
     } else {
       const { key } = this.#operations.submissions.addSubmission(
-        this.#path,
+        this.#createRequest(values),
         this.#summary,
-        values,
         review,
       );
       this.#followSubmission(key, false);

@@ -46,6 +46,11 @@ export class Operations {
     return member === this.session.organization && (!ownCustomer || ownCustomer === customer);
   }
 
+  /** The upgrade that activates secrets activates these too. */
+  hasAtomicTransactions() {
+    return this.hasSecrets();
+  }
+
   /** Until an upgrade is activated, every amount is public. */
   hasSecrets() {
     return this.listFields("deposit_cash").amount?.["x-secret"] ?? false;
@@ -60,7 +65,7 @@ export class Operations {
 
   listAllowed() {
     return Object.entries(this.openApi.paths).flatMap(([path, { post }]) =>
-      post && path.includes("/transactions/") && this.hasRole(post["x-role"])
+      post && /^\/v1\/contracts\/[^/]+\/transactions\//.test(path) && this.hasRole(post["x-role"])
         ? [{ path, operation: post }]
         : [],
     );
@@ -71,12 +76,15 @@ export class Operations {
    * @param {string} name
    * @param {TextValues} values prefilled; names that the function lacks are ignored
    * @param {string} [label]
+   * @param {TextValues[]} [parts] one for each call of an atomic transaction
    */
-  createAction(name, values = {}, label) {
+  createAction(name, values = {}, label, parts) {
     const path = `${GRAIN_PATH}/transactions/${name}`;
     const operation = this.findOperation(name);
     return operation && this.hasRole(operation["x-role"])
-      ? createButton(label ?? operation.summary, () => this.openForm(path, operation, values))
+      ? createButton(label ?? operation.summary, () =>
+          this.openForm(path, operation, values, parts),
+        )
       : undefined;
   }
 
@@ -93,9 +101,9 @@ export class Operations {
     return this.openApi.paths[`${GRAIN_PATH}/transactions/${name}`]?.post;
   }
 
-  /** @param {string} path @param {OpenApiOperation} operation @param {TextValues} values */
-  openForm(path, operation, values) {
+  /** @param {string} path @param {OpenApiOperation} operation @param {TextValues} values @param {TextValues[]} [parts] */
+  openForm(path, operation, values, parts) {
     this.handleFormOpen();
-    new TransactionForm(this, path, operation, values).showDialog();
+    new TransactionForm(this, path, operation, values, parts).showDialog();
   }
 }

@@ -1,7 +1,15 @@
 import { createButton, createElement } from "../ui/dom.js";
-import { formatLabel, formatNumber, formatTime } from "../ui/format.js";
+import {
+  formatLabel,
+  formatNumber,
+  formatReceiptName,
+  formatTime,
+  truncateText,
+} from "../ui/format.js";
 import { createTable } from "../ui/tables.js";
 import { createActions, createBadge, createCode, createTransactionLink } from "../ui/widgets.js";
+
+const MAX_PART_LIST_LENGTH = 200;
 
 /** @typedef {import("./submissions.js").Submission} Submission */
 
@@ -73,7 +81,7 @@ export function createSubmissionList(submissions, session) {
 }
 
 /** @param {Submission} submission */
-export function describeRequest({ summary, values, identity, timeMs, key }) {
+export function describeRequest({ summary, values, parts, identity, timeMs, key }) {
   return createElement(
     "div",
     { class: "stack" },
@@ -81,6 +89,12 @@ export function describeRequest({ summary, values, identity, timeMs, key }) {
     Object.entries(values)
       .map(([name, value]) => `${formatLabel(name)}: ${value}`)
       .join(" · "),
+    parts &&
+      createElement(
+        "span",
+        {},
+        truncateText(parts.map(formatReceiptName).join(", "), MAX_PART_LIST_LENGTH),
+      ),
     createElement(
       "small",
       {},

@@ -1,6 +1,7 @@
 import { ApiError, fetchJson, postJson } from "../api.js";
 import { canonicalizeValues } from "../review/grain-values.js";
 import { encodeQuery } from "../ui/dom.js";
+import { describeFailure, postRequest } from "./requests.js";
 
 const SETTLE_INTERVAL_MS = 2_000;
 const ATTEMPT_HEADERS = { "Timeout-Seconds": "10" };
@@ -30,6 +31,7 @@ const TAB_START_KEY = "wuhollow-tab-start-ms";
  * @property {string} path
  * @property {string} summary
  * @property {Record<string, string>} values
+ * @property {TextValues[]} [parts] as in a `TransactionRequest`
  * @property {string} identity
  * @property {number} timeMs
  * @property {string} [cause] why the last attempt settled nothing
@@ -104,31 +106,33 @@ export class Submissions extends EventTarget {
 
   /**
    * Returns those of `listSimilar` that have the same values, in any notation.
-   * @param {string} path @param {Record<string, string>} values @param {number} sinceMs
+   * @param {import("./requests.js").TransactionRequest} request @param {number} sinceMs
    * @param {Review} [review] shows what omitted values and other units stand for
    */
-  listDuplicates(path, values, sinceMs, review) {
+  listDuplicates({ path, values, parts }, sinceMs, review) {
     const request = { values, review };
     return this.listSimilar(path, sinceMs).filter((submission) => {
       const other = { ...submission, isSubmitted: true };
-      return isSameRequest(
-        canonicalizeValues(path, request, other),
-        canonicalizeValues(path, other, request),
+      return (
+        JSON.stringify(parts) === JSON.stringify(submission.parts) &&
+        isSameRequest(
+          canonicalizeValues(path, request, other),
+          canonicalizeValues(path, other, request),
+        )
       );
     });
   }
 
   /**
-   * @param {string} path @param {string} summary @param {Record<string, string>} values
+   * @param {import("./requests.js").TransactionRequest} request @param {string} summary
    * @param {Review} review
    */
-  addSubmission(path, summary, values, review) {
+  addSubmission(request, summary, review) {
     const key = crypto.randomUUID();
     const submission = {
       key,
-      path,
+      ...request,
       summary,
-      values,
       review,
       identity: this.#session.identity,
       timeMs: Date.now(),
@@ -139,12 +143,13 @@ export class Submissions extends EventTarget {
   }
 
   /** @param {Submission} submission */
-  async sendSubmission({ key, path, values, review }) {
+  async sendSubmission(submission) {
+    const { key, review } = submission;
     if (!this.#activeKeys.has(key)) {
       this.#activeKeys.add(key);
       await this.#recordAnswer(
         key,
-        postJson(path, values, {
+        postRequest("transactions", submission, {
           ...ATTEMPT_HEADERS,
           "Idempotency-Key": key,
           ...(review && { "Preview-Digest": review.digest }),
@@ -225,7 +230,8 @@ export class Submissions extends EventTarget {
       if (!(error instanceof ApiError)) {
         throw error;
       }
-      const { code, message } = error;
+      const { code } = error;
+      const message = describeFailure(error, this.findByKey(key)?.parts);
       if (code === "effects_changed") {
         this.#updateSubmission(key, { hasOtherEffects: true });
         await this.cancelSubmission(key);

@@ -45,7 +45,7 @@ export function formatTime(time) {
       day: "numeric",
       hour: "2-digit",
       minute: "2-digit",
-      second: "2-digit",
+      second: new Date(time).getSeconds() === 0 ? undefined : "2-digit",
       timeZoneName: "short",
       hourCycle: "h23",
     })
@@ -60,11 +60,28 @@ export function hasPassed(time, referenceTimeMs = Date.now()) {
   return Date.parse(time) <= referenceTimeMs;
 }
 
-/** @param {Schemas["Offer"]} offer */
-export function formatOffer({ price, currency, buyer, buyer_customer, bank, account, expires }) {
+/** Returns undefined unless the user can read a price. @param {Schemas["Receipt"]} receipt */
+export function computePricePerBushel({ offer, bushels }) {
+  return offer?.price && Number(bushels) > 0 ? Number(offer.price) / Number(bushels) : undefined;
+}
+
+/** @param {Schemas["Receipt"]} receipt */
+export function formatPricePerBushel(receipt) {
+  const price = computePricePerBushel(receipt)
+    ?.toFixed(4)
+    .replace(/0{1,2}$/, "");
+  return price && `${formatNumber(price)} a bushel`;
+}
+
+/** @param {Schemas["Receipt"]} receipt @param {Schemas["Offer"]} offer its offer */
+export function formatOffer(
+  receipt,
+  { price, currency, buyer, buyer_customer, bank, account, expires },
+) {
+  const unitPrice = formatPricePerBushel(receipt);
   const money =
     price === null ? `a confidential price in ${currency}` : formatMoney(price, currency);
-  const terms = `${money} to ${formatParty(buyer, buyer_customer)}, payable to account ${account} at ${bank}`;
+  const terms = `${money}${unitPrice ? ` (${unitPrice})` : ""} to ${formatParty(buyer, buyer_customer)}, payable to account ${account} at ${bank}`;
   return `${terms}, ${hasPassed(expires) ? "expired" : "until"} ${formatTime(expires)}`;
 }
 

@@ -41,7 +41,8 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
   }
 
   /** {@code fileName} names {@code text} in error messages. */
-  public static CsvTable parse(String text, String fileName, ReadOptions options, int maxRowCount) throws IOException {
+  public static CsvTable parse(String text, String fileName, ReadOptions options, int maxRowCount)
+      throws IOException {
     Header header = findHeader(text, options);
     header.checkColumns(options);
     var table = new CsvTable(new ArrayList<>(), new ArrayList<>());
@@ -52,7 +53,8 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
         } else if (record.getRecordNumber() > header.rowNumber()
             && !record.stream().map(CsvTable::trimCell).allMatch(String::isEmpty)) {
           if (table.rows.size() + table.errors.size() == maxRowCount) {
-            throw new IllegalArgumentException("the file has more than " + maxRowCount + " rows; split it");
+            throw new IllegalArgumentException(
+                "the file has more than " + maxRowCount + " rows; split it");
           }
           table.addRow(record, header, options);
         }
@@ -122,7 +124,10 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
             new RowError(
                 rowNumber,
                 String.valueOf(index + 1),
-                "'" + cell + "' has no header; name the column, or " + options.style().describeUnnamedColumnFix()));
+                "'"
+                    + cell
+                    + "' has no header; name the column, or "
+                    + options.style().describeUnnamedColumnFix()));
         return;
       }
       names.stream()
@@ -161,7 +166,8 @@ public record CsvTable(List<Row> rows, List<RowError> errors) {
                         Locale.ROOT,
                         "none of the first %d rows is a header with the columns %s; save the sheet as CSV, and %s",
                         MAX_HEADER_ROW_NUMBER,
-                        String.join(", ", options.kind().getRequiredColumns()), options.style().describeMissingHeaderFix())));
+                        String.join(", ", options.kind().getRequiredColumns()),
+                        options.style().describeMissingHeaderFix())));
   }
 
   private static CSVParser openParser(String text, char delimiter) throws IOException {

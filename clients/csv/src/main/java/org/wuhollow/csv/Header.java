@@ -14,13 +14,17 @@ import java.util.stream.Stream;
  * @param columns by cell index: the names of its columns, {@link #IGNORED}, or empty for an empty
  *     header
  */
-public record Header(long rowNumber, char delimiter, List<String> cells, List<List<String>> columns) {
+public record Header(
+    long rowNumber, char delimiter, List<String> cells, List<List<String>> columns) {
   static final String IGNORED = "-";
   private static final int MAX_PROBLEM_COUNT = 20;
 
   static Header parse(long rowNumber, char delimiter, List<String> cells, ReadOptions options) {
     return new Header(
-        rowNumber, delimiter, cells, cells.stream().map(cell -> findColumns(cell, options)).toList());
+        rowNumber,
+        delimiter,
+        cells,
+        cells.stream().map(cell -> findColumns(cell, options)).toList());
   }
 
   long countKnownColumns(ImportKind kind) {
@@ -48,7 +52,10 @@ public record Header(long rowNumber, char delimiter, List<String> cells, List<Li
             column -> {
               if (!known.contains(column)) {
                 problems.add(
-                    "column '" + column + "' is unknown; " + options.style().describeUnknownColumnFix(column));
+                    "column '"
+                        + column
+                        + "' is unknown; "
+                        + options.style().describeUnknownColumnFix(column));
               } else if (!present.add(column)) {
                 problems.add("column " + column + " is given twice");
               }
@@ -56,7 +63,10 @@ public record Header(long rowNumber, char delimiter, List<String> cells, List<Li
     for (String column : options.kind().getRequiredColumns()) {
       if (!present.contains(column)) {
         problems.add(
-            "column " + column + " is missing; " + options.style().describeMissingColumnFix(column));
+            "column "
+                + column
+                + " is missing; "
+                + options.style().describeMissingColumnFix(column));
       }
     }
     return problems.stream().limit(MAX_PROBLEM_COUNT).toList();

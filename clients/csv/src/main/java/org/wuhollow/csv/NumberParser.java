@@ -91,6 +91,10 @@ final class NumberParser {
     throw new CellException(
         column,
         "'%s' is ambiguous: %s with %s point, %s with %3$s comma"
-            .formatted(text, values.getFirst().toPlainString(), separatorOption, values.getLast().toPlainString()));
+            .formatted(
+                text,
+                values.getFirst().toPlainString(),
+                separatorOption,
+                values.getLast().toPlainString()));
   }
 }

@@ -27,6 +27,13 @@ public record ReadOptions(
       Map<String, List<String>> columnsByHeader,
       List<String> ignoredHeaders,
       Map<String, String> constantsByColumn) {
-    this(kind, encoding, decimalSeparator, columnsByHeader, ignoredHeaders, constantsByColumn, OptionStyle.COMMAND_LINE);
+    this(
+        kind,
+        encoding,
+        decimalSeparator,
+        columnsByHeader,
+        ignoredHeaders,
+        constantsByColumn,
+        OptionStyle.COMMAND_LINE);
   }
 }

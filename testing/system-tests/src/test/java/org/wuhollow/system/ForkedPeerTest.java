@@ -104,7 +104,9 @@ class ForkedPeerTest {
     CatchUpTest.waitUntil(
         "the peer halts or is ready", () -> Files.exists(haltFile) || isForkedPeerReady());
     assertThat(isForkedPeerReady()).isFalse();
-    assertThat(haltFile).content(ISO_8859_1).containsAnyOf("are of different chains", "the chain has forked");
+    assertThat(haltFile)
+        .content(ISO_8859_1)
+        .containsAnyOf("are of different chains", "the chain has forked");
   }
 
   private boolean isForkedPeerReady() throws Exception {

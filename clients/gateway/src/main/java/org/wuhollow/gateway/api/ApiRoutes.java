@@ -126,7 +126,10 @@ public final class ApiRoutes {
   }
 
   private void addGovernanceStep(String path, BiFunction<byte[], Caller, Object> step) {
-    tokenRouter.addRoute("POST", path, (request, caller) -> admitStep(request, caller, MAX_PROPOSAL_BODY_BYTES, step));
+    tokenRouter.addRoute(
+        "POST",
+        path,
+        (request, caller) -> admitStep(request, caller, MAX_PROPOSAL_BODY_BYTES, step));
   }
 
   private void addImportRoute() {
@@ -137,7 +140,10 @@ public final class ApiRoutes {
           checkAccess(caller);
           return plan;
         };
-    tokenRouter.addRoute("POST", "/v1/import-plans", (request, caller) -> admitStep(request, caller, ImportPlanRoute.MAX_BODY_BYTES, step));
+    tokenRouter.addRoute(
+        "POST",
+        "/v1/import-plans",
+        (request, caller) -> admitStep(request, caller, ImportPlanRoute.MAX_BODY_BYTES, step));
   }
 
   private Endpoint.Admission admitStep(

@@ -25,7 +25,8 @@ class ConsoleTest {
       List.of("trader1", "trader2", "warehouse1", "shipper1", "bank1", "bank2", "shipper2");
 
   private interface BrowserTests {
-    void runTests(TestCluster cluster, Map<String, TestGateway> gateways, Map<String, String> environment)
+    void runTests(
+        TestCluster cluster, Map<String, TestGateway> gateways, Map<String, String> environment)
         throws IOException, InterruptedException;
   }
 
@@ -54,7 +55,8 @@ class ConsoleTest {
         1,
         (cluster, gateways, environment) -> {
           try (var proxy = new TlsProxy(nginx, directory.resolve("proxy"), gateways)) {
-            environment.put("WUHOLLOW_PROXY_URLS", Json.MAPPER.writeValueAsString(proxy.getUrlsByName()));
+            environment.put(
+                "WUHOLLOW_PROXY_URLS", Json.MAPPER.writeValueAsString(proxy.getUrlsByName()));
             NodeTests.runScript("test:console-roles", cluster, gateways, environment);
           }
         });
@@ -67,7 +69,8 @@ class ConsoleTest {
         directory,
         organizations,
         peersPerOrganization,
-        (cluster, gateways, environment) -> NodeTests.runScript(script, cluster, gateways, environment));
+        (cluster, gateways, environment) ->
+            NodeTests.runScript(script, cluster, gateways, environment));
   }
 
   private static void runOnNetwork(

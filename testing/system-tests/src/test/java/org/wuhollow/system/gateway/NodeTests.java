@@ -92,12 +92,14 @@ final class NodeTests {
   }
 
   /** Writes the self-signed certificate {@code name}.pem of 127.0.0.1, and {@code name}.key. */
-  static void createCertificate(Path directory, String name) throws IOException, InterruptedException {
+  static void createCertificate(Path directory, String name)
+      throws IOException, InterruptedException {
     runProgram(
         directory,
         Map.of(),
         ("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=gateway"
-                + " -addext subjectAltName=IP:127.0.0.1 -keyout %s.key -out %s.pem".formatted(name, name))
+                + " -addext subjectAltName=IP:127.0.0.1 -keyout %s.key -out %s.pem"
+                    .formatted(name, name))
             .split(" ", -1));
   }
 

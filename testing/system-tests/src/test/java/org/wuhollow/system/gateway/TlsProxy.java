@@ -20,7 +20,7 @@ final class TlsProxy implements AutoCloseable {
     int port = FreePorts.findRange(gateways.size());
     for (Map.Entry<String, TestGateway> entry : gateways.entrySet()) {
       servers.append(
-          "server { listen 127.0.0.1:%d ssl http2; location / { proxy_pass %s; } }%n"
+          "server { listen 127.0.0.1:%s ssl http2; location / { proxy_pass %s; } }%n"
               .formatted(port, entry.getValue().getUrl()));
       urlsByName.put(entry.getKey(), "https://127.0.0.1:" + port++);
     }
