@@ -9,8 +9,12 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>wuhollow-peer-reports</artifactId>
-  <description>A peer's reports and its state at past heights</description>
+  <description>A peer's reports and attestations</description>
   <dependencies>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-peer-history</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-peer-endorsement</artifactId>
@@ -18,6 +22,13 @@
     <dependency>
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-peer-commit</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-peer-history</artifactId>
+      <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>

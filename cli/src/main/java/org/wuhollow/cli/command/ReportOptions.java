@@ -18,6 +18,12 @@ final class ReportOptions {
   private @Nullable Long height;
 
   @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description = "Read as of this time, such as 2030-11-30T17:00:00-06:00.")
+  private @Nullable String time;
+
+  @Option(
       names = "--timeout-s",
       paramLabel = "S",
       description =
@@ -29,6 +35,7 @@ final class ReportOptions {
         ReportQuery.of(contract, report, CallOptions.parseAssignments(assignments))
             .withMinHeight(minHeight)
             .withTimeout(Duration.ofSeconds(timeoutSeconds));
-    return height == null ? query : query.withHeight(height);
+    ReportQuery positioned = height == null ? query : query.withHeight(height);
+    return time == null ? positioned : positioned.withTime(ReportQuery.parseTime("--at", time));
   }
 }

@@ -20,7 +20,8 @@ public record NodeSettings(
     int logSegmentKib,
     int retainedSegments,
     int archiveAfterSegments,
-    CatchUpMode catchUpMode) {
+    CatchUpMode catchUpMode,
+    HistoryMode history) {
   public static final long MIN_MEMORY_BUDGET_MIB = 256;
 
   private static final long MIN_OFF_HEAP_BYTES = 64L << 20;

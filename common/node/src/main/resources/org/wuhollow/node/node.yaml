@@ -32,3 +32,8 @@ archive_after_segments: 0
 # Peers: how to catch up. auto takes whichever of replay and snapshot is predicted to be faster.
 # With replay, the peer validates every block itself, unless its log has lost the first blocks.
 catch_up_mode: auto
+
+# Peers: whether to keep the history in data/history, which reports, their proofs and exports need:
+# always, never or auto. With auto, two of the member's highest-numbered peers keep it, and so does
+# a peer that already has it.
+history: auto

@@ -36,7 +36,8 @@ import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.contract.ContractStore;
 import org.wuhollow.peer.contract.InstalledCodeRegistry;
 import org.wuhollow.peer.endorse.MemberSecrets;
-import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.history.History;
+import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.marker.MarkerService;
 import org.wuhollow.peer.recovery.BlockHashBackfill;
 import org.wuhollow.peer.recovery.Recovery;
@@ -44,7 +45,7 @@ import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.peer.report.AccessPolicy;
 import org.wuhollow.peer.report.CustomerSecrets;
 import org.wuhollow.peer.report.InspectionService;
-import org.wuhollow.peer.report.ReportSecrets;
+import org.wuhollow.peer.report.ReportCatalog;
 import org.wuhollow.peer.report.SecretService;
 import org.wuhollow.peer.run.IndexFactory;
 import org.wuhollow.peer.run.StoredBlockSource;
@@ -75,6 +76,7 @@ public final class PeerNode implements AutoCloseable {
   private volatile LongSupplier knownHeight = () -> 0;
   private volatile boolean isServing;
   private volatile Supplier<List<Map<String, Object>>> hotKeys = List::of;
+  private volatile Supplier<List<Map<String, Object>>> historyStatus = List::of;
   private volatile Optional<OrganizationIndexes> indexes = Optional.empty();
 
   private PeerNode(NodeContext context, UnaryOperator<BindableService> serviceDecorator)
@@ -228,17 +230,15 @@ public final class PeerNode implements AutoCloseable {
     resources.push(sessions);
     var contractStore = new ContractStore(context.getDirectory());
     var installedCode = new InstalledCodeRegistry(contractStore);
+    var catalog = new ReportCatalog(ServiceLoader.load(Contract.class), (_, _) -> Optional.empty());
+    History history =
+        PeerHistory.startHistory(
+            context, self, ledger, blocks, openedIndexes.getBalances(), catalog);
+    resources.push(history);
+    historyStatus = () -> PeerHistory.describeHistory(history);
     InspectionService inspection =
         new InspectionService(
-            context,
-            self.getOrganizationId(),
-            ledger,
-            blocks,
-            references,
-            new ReportSecrets(
-                context.getKeyring(self.getOrganizationId()),
-                openedIndexes.getBalances()::openSumsAt),
-            ServiceLoader.load(Contract.class));
+            context, self.getOrganizationId(), ledger, blocks, references, history, catalog);
     resources.push(inspection);
     // It closes first, which ends the calls that the service would wait for.
     resources.push(installedCode);
@@ -308,6 +308,7 @@ public final class PeerNode implements AutoCloseable {
     details.put("first_hash_height", firstHashHeight);
     EncryptionKeyStatus.of(context).addDetails(details);
     details.putAll(OrganizationIndexes.describeIndexes(indexes));
+    details.put("history", historyStatus.get());
     details.put("received_height", sync.receivedHeight());
     details.put("known_height", sync.knownHeight());
     details.put("source_node_id", sync.sourceId());

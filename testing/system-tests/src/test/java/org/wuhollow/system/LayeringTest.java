@@ -57,7 +57,6 @@ class LayeringTest {
   @CsvSource({
     "validate, commit",
     "commit, snapshot",
-    "index, commit",
     "contract, ledger",
     "endorse, commit",
     "endorse, session",

@@ -179,14 +179,22 @@ public final class LedgerReader implements AutoCloseable {
             .setCallId(UUID.randomUUID().getLeastSignificantBits())
             .build();
     ReportResponse response =
-        caller.callPeer(
+        caller.callHistoryPeer(
             caller.getOrganizationId(),
             query.timeout(),
             progressConsumer,
-            (unusedPeer, channel, timeout) ->
-                PeerCaller.createStub(channel, timeout)
-                    .runReport(
-                        request.toBuilder().setTimestampMs(System.currentTimeMillis()).build()));
+            (unusedPeer, channel, timeout) -> {
+              ReportResponse page =
+                  PeerCaller.createStub(channel, timeout)
+                      .runReport(
+                          request.toBuilder().setTimestampMs(System.currentTimeMillis()).build());
+              if (request.hasAsOfMs() && !page.hasAsOfMs()) {
+                throw Status.UNAVAILABLE
+                    .withDescription("its release has no reports as of a time")
+                    .asRuntimeException();
+              }
+              return page;
+            });
     return new ReportPage(
         caller.recordHeight(response.getHeight()),
         response.getValue().toStringUtf8(),
@@ -197,8 +205,10 @@ public final class LedgerReader implements AutoCloseable {
 
   /** Returns a page of a contract's state at a height. Pages can be read in parallel. */
   public StateScanResponse scanState(StateScanRequest request, Duration callTimeout) {
-    return caller.callOwnPeer(
+    return caller.callHistoryPeer(
+        caller.getOrganizationId(),
         callTimeout,
+        ignored -> {},
         (unusedPeer, channel, timeout) ->
             PeerCaller.createStub(channel, timeout).scanState(request));
   }

@@ -55,8 +55,11 @@ final class PeerCaller {
   private final LedgerClient client;
   private final Transport transport;
 
-  /** Calls stay with a peer until it fails, so that only one has to build its indexes. */
+  /** Calls stay with a peer until it fails. */
   private final Map<Integer, Integer> peerIndexesByOrganization;
+
+  /** Counts from the last peer, since the last ones keep the history by default. */
+  private final Map<Integer, Integer> historyIndexesByOrganization;
 
   private final AtomicBoolean isClosed;
   private final AtomicBoolean isRefreshing;
@@ -67,6 +70,7 @@ final class PeerCaller {
     this.client = client;
     this.transport = transport;
     peerIndexesByOrganization = new ConcurrentHashMap<>();
+    historyIndexesByOrganization = new ConcurrentHashMap<>();
     isClosed = new AtomicBoolean();
     isRefreshing = new AtomicBoolean();
     credential = null;
@@ -85,6 +89,7 @@ final class PeerCaller {
     client = parent.client;
     transport = parent.transport;
     peerIndexesByOrganization = parent.peerIndexesByOrganization;
+    historyIndexesByOrganization = parent.historyIndexesByOrganization;
     isClosed = parent.isClosed;
     isRefreshing = parent.isRefreshing;
     this.credential = credential;
@@ -190,15 +195,26 @@ final class PeerCaller {
   }
 
   <T> T callOwnPeer(Duration timeout, Attempt<T> attempt) {
-    return callPeer(getOrganizationId(), timeout, ignored -> {}, attempt);
+    return callPeer(getOrganizationId(), false, timeout, ignored -> {}, attempt);
   }
 
   /**
    * For another organization's peer, {@code attempt} gets the channel to an own peer, which relays.
    * {@code progressConsumer} gets the messages of a peer that builds an index.
    */
-  <T> T callPeer(
+  <T> T callHistoryPeer(
       int organizationId, Duration timeout, Consumer<String> progressConsumer, Attempt<T> attempt) {
+    return callPeer(organizationId, true, timeout, progressConsumer, attempt);
+  }
+
+  private <T> T callPeer(
+      int organizationId,
+      boolean needsHistory,
+      Duration timeout,
+      Consumer<String> progressConsumer,
+      Attempt<T> attempt) {
+    Map<Integer, Integer> peerIndexes =
+        needsHistory ? historyIndexesByOrganization : peerIndexesByOrganization;
     long startNanos = System.nanoTime();
     Map<String, String> failuresByPeer = new TreeMap<>();
     Map<Integer, Long> attemptMsByPeerId = new HashMap<>();
@@ -206,11 +222,11 @@ final class PeerCaller {
     for (long remainingMs = timeout.toMillis();
         remainingMs > 0;
         remainingMs = timeout.minusNanos(System.nanoTime() - startNanos).toMillis()) {
-      List<NodeDefinition> peers = listPeers(organizationId);
+      List<NodeDefinition> peers =
+          needsHistory ? listPeers(organizationId).reversed() : listPeers(organizationId);
       boolean hasCaughtUp = highestIndex.isPresent();
       int peerIndex =
-          highestIndex.orElse(peerIndexesByOrganization.getOrDefault(organizationId, 0))
-              % peers.size();
+          highestIndex.orElse(peerIndexes.getOrDefault(organizationId, 0)) % peers.size();
       highestIndex = OptionalInt.empty();
       NodeDefinition peer = peers.get(peerIndex);
       long attemptMs = attemptMsByPeerId.getOrDefault(peer.getId(), MAX_ATTEMPT_MS);
@@ -248,15 +264,22 @@ final class PeerCaller {
             boolean lacksRelay =
                 organizationId != getOrganizationId() && !trySelectHighestRelay(headTimeoutMs);
             if (highestIndex.isEmpty()) {
-              peerIndexesByOrganization.put(organizationId, peerIndex + 1);
+              peerIndexes.put(organizationId, peerIndex + 1);
             } else if (lacksRelay || !tryUpdateCredential(remainingMs / 3)) {
               highestIndex = OptionalInt.empty();
             }
           }
-          case ABORTED -> progressConsumer.accept(failure);
+          case ABORTED -> {
+            progressConsumer.accept(failure);
+            // Another peer may be ready. One of release 0.3.0 would only start to build an index.
+            if (client.getConfiguration().getRulesVersion()
+                > NetworkConfiguration.PREVIOUS_RULES_VERSION) {
+              peerIndexes.put(organizationId, peerIndex + 1);
+            }
+          }
           default -> {
             refreshInBackground();
-            peerIndexesByOrganization.put(organizationId, peerIndex + 1);
+            peerIndexes.put(organizationId, peerIndex + 1);
             if (organizationId != getOrganizationId()) {
               replaceFailedRelay(Math.min(remainingMs, HEAD_TIMEOUT_MS));
             }

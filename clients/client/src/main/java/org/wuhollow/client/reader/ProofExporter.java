@@ -112,7 +112,7 @@ final class ProofExporter {
   }
 
   private SignedStatement requestAttestation(int organizationId, AttestationRequest request) {
-    return caller.callPeer(
+    return caller.callHistoryPeer(
         organizationId,
         timeout,
         ignored -> {},

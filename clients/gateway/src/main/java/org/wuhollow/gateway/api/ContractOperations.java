@@ -85,7 +85,7 @@ final class ContractOperations {
 
   private void addReport(ObjectNode document, String name, JsonNode annotation) {
     ObjectNode operation = addOperation(document, "get", "reports", name, annotation);
-    addSharedParameters(operation, "ReportLimit", "ReportCursor", "ReportHeight");
+    addSharedParameters(operation, "ReportLimit", "ReportCursor", "ReportHeight", "ReportTime");
     Stream.of("required", "optional")
         .flatMap(kind -> annotation.path(kind).valueStream())
         .forEach(parameter -> addQueryParameter(operation, parameter.asText(), annotation));

@@ -2,6 +2,7 @@ package org.wuhollow.gateway.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.Objects;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ReportPage;
@@ -10,6 +11,7 @@ import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Parameters;
+import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Response;
 
@@ -33,7 +35,7 @@ final class ReportRoute {
         ReportQuery.of(
                 request.getPathParameter("contract"),
                 request.getPathParameter("name"),
-                parameters.getAllExcept("limit", "cursor", "height"))
+                parameters.getAllExcept("limit", "cursor", "height", "at"))
             .withRowLimit(
                 parameters
                     .findInteger("limit", 1, MAX_REPORT_ROWS)
@@ -48,10 +50,19 @@ final class ReportRoute {
             .map(query::withHeight)
             .orElseGet(
                 () -> query.cursor().isEmpty() ? query.withMinHeight(client.getHeight()) : query);
+    ReportQuery timed =
+        parameters.findText("at").map(text -> applyTime(positioned, text)).orElse(positioned);
     return reportLimit.callWithPermit(
         () ->
-            Response.ofJson(
-                describePage(reader.withIdentity(caller.identity()).runReport(positioned))));
+            Response.ofJson(describePage(reader.withIdentity(caller.identity()).runReport(timed))));
+  }
+
+  private static ReportQuery applyTime(ReportQuery query, String text) {
+    try {
+      return query.withTime(ReportQuery.parseTime("at", text));
+    } catch (IllegalArgumentException e) {
+      throw Problem.ofInvalidRequest(Objects.requireNonNull(e.getMessage()));
+    }
   }
 
   private static ObjectNode describePage(ReportPage page) {

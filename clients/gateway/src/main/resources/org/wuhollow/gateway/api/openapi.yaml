@@ -326,6 +326,11 @@ components:
       in: query
       description: The exact height to read at.
       schema: {$ref: "#/components/schemas/Height"}
+    ReportTime:
+      name: at
+      in: query
+      description: Instead of height, reads after the last block up to this time.
+      schema: {type: string, format: date-time}
   responses:
     Problem:
       description: >-

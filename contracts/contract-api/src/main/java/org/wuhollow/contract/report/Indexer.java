@@ -19,8 +19,8 @@ public interface Indexer {
    * The effects of a valid transaction on one key.
    *
    * @param value null unless the key was written
-   * @param isReplacement whether a write or deletion can have replaced a value
-   * @param replacedInteger the earlier integer, if validators checked it or earlier blocks show it
+   * @param isReplacement whether a write or deletion replaced a value
+   * @param replacedInteger the value that a write or deletion replaced, if that was an integer
    */
   @SuppressWarnings("ArrayRecordComponent")
   record KeyEffect(
@@ -37,12 +37,12 @@ public interface Indexer {
     return 1;
   }
 
-  /** Returns the prefixes of the keys for {@link #addTerms}. None may be a prefix of another. */
+  /** Returns the prefixes of the keys for {@link #addTerms}. */
   default List<String> getTermKeyPrefixes() {
     return List.of();
   }
 
-  /** Names the terms under which an entry is found. Many entries should share each term. */
+  /** Names the terms under which an entry is found. */
   default void addTerms(String key, byte[] value, Consumer<String> terms) {}
 
   /** Returns the prefixes of the keys for {@link #addTotals}. */
@@ -53,16 +53,11 @@ public interface Indexer {
   /** Adds amounts to named totals, at the time of the transaction's block. */
   default void addTotals(KeyEffect effect, ObjLongConsumer<String> totals) {}
 
-  /**
-   * Returns the prefixes of the keys for {@link #addInvariants}. None may be a prefix of another.
-   */
+  /** Returns the prefixes of the keys for {@link #addInvariants}. */
   default List<String> getInvariantKeyPrefixes() {
     return List.of();
   }
 
-  /**
-   * Adds an entry's amounts to named sums over the whole state, which few transactions should
-   * change. The amounts of an integer must be proportional to it, whatever its guards.
-   */
+  /** Adds an entry's amounts to named sums over the whole state. */
   default void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {}
 }

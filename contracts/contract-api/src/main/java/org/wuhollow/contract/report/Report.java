@@ -6,9 +6,7 @@ import org.wuhollow.contract.ContractContext;
 /**
  * A paged read. Unlike a function, it is not part of the network configuration.
  *
- * <p>The handler's context shows the state at the report's height. A peer finds an earlier value
- * through the versions that later transactions read, so the contract must read a key before it
- * writes or deletes it. It finds deltas and deletions by reading every later block.
+ * <p>The handler's context shows the state at the report's height.
  */
 public record Report(String name, List<String> parameterNames, Handler handler) {
   /** Sets the context's return value to a JSON object with the array {@code rows}. */

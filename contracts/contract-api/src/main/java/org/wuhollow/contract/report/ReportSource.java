@@ -29,8 +29,7 @@ public interface ReportSource {
 
   /**
    * Adds each entry to a mutable accumulator, once for each of its terms that has the prefix and
-   * passes the filter, and returns it. Work that exceeds one request continues in the next, with
-   * the earlier accumulator instead of {@code initial}.
+   * passes the filter, and returns it. Rejects the report past a million entries.
    */
   <T> T reduceEntries(
       String termPrefix, Predicate<String> termFilter, T initial, BiConsumer<T, StateEntry> adder);
@@ -94,8 +93,7 @@ public interface ReportSource {
 
   /**
    * Returns a page of the entries with each of {@code keyPrefixes} in turn. It has {@code
-   * pageRowCount} rows whatever the caller's row limit, because each page undoes the deltas since
-   * the report's height.
+   * pageRowCount} rows whatever the caller's row limit.
    */
   List<StateEntry> listEntries(List<String> keyPrefixes, int pageRowCount);
 
@@ -107,6 +105,11 @@ public interface ReportSource {
 
   /** Returns a page of the values that {@code key} has had, newest first. */
   List<Revision> listRevisions(String key);
+
+  /** Returns the newest values that {@code key} has had. This is not a page. */
+  default List<Revision> readRevisions(String key, int maxCount) {
+    throw new UnsupportedOperationException();
+  }
 
   /** Returns a page of {@code rows}, which must depend only on the arguments and the state. */
   <T> List<T> selectPage(List<T> rows);

@@ -30,7 +30,7 @@ import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.endorse.QueryEvaluator;
 import org.wuhollow.peer.endorse.Reservations;
 import org.wuhollow.peer.endorse.RootSigner;
-import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.peer.reference.ReferenceChecker;

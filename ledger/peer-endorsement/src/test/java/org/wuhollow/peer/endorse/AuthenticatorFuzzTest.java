@@ -19,7 +19,7 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.fixture.TestChain;
-import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.protocol.ClientRecord;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.testsupport.ByteMutator;

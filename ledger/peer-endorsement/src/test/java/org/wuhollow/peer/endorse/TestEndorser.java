@@ -11,7 +11,7 @@ import org.wuhollow.peer.contract.ContractRuntime;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
-import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.ProposalOutcome;

@@ -51,7 +51,7 @@ import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.contract.ContractDefinitions;
 import org.wuhollow.peer.contract.IdentityContract;
 import org.wuhollow.peer.endorse.MemberSecrets;
-import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.protocol.ClientRecord;

@@ -35,7 +35,7 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
   private static final int MAX_PENDING_BLOCKS = 32;
 
   /** An account's sum over all blocks up to {@code height}. */
-  record LatestSum(AccountSum sum, long height) {}
+  private record LatestSum(AccountSum sum, long height) {}
 
   private final PaymentDecoder decoder;
   private final BlockSums blockSums;
@@ -84,11 +84,6 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
     return sum.findUnits();
   }
 
-  /** {@code height} must be published. */
-  public SumsAtHeight openSumsAt(long height) {
-    return new SumsAtHeight(this, blockSums, height);
-  }
-
   /** The next start reads the pending blocks from the log. */
   @Override
   public void close() throws IOException {
@@ -97,7 +92,7 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
   }
 
   /** Returns null if the index is incomplete. */
-  @Nullable LatestSum findLatestSum(ByteString accountKey, long minHeight) {
+  private @Nullable LatestSum findLatestSum(ByteString accountKey, long minHeight) {
     AccountSum zero = AccountSum.createZero(accountKey);
     try {
       RunIndex.Lookup<AccountSum> lookup = index.findEntry(zero.key(), minHeight);

@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,10 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.secret.EncryptionKey;
 import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.peer.fixture.Conditions;
+import org.wuhollow.peer.fixture.PaymentChain;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
-import org.wuhollow.peer.index.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.run.LocalPeers;
 import org.wuhollow.peer.run.RunService;
@@ -72,7 +71,6 @@ class BalanceIndexTest {
     peer.waitUntilExact();
     assertThat(snapshots).allMatch(peer::knowsAllSums);
     snapshots.forEach(LedgerSnapshot::close);
-    peer.assertExactAtEveryHeight();
     Conditions.waitUntil("the runs are merged", () -> peer.listRunNames().size() <= 2);
   }
 
@@ -165,7 +163,6 @@ class BalanceIndexTest {
 
     peer.keyring.addKey(key);
     peer.waitUntilExact();
-    peer.assertExactAtEveryHeight();
     assertThat(peer.balances.getIndex().findIncompleteSpan()).isEmpty();
   }
 
@@ -382,23 +379,6 @@ class BalanceIndexTest {
 
     boolean knowsAllSums(LedgerSnapshot snapshot) {
       return OWN_ACCOUNTS.stream().allMatch(account -> findSum(snapshot, account).isPresent());
-    }
-
-    /** Each call reads one block, and the next continues. */
-    void assertExactAtEveryHeight() {
-      for (long height = 0; height <= Math.min(80, ledger.get().getHeight()); height++) {
-        SumsAtHeight sums = balances.openSumsAt(height);
-        for (int index = 0; index < OWN_ACCOUNTS.size(); ) {
-          String account = OWN_ACCOUNTS.get(index);
-          try {
-            assertThat(sums.findSum(TestTransaction.createKey("owned/" + account), Duration.ZERO))
-                .contains(payments.getExpectedSum(account, height));
-            index++;
-          } catch (IndexNotReadyException progress) {
-            assertThat(progress).hasMessageContaining("reading the history of payments");
-          }
-        }
-      }
     }
 
     void waitUntilExact() throws InterruptedException {

@@ -11,7 +11,8 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.ExecutedCall;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
-import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.history.History;
+import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.Attestation;
 import org.wuhollow.protocol.AttestationRequest;
@@ -26,9 +27,8 @@ final class Attester {
   private final AuthorizationReader authorizations;
   private final SigningKey signingKey;
 
-  Attester(
-      BlockSource blocks, ReportRunner runner, InitialValues initialValues, SigningKey signingKey) {
-    authorizations = new AuthorizationReader(blocks, initialValues);
+  Attester(BlockSource blocks, ReportRunner runner, History history, SigningKey signingKey) {
+    authorizations = new AuthorizationReader(blocks, history);
     this.blocks = blocks;
     this.runner = runner;
     this.signingKey = signingKey;
@@ -93,7 +93,7 @@ final class Attester {
       AttestationRequest request) {
     NetworkConfiguration configuration = snapshot.getConfiguration();
     BundleEntry.Transaction entry =
-        HistoricalState.findValidEntry(block, request.getTransactionIndex());
+        OriginReader.findValidEntry(block, request.getTransactionIndex());
     if (entry == null) {
       throw Status.FAILED_PRECONDITION
           .withDescription(

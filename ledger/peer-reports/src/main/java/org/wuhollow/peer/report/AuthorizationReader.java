@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Objects;
+import java.util.Optional;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Authorization;
@@ -12,17 +13,20 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.endorse.Authenticator;
-import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.history.History;
+import org.wuhollow.peer.history.HistoryView;
+import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.protocol.Statement;
 import org.wuhollow.protocol.StoredBlock;
 
 /** Collects from the ledger the chain of signatures by which an identity sent a transaction. */
-record AuthorizationReader(BlockSource blocks, InitialValues initialValues) {
+record AuthorizationReader(BlockSource blocks, History history) {
   Statement.AuthorizationChain readChain(
       LedgerSnapshot snapshot, StoredBlock block, int index, BundleEntry.Transaction entry) {
     Statement.AuthorizationChain.Builder chain = Statement.AuthorizationChain.newBuilder();
@@ -56,12 +60,16 @@ record AuthorizationReader(BlockSource blocks, InitialValues initialValues) {
       return current.value();
     }
     if (version == Versions.INITIAL) {
-      return initialValues.readRecord(stateKey).value();
+      try (HistoryView view = history.openView(snapshot, StateKeys.IDENTITY_CONTRACT_ID, 0)) {
+        return Optional.ofNullable(view.findRow(StateKeys.getContractKey(stateKey)))
+            .orElseThrow(() -> createUnavailable("the identity record"))
+            .value();
+      }
     }
     BundleEntry.Transaction writer =
         version == Versions.ABSENT
             ? null
-            : HistoricalState.findValidEntry(
+            : OriginReader.findValidEntry(
                 blocks.readBlock(Versions.getHeight(version)),
                 Versions.getTransactionIndex(version));
     if (writer != null) {

@@ -1,7 +1,7 @@
 package org.wuhollow.peer.report;
 
 import org.wuhollow.core.block.BlockHeader;
-import org.wuhollow.peer.index.BlockSource;
+import org.wuhollow.peer.ledger.BlockSource;
 
 /**
  * What an answer at a height depends on besides the state.

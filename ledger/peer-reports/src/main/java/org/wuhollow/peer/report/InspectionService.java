@@ -1,10 +1,11 @@
 package org.wuhollow.peer.report;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
-import java.util.List;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,19 +17,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.core.secret.MissingKeyException;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.node.NodeContext;
-import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.concurrent.Threads;
-import org.wuhollow.peer.index.BackgroundJob;
-import org.wuhollow.peer.index.BlockSource;
-import org.wuhollow.peer.index.BlockSummarizer;
-import org.wuhollow.peer.index.HistoryUnavailableException;
-import org.wuhollow.peer.index.IndexEnvironment;
-import org.wuhollow.peer.index.IndexNotReadyException;
+import org.wuhollow.peer.history.History;
+import org.wuhollow.peer.ledger.BlockSource;
+import org.wuhollow.peer.ledger.HistoryUnavailableException;
+import org.wuhollow.peer.ledger.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.peer.reference.ReferenceChecker;
@@ -42,8 +39,8 @@ import org.wuhollow.protocol.ReferenceRequest;
 import org.wuhollow.protocol.ReferenceResponse;
 import org.wuhollow.protocol.ReportRequest;
 import org.wuhollow.protocol.ReportResponse;
-import org.wuhollow.storage.AtomicFile;
-import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.protocol.StateScanRequest;
+import org.wuhollow.protocol.StateScanResponse;
 import org.wuhollow.transport.CallerIdentity;
 import org.wuhollow.transport.Transport;
 
@@ -58,21 +55,25 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   private static final int MAX_FOREIGN_OPEN_CALLS = 8;
   private static final int MAX_UPDATES_PER_RESPONSE = 8;
 
-  /** Heap for each buffered posting, so that a buffer takes about 2% of the heap. */
-  private static final int HEAP_BYTES_PER_POSTING = 2_048;
+  private static final int REPORT_THREAD_COUNT = 4;
+
+  /** A peer is often a block behind the one at which the caller saw its last commit. */
+  private static final Duration MIN_HEIGHT_TIMEOUT = Duration.ofMillis(200);
 
   private final int organizationId;
   private final LedgerView ledger;
   private final ReferenceChecker references;
   private final Transport transport;
-  private final InitialValues initialValues;
-  private final BlockSummarizer summarizer;
+  private final StateScanner scanner;
   private final ReportRunner runner;
   private final Attester attester;
-  private final List<BackgroundJob> backgroundJobs;
-  private final ExecutorService reportExecutor = Threads.createPool("report", 1);
-  private final ExecutorService lookupExecutor = Threads.createPool("attest", 1);
-  private final ExecutorService builder = Threads.createPool("report-index", 1);
+  private final ExecutorService reportExecutor = Threads.createPool("report", REPORT_THREAD_COUNT);
+  private final ExecutorService scanExecutor = Threads.createPool("state-scan", 2);
+  private final ExecutorService lookupExecutor = Threads.createPool("lookup", 1);
+
+  /** Is separate, since any member may ask for an attestation. */
+  private final ExecutorService attestExecutor = Threads.createPool("attest", 1);
+
   private final Map<Integer, Semaphore> permitsByOrganization = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
@@ -82,51 +83,40 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
       LedgerView ledger,
       BlockSource blocks,
       ReferenceChecker references,
-      ReportSecrets secrets,
-      Iterable<Contract> contracts) {
+      History history,
+      ReportCatalog catalog) {
     this.organizationId = organizationId;
     this.ledger = ledger;
     this.references = references;
     transport = context.getTransport();
-    int runPostingCount =
-        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_POSTING, 50_000, 1_000_000);
-    summarizer =
-        new BlockSummarizer(
-            new AtomicFile(
-                LocalFileSystem.INSTANCE, context.getDataDirectory().resolve("block-summary")),
-            ledger);
-    var environment =
-        new IndexEnvironment(
-            ledger,
-            blocks,
-            context.getDataDirectory().resolve("report-index"),
-            runPostingCount,
-            summarizer::getSummary,
-            builder,
-            () -> isClosed);
-    initialValues =
-        new InitialValues(
-            context.getDirectory().getInitialStateFile(),
-            LedgerEnvironment.getInitialStateIndexFile(context.getDataDirectory()),
-            ledger.getConfiguration().getGenesis().getInitialStateHash(),
-            builder,
-            () -> isClosed);
-    runner = new ReportRunner(environment, initialValues, contracts, secrets, context.getClock());
-    attester = new Attester(blocks, runner, initialValues, context.getSigningKey());
-    backgroundJobs =
-        List.of(
-            new BackgroundJob(
-                "block-summary",
-                () -> ledger.isReady() && summarizer.extendSummary(),
-                summarizer::storeSummary),
-            new BackgroundJob("invariant-monitor", runner::advanceMonitors, runner::storeMonitors));
+    scanner = new StateScanner(history);
+    runner =
+        new ReportRunner(
+            history, blocks, catalog, context.getKeyring(organizationId), context.getClock());
+    attester = new Attester(blocks, runner, history, context.getSigningKey());
+  }
+
+  @Override
+  public void scanState(StateScanRequest request, StreamObserver<StateScanResponse> responses) {
+    if (checkOwnCaller(responses)) {
+      startCall(
+          scanExecutor,
+          request.getSerializedSize(),
+          responses,
+          snapshot -> scanner.scanState(snapshot, request));
+    }
   }
 
   @Override
   public void runReport(ReportRequest request, StreamObserver<ReportResponse> responses) {
     if (checkOwnCaller(responses)) {
       startCall(
-          reportExecutor,
+          task ->
+              reportExecutor.execute(
+                  () -> {
+                    awaitHeight(request.getMinHeight());
+                    task.run();
+                  }),
           request.getSerializedSize(),
           responses,
           snapshot -> runner.runReport(snapshot, organizationId, request));
@@ -151,7 +141,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
       return;
     }
     startCall(
-        lookupExecutor,
+        attestExecutor,
         request.getSerializedSize(),
         responses,
         snapshot -> attester.signStatement(snapshot, request));
@@ -178,11 +168,18 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     isClosed = true;
     reportExecutor.close();
     lookupExecutor.close();
-    builder.close();
-    backgroundJobs.forEach(BackgroundJob::close);
-    summarizer.close();
-    runner.close();
-    initialValues.close();
+    scanExecutor.close();
+    attestExecutor.close();
+  }
+
+  private void awaitHeight(long height) {
+    long deadlineNanos = System.nanoTime() + MIN_HEIGHT_TIMEOUT.toNanos();
+    while (ledger.getHeight() < height
+        && ledger.isReady()
+        && !isClosed
+        && System.nanoTime() < deadlineNanos) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+    }
   }
 
   private ReferenceResponse readReference(LedgerSnapshot snapshot, ReferenceRequest request) {

@@ -15,10 +15,13 @@ import org.wuhollow.protocol.ReportCall;
  * Where a report continues. It holds nothing that is local to a peer.
  *
  * @param timeMs the time of the first page, so that all pages agree on what has expired
- * @param number a version or an offset, for the reports that use no term
+ * @param number a version, an offset, or the index of a range
  */
 record PageCursor(long height, long timeMs, long number, String term, ByteString key) {
-  private static final int FORMAT_VERSION = 1;
+  /**
+   * Release 0.3.0 has version 1 and other terms, so each release refuses the cursors of the other.
+   */
+  private static final int FORMAT_VERSION = 2;
 
   static PageCursor ofFirstPage(long height, long timeMs) {
     return new PageCursor(height, timeMs, 0, "", ByteString.EMPTY);
@@ -42,7 +45,8 @@ record PageCursor(long height, long timeMs, long number, String term, ByteString
       // The message below covers this cause too.
     }
     throw Status.INVALID_ARGUMENT
-        .withDescription("cursor is damaged, or is of another report or other arguments")
+        .withDescription(
+            "cursor is damaged, or is of another report or other arguments, or of a peer of another release")
         .asRuntimeException();
   }
 
@@ -50,8 +54,8 @@ record PageCursor(long height, long timeMs, long number, String term, ByteString
     return new PageCursor(height, timeMs, nextNumber, "", ByteString.EMPTY);
   }
 
-  PageCursor withPosition(String nextTerm, ByteString nextKey) {
-    return new PageCursor(height, timeMs, 0, nextTerm, nextKey);
+  PageCursor withPosition(long nextNumber, String nextTerm, ByteString nextKey) {
+    return new PageCursor(height, timeMs, nextNumber, nextTerm, nextKey);
   }
 
   ByteString encode(ReportCall call) {

@@ -1,270 +1,113 @@
 package org.wuhollow.peer.report;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.Posting;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.report.Revision;
-import org.wuhollow.contract.spi.StateReader;
-import org.wuhollow.core.secret.SecretValue;
+import org.wuhollow.contract.report.TermRange;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
-import org.wuhollow.peer.index.ContractIndexes;
-import org.wuhollow.peer.index.IndexNotReadyException;
+import org.wuhollow.peer.history.AccountHistory;
+import org.wuhollow.peer.history.HistoryRow;
+import org.wuhollow.peer.history.HistoryView;
+import org.wuhollow.peer.history.SumReader;
 
-/** Gives a report's handler one page, and records where the next one starts. */
-final class PageSource implements ReportSource {
-  /** A page that takes longer, or grows larger, ends early. */
-  private static final long MAX_PAGE_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** Is longer, since the rest of the reduction has to read an earlier height. */
-  static final long MAX_CURRENT_REDUCTION_NANOS = Duration.ofSeconds(3).toNanos();
-
-  private static final int SCAN_ROW_COUNT = 256;
-  private static final Comparator<ContractIndexes.Candidate> INDEX_ORDER =
-      Comparator.comparing(ContractIndexes.Candidate::term)
-          .thenComparing(ContractIndexes.Candidate::key, StateKeys::compare);
-
-  /**
-   * The progress of a reduction: it has added all candidates before {@code next}, in the order of
-   * the index or else of the keys.
-   *
-   * @param sizeBytes the size of the values that the accumulator retains
-   */
-  record Reduction(
-      Object accumulator, ContractIndexes.Candidate next, boolean isIndexed, long sizeBytes) {}
-
-  private final HistoricalState state;
-  private final @Nullable ContractIndexes indexes;
-  private final PageCursor cursor;
-  private final int rowLimit;
-  private long startNanos = System.nanoTime();
-
-  /** For each row of the page, the cursor of a page that would start with it. */
-  private final List<PageCursor> rowCursors = new ArrayList<>();
-
-  private @Nullable Reduction reduction;
-  private boolean isReductionTimedOut;
-  private long valueBytes;
-  private Function<SecretValue, Optional<String>> decrypter = _ -> Optional.empty();
-  private @Nullable PageCursor nextCursor;
-
-  /** {@code indexes} is null for an attestation, which any member may ask for. */
-  PageSource(
-      HistoricalState state, @Nullable ContractIndexes indexes, PageCursor cursor, int rowLimit) {
-    this.state = state;
-    this.indexes = indexes;
-    this.cursor = cursor;
-    this.rowLimit = rowLimit;
-  }
-
-  /** Without this call, every secret argument of a revision is null. */
-  void setDecrypter(Function<SecretValue, Optional<String>> memberDecrypter) {
-    decrypter = memberDecrypter;
-  }
-
-  @Nullable Reduction getReduction() {
-    return reduction;
-  }
-
-  boolean isReductionTimedOut() {
-    return isReductionTimedOut;
-  }
-
-  /** Continues the work of a request for the same call and height. */
-  void resumeReduction(@Nullable Reduction interrupted) {
-    reduction = interrupted;
-  }
-
-  @Nullable PageCursor getNextCursor() {
-    return nextCursor;
-  }
+/** Gives a report's handler the history at one height, and one page of it. */
+record PageSource(HistoryView view, OriginReader origins, Page page) implements ReportSource {
+  private static final int MAX_LISTED_ROW_COUNT = 10_000;
+  private static final int MAX_READ_ROW_COUNT = 100_000;
+  private static final int MAX_REDUCED_COUNT = 1_000_000;
 
   @Override
-  public List<StateEntry> findEntries(
-      String termPrefix, Predicate<String> termFilter, Predicate<StateEntry> entryFilter) {
-    var collector = new EntryCollector(entryFilter);
-    var start =
-        new ContractIndexes.Candidate(
-            cursor.term().isEmpty() ? termPrefix : cursor.term(), cursor.key());
-    boolean isScanCursor = cursor.term().isEmpty() && !cursor.key().isEmpty();
-    if (!isScanCursor && searchTerms(termPrefix, termFilter, start, collector)) {
-      return collector.entries;
-    }
-    if (!cursor.term().isEmpty()) {
-      // The earlier pages came from another index, so this one must have the same order.
-      return findUnindexedEntries(termPrefix, termFilter, entryFilter, start);
-    }
-    Predicate<StateEntry> hasTerm = entry -> !listTerms(entry, termPrefix, termFilter).isEmpty();
-    scanKeys(
-        requireIndexes().listTermKeyPrefixes(), key -> findEntry(key).filter(hasTerm), collector);
-    return collector.entries;
+  public void truncatePage(int rowCount) {
+    page.truncateRows(rowCount);
   }
 
   @Override
   public Optional<StateEntry> findEntry(String key) {
-    return Optional.ofNullable(state.get(key.getBytes(UTF_8)))
-        .map(row -> new StateEntry(key, row.value(), row.guards()));
+    return Optional.ofNullable(view.findRow(ByteString.copyFromUtf8(key))).map(HistoryRow::toEntry);
+  }
+
+  @Override
+  public Optional<StateEntry> findEntryBefore(String key, Revision.Origin origin) {
+    return Optional.ofNullable(
+            view.findRowBefore(
+                ByteString.copyFromUtf8(key), Versions.of(origin.height(), origin.index())))
+        .map(HistoryRow::toEntry);
   }
 
   @Override
   public <T> T reduceEntries(
       String termPrefix, Predicate<String> termFilter, T initial, BiConsumer<T, StateEntry> adder) {
-    if (reduction == null || reduction.isIndexed()) {
-      Reduction start = startReduction(initial, termPrefix, true);
-      T accumulator = getAccumulator(start, initial);
-      var candidateVisitor =
-          new ContractIndexes.Visitor() {
-            @Override
-            public boolean visitTerm(String term) {
-              return true;
-            }
-
-            @Override
-            public boolean visitCandidate(ContractIndexes.Candidate candidate) {
-              findEntryWithTerm(candidate).ifPresent(entry -> adder.accept(accumulator, entry));
-              advanceReduction(start, candidate.term(), candidate.key());
-              return true;
-            }
-          };
-      if (searchTerms(termPrefix, termFilter, start.next(), candidateVisitor)) {
-        return accumulator;
-      }
-    }
-    return reduceUnindexedEntries(
-        initial,
-        (accumulator, entry) ->
-            listTerms(entry, termPrefix, termFilter)
-                .forEach(_ -> adder.accept(accumulator, entry)));
-  }
-
-  /** Replaces the index below its start: adds every entry that can have terms, in key order. */
-  private <T> T reduceUnindexedEntries(T initial, BiConsumer<T, StateEntry> adder) {
-    Reduction start = startReduction(initial, "", false);
-    T accumulator = getAccumulator(start, initial);
-    visitKeys(
-        requireIndexes().listTermKeyPrefixes(),
-        start.next().key(),
-        key -> {
-          findEntry(key.toStringUtf8()).ifPresent(entry -> adder.accept(accumulator, entry));
-          advanceReduction(start, "", key);
+    var rowCount = new AtomicInteger();
+    visitTermRows(
+        TermRange.ofPrefix(termPrefix),
+        termFilter,
+        row -> {
+          requireReducible(rowCount.incrementAndGet());
+          adder.accept(initial, row.toEntry());
           return true;
         });
-    return accumulator;
-  }
-
-  /** Discards an interrupted reduction in the other order. */
-  private Reduction startReduction(Object initial, String firstTerm, boolean isIndexed) {
-    return reduction != null && reduction.isIndexed() == isIndexed
-        ? reduction
-        : new Reduction(
-            initial, new ContractIndexes.Candidate(firstTerm, ByteString.EMPTY), isIndexed, 0);
-  }
-
-  @SuppressWarnings("unchecked") // A reduction is resumed only by the handler that began it.
-  private static <T> T getAccumulator(Reduction start, T initial) {
-    return (T) initial.getClass().cast(start.accumulator());
-  }
-
-  private void advanceReduction(Reduction start, String term, ByteString key) {
-    state.releaseHistory(key);
-    reduction =
-        new Reduction(
-            start.accumulator(),
-            new ContractIndexes.Candidate(term, StateKeys.createSuccessor(key)),
-            start.isIndexed(),
-            valueBytes);
-    if (System.nanoTime() - startNanos
-        > (state.isCurrent() ? MAX_CURRENT_REDUCTION_NANOS : MAX_PAGE_NANOS)) {
-      isReductionTimedOut = true;
-      throw new IndexNotReadyException(
-          String.format(
-              Locale.ROOT,
-              "reading the state at height %d: at %s (after a timeout, repeat the call with height %1$d to continue)",
-              state.getHeight(),
-              key.toStringUtf8()));
-    }
-  }
-
-  /** Returns the page from {@code start} in the order of the index, by reading every entry. */
-  private List<StateEntry> findUnindexedEntries(
-      String termPrefix,
-      Predicate<String> termFilter,
-      Predicate<StateEntry> entryFilter,
-      ContractIndexes.Candidate start) {
-    NavigableSet<ContractIndexes.Candidate> firstCandidates =
-        reduceUnindexedEntries(
-            new TreeSet<>(INDEX_ORDER),
-            (candidates, entry) -> {
-              for (String term : listTerms(entry, termPrefix, termFilter)) {
-                var candidate =
-                    new ContractIndexes.Candidate(term, ByteString.copyFromUtf8(entry.key()));
-                if (INDEX_ORDER.compare(candidate, start) >= 0 && entryFilter.test(entry)) {
-                  candidates.add(candidate);
-                }
-                if (candidates.size() > rowLimit + 1) {
-                  candidates.pollLast();
-                }
-              }
-            });
-    // The page is too costly to end early because of the time that the search took.
-    startNanos = System.nanoTime();
-    state.resetBlockReadCount();
-    var collector = new EntryCollector(entryFilter);
-    for (ContractIndexes.Candidate candidate : firstCandidates) {
-      if (!collector.visitCandidate(candidate)) {
-        break;
-      }
-    }
-    return collector.entries;
-  }
-
-  private List<String> listTerms(
-      StateEntry entry, String termPrefix, Predicate<String> termFilter) {
-    return requireIndexes().listTerms(entry.key(), entry.value()).stream()
-        .filter(term -> term.startsWith(termPrefix) && termFilter.test(term))
-        .toList();
+    return initial;
   }
 
   @Override
-  public List<StateEntry> listEntries(List<String> keyPrefixes, int pageRowCount) {
+  public List<StateEntry> readEntries(TermRange range, int maxCount) {
+    var rows =
+        new ViewStateReader.RowCollector(requireCount("maxCount", maxCount, MAX_READ_ROW_COUNT));
+    visitTermRows(range, _ -> true, rows::tryAddRow);
+    return rows.getRows().stream().map(HistoryRow::toEntry).toList();
+  }
+
+  @Override
+  public List<StateEntry> findEntries(
+      String termPrefix, Predicate<String> termFilter, Predicate<StateEntry> entryFilter) {
+    return findEntriesIn(List.of(TermRange.ofPrefix(termPrefix)), termFilter, entryFilter);
+  }
+
+  @Override
+  public List<StateEntry> findEntriesIn(
+      List<TermRange> ranges, Predicate<String> termFilter, Predicate<StateEntry> entryFilter) {
+    page.requireIndexes();
+    PageCursor cursor = page.getCursor();
     List<StateEntry> entries = new ArrayList<>();
-    for (long index = cursor.number(); index < keyPrefixes.size(); index++) {
-      ByteString prefix = ByteString.copyFromUtf8(keyPrefixes.get((int) index));
-      ByteString startKey = cursor.key().startsWith(prefix) ? cursor.key() : prefix;
-      for (StateReader.Row row :
-          state.scan(
-              startKey.toByteArray(),
-              HistoricalState.createEndKey(prefix),
-              pageRowCount + 1 - entries.size())) {
-        var rowCursor =
-            new PageCursor(
-                cursor.height(), cursor.timeMs(), index, "", ByteString.copyFrom(row.key()));
-        if (entries.size() == pageRowCount) {
-          nextCursor = rowCursor;
-          return entries;
-        }
-        entries.add(new StateEntry(new String(row.key(), UTF_8), row.value(), row.guards()));
-        rowCursors.add(rowCursor);
+    for (long index = cursor.number(); index < ranges.size(); index++) {
+      long rangeIndex = index;
+      TermRange range = ranges.get((int) index);
+      boolean isContinued =
+          index == cursor.number() && !(cursor.term().isEmpty() && cursor.key().isEmpty());
+      var visitor =
+          new HistoryView.TermVisitor() {
+            @Override
+            public boolean skipTerm(String term) {
+              return page.tryVisit(cursor.withPosition(rangeIndex, term, ByteString.EMPTY));
+            }
+
+            @Override
+            public boolean visitRow(String term, HistoryRow row) {
+              return tryAddEntry(
+                  entries, cursor.withPosition(rangeIndex, term, row.key()), row, entryFilter);
+            }
+          };
+      if (!view.visitTerms(
+          isContinued ? new TermRange(cursor.term(), range.endTerm()) : range,
+          isContinued ? cursor.key() : ByteString.EMPTY,
+          termFilter,
+          visitor)) {
+        break;
       }
     }
     return entries;
@@ -273,256 +116,251 @@ final class PageSource implements ReportSource {
   @Override
   public List<StateEntry> scanEntries(
       String keyPrefix, Predicate<String> keyFilter, Predicate<StateEntry> entryFilter) {
-    if (indexes == null) {
-      return scanAllEntries(keyPrefix, keyFilter, entryFilter);
+    List<StateEntry> entries = new ArrayList<>();
+    visitPrefix(
+        keyPrefix,
+        page.getCursor().key(),
+        row ->
+            tryAddEntry(
+                entries,
+                page.getCursor().withPosition(0, "", row.key()),
+                row,
+                entry -> keyFilter.test(entry.key()) && entryFilter.test(entry)));
+    return entries;
+  }
+
+  @Override
+  public List<StateEntry> listEntries(List<String> keyPrefixes, int pageRowCount) {
+    requireCount("pageRowCount", pageRowCount, MAX_LISTED_ROW_COUNT);
+    PageCursor cursor = page.getCursor();
+    List<StateEntry> entries = new ArrayList<>();
+    for (long index = cursor.number();
+        index < keyPrefixes.size() && page.findNextCursor().isEmpty();
+        index++) {
+      long prefixIndex = index;
+      visitPrefix(
+          keyPrefixes.get((int) index),
+          index == cursor.number() ? cursor.key() : ByteString.EMPTY,
+          row -> {
+            PageCursor position = cursor.withPosition(prefixIndex, "", row.key());
+            return page.tryVisit(position)
+                && page.tryAddRow(position, row.value().size(), pageRowCount)
+                && entries.add(row.toEntry());
+          });
     }
-    var collector = new EntryCollector(entryFilter);
-    scanKeys(
-        List.of(keyPrefix),
-        key -> Optional.of(key).filter(keyFilter).flatMap(this::findEntry),
-        collector);
-    return collector.entries;
-  }
-
-  /** A proof has one page, so its scan continues across requests until that page is full. */
-  private List<StateEntry> scanAllEntries(
-      String keyPrefix, Predicate<String> keyFilter, Predicate<StateEntry> entryFilter) {
-    List<StateEntry> initial = new ArrayList<>();
-    Reduction start = startReduction(initial, "", false);
-    List<StateEntry> entries = getAccumulator(start, initial);
-    valueBytes = entries.stream().mapToLong(entry -> entry.value().length).sum();
-    visitKeys(
-        List.of(keyPrefix),
-        start.next().key(),
-        key -> {
-          Optional<StateEntry> entry =
-              Optional.of(key.toStringUtf8())
-                  .filter(keyFilter)
-                  .flatMap(this::findEntry)
-                  .filter(entryFilter);
-          if (entry.isPresent()) {
-            if (entries.size() == rowLimit || isBudgetSpent()) {
-              nextCursor = cursor.withPosition("", key);
-              return false;
-            }
-            entries.add(entry.get());
-            valueBytes += entry.get().value().length;
-          }
-          advanceReduction(start, "", key);
-          return true;
-        });
-    entries.forEach(
-        entry -> rowCursors.add(cursor.withPosition("", ByteString.copyFromUtf8(entry.key()))));
-    return List.copyOf(entries);
-  }
-
-  /** Visits the keys from the cursor to the end of the page. {@code keyPrefixes} is ascending. */
-  private void scanKeys(
-      List<String> keyPrefixes,
-      Function<String, Optional<StateEntry>> entryReader,
-      EntryCollector collector) {
-    visitKeys(
-        keyPrefixes,
-        cursor.key(),
-        key -> collector.visitPosition("", key, () -> entryReader.apply(key.toStringUtf8())));
-  }
-
-  /** Visits the keys from {@code startKey} on, until {@code visitor} returns false. */
-  private void visitKeys(
-      List<String> keyPrefixes, ByteString startKey, Predicate<ByteString> visitor) {
-    for (String keyPrefix : keyPrefixes) {
-      ByteString prefix = ByteString.copyFromUtf8(keyPrefix);
-      boolean isStartAbove = StateKeys.compare(startKey, prefix) > 0;
-      if (isStartAbove && !startKey.startsWith(prefix)) {
-        continue;
-      }
-      List<ByteString> keys =
-          state.listKeys(prefix, isStartAbove ? startKey : prefix, SCAN_ROW_COUNT);
-      while (!keys.isEmpty()) {
-        for (ByteString key : keys) {
-          if (!visitor.test(key)) {
-            return;
-          }
-        }
-        keys = state.listKeys(prefix, StateKeys.createSuccessor(keys.getLast()), SCAN_ROW_COUNT);
-      }
-    }
+    return entries;
   }
 
   @Override
   public List<String> listKeysChangedWith(String key) {
-    StateReader.Row row = state.get(key.getBytes(UTF_8));
-    return row == null ? List.of() : state.readRevision(row.key(), row.version()).changedKeys();
-  }
-
-  @Override
-  public BigInteger getInvariant(String name) {
-    ContractIndexes.Invariant invariant = requireIndexes().getInvariant(state.getHeight(), name);
-    if (invariant.height() == state.getHeight()) {
-      return invariant.sum();
-    }
-    return invariant
-        .sum()
-        .subtract(
-            state.sumInvariantChanges(
-                name,
-                invariant.height(),
-                requireIndexes().getInvariantMonitor().getUnchangedHeights()));
-  }
-
-  @Override
-  public void truncatePage(int rowCount) {
-    if (rowCount < rowCursors.size()) {
-      nextCursor = rowCursors.get(rowCount);
-    }
-  }
-
-  private Optional<StateEntry> findEntryWithTerm(ContractIndexes.Candidate candidate) {
-    return findEntry(candidate.key().toStringUtf8())
-        .filter(entry -> requireIndexes().hasTerm(entry.key(), entry.value(), candidate.term()));
-  }
-
-  /** Returns false if the index starts above the height. */
-  private boolean searchTerms(
-      String termPrefix,
-      Predicate<String> termFilter,
-      ContractIndexes.Candidate start,
-      ContractIndexes.Visitor visitor) {
-    if (requireIndexes().searchTerms(state.getHeight(), termPrefix, termFilter, start, visitor)) {
-      return true;
-    }
-    if (state.isCurrent()) {
-      throw new IndexNotReadyException("building the index: it is ahead of the state");
-    }
-    return false;
+    HistoryRow row = view.findRow(ByteString.copyFromUtf8(key));
+    return row == null ? List.of() : origins.listChangedKeys(view.getContractId(), row.version());
   }
 
   @Override
   public List<Revision> listRevisions(String key) {
-    byte[] keyBytes = key.getBytes(UTF_8);
-    long version = cursor.number();
-    if (version == Versions.ABSENT) {
-      StateReader.Row row = state.get(keyBytes);
-      version = row == null ? Versions.ABSENT : row.version();
-    } else if (Versions.getHeight(version) > state.getHeight()) {
-      throw new ContractRejection("the cursor's version is above its height");
-    }
+    ByteString keyBytes = ByteString.copyFromUtf8(key);
+    long version = page.getCursor().number();
     List<Revision> revisions = new ArrayList<>();
-    while (version != Versions.ABSENT) {
-      if (revisions.size() == rowLimit || (!revisions.isEmpty() && isBudgetSpent())) {
-        nextCursor = cursor.withNumber(version);
+    for (HistoryRow row =
+            version == Versions.ABSENT
+                ? view.findRow(keyBytes)
+                : view.findRowBefore(keyBytes, version + 1);
+        row != null;
+        row = view.findRowBefore(keyBytes, row.version())) {
+      PageCursor position = page.getCursor().withNumber(row.version());
+      if (!page.tryVisit(position) || !page.tryAddRow(position, row.value().size())) {
         break;
       }
-      HistoricalState.LinkedRevision linked = state.readRevision(keyBytes, version);
-      revisions.add(revealArguments(linked));
-      rowCursors.add(cursor.withNumber(version));
-      valueBytes += linked.revision().entry().value().length;
-      version = HistoricalState.getPreviousVersion(keyBytes, linked);
+      revisions.add(describeRevision(row));
     }
     return revisions;
   }
 
-  private Revision revealArguments(HistoricalState.LinkedRevision linked) {
-    Revision.Origin origin = linked.revision().origin();
-    if (origin == null) {
-      return linked.revision();
+  @Override
+  public List<Revision> readRevisions(String key, int maxCount) {
+    var rows =
+        new ViewStateReader.RowCollector(requireCount("maxCount", maxCount, MAX_LISTED_ROW_COUNT));
+    HistoryRow row = view.findRow(ByteString.copyFromUtf8(key));
+    while (row != null && rows.tryAddRow(row)) {
+      row = view.findRowBefore(row.key(), row.version());
     }
-    Map<String, @Nullable String> arguments = new LinkedHashMap<>(origin.arguments());
-    linked
-        .secretArguments()
-        .forEach((name, value) -> arguments.put(name, decrypter.apply(value).orElse(null)));
-    return new Revision(
-        linked.revision().entry(),
-        new Revision.Origin(
-            origin.height(),
-            origin.index(),
-            origin.transactionId(),
-            origin.blockTimeMs(),
-            origin.organizationId(),
-            origin.identity(),
-            origin.function(),
-            arguments));
+    return rows.getRows().stream().map(this::describeRevision).toList();
   }
 
   @Override
   public <T> List<T> selectPage(List<T> rows) {
-    int startIndex = (int) Math.min(cursor.number(), rows.size());
-    int endIndex = Math.min(startIndex + rowLimit, rows.size());
-    nextCursor = endIndex < rows.size() ? cursor.withNumber(endIndex) : null;
-    IntStream.range(startIndex, endIndex).mapToObj(cursor::withNumber).forEach(rowCursors::add);
+    int startIndex = Math.clamp(page.getCursor().number(), 0, rows.size());
+    int endIndex = startIndex;
+    while (endIndex < rows.size() && page.tryAddRow(page.getCursor().withNumber(endIndex), 0)) {
+      endIndex++;
+    }
     return rows.subList(startIndex, endIndex);
   }
 
   @Override
+  public BigInteger getInvariant(String name) {
+    page.requireIndexes();
+    return view.getInvariants().getSum(name);
+  }
+
+  @Override
+  public Map<String, BigInteger> listInvariants(String namePrefix) {
+    page.requireIndexes();
+    return listSums(view.getInvariants(), namePrefix);
+  }
+
+  @Override
+  public List<Map<String, BigInteger>> findInvariantGroups(String namePrefix) {
+    page.requireIndexes();
+    List<Map<String, BigInteger>> groups = new ArrayList<>();
+    var lastGroupName = new AtomicReference<@Nullable String>();
+    view.getInvariants()
+        .visitSums(
+            namePrefix,
+            page.getCursor().term(),
+            (name, sum) -> {
+              String groupName = name.substring(0, name.lastIndexOf('/') + 1);
+              if (!groupName.equals(lastGroupName.getAndSet(groupName))) {
+                PageCursor position = page.getCursor().withPosition(0, name, ByteString.EMPTY);
+                if (!page.tryVisit(position) || !page.tryAddRow(position, 0)) {
+                  return false;
+                }
+                groups.add(new LinkedHashMap<>());
+              }
+              groups.getLast().put(name, sum);
+              requireReducible(groups.getLast().size());
+              return true;
+            });
+    return groups;
+  }
+
+  @Override
   public Map<String, BigInteger> sumTotals(String namePrefix, long startMs, long endMs) {
-    if (startMs % TOTAL_INTERVAL_MS != 0
-        || (endMs != Long.MAX_VALUE && endMs % TOTAL_INTERVAL_MS != 0)) {
-      throw new ContractRejection("a period must start and end at a quarter of an hour in UTC");
-    }
-    return state.rollBackTotals(
-        namePrefix,
-        startMs,
-        endMs,
-        requireIndexes().sumTotals(state.toCurrent().getHeight(), namePrefix, startMs, endMs));
+    page.requireIndexes();
+    long lowHeight = findHeightBefore(startMs);
+    Map<String, BigInteger> sums =
+        listSums(view.getTotals(Math.max(lowHeight, findHeightBefore(endMs))), namePrefix);
+    listSums(view.getTotals(lowHeight), namePrefix)
+        .forEach((name, sum) -> sums.merge(name, sum.negate(), BigInteger::add));
+    sums.values().removeIf(sum -> sum.signum() == 0);
+    return sums;
   }
 
-  private ContractIndexes requireIndexes() {
-    if (indexes == null) {
-      throw new ContractRejection("the report uses an index, so it has no proof");
-    }
-    return indexes;
+  @Override
+  public List<Posting> listPostings(
+      String accountKey, long startMs, long endMs, boolean isNewestFirst) {
+    page.requireIndexes();
+    ByteString key = ByteString.copyFromUtf8(accountKey);
+    AccountHistory account =
+        view.findAccount(key)
+            .orElseThrow(
+                () -> new ContractRejection("the caller's member does not guard " + accountKey));
+    PageCursor cursor = page.getCursor();
+    List<Posting> postings = new ArrayList<>();
+    account.visitEntries(
+        findHeightBefore(startMs),
+        findHeightBefore(endMs),
+        cursor.term().isEmpty()
+            ? null
+            : new AccountHistory.Position(cursor.number(), Integer.parseInt(cursor.term())),
+        isNewestFirst,
+        entry -> {
+          PageCursor position =
+              cursor.withPosition(
+                  entry.position().version(),
+                  Integer.toString(entry.position().sequence()),
+                  ByteString.EMPTY);
+          return page.tryVisit(position)
+              && page.tryAddRow(position, 0)
+              && postings.add(
+                  origins.describePosting(StateKeys.create(view.getContractId(), key), entry));
+        });
+    return postings;
   }
 
-  /** Only its size ends the page of an attestation, which must be equal at all peers. */
-  private boolean isBudgetSpent() {
-    return valueBytes > MAX_PAGE_BYTES
-        || (indexes != null
-            && (state.hasReadManyBlocks() || System.nanoTime() - startNanos > MAX_PAGE_NANOS));
+  @Override
+  public Optional<BigInteger> findBalanceBefore(String accountKey, long timeMs) {
+    page.requireIndexes();
+    return view.findAccount(ByteString.copyFromUtf8(accountKey))
+        .flatMap(account -> account.findBalance(findHeightBefore(timeMs)));
   }
 
-  /** Keeps the candidates that have their term at the page's height. */
-  private final class EntryCollector implements ContractIndexes.Visitor {
-    private final Predicate<StateEntry> entryFilter;
-    private final List<StateEntry> entries = new ArrayList<>();
-    private boolean hasVisitedCandidate;
+  private Revision describeRevision(HistoryRow row) {
+    return new Revision(
+        row.toEntry(),
+        origins.findOrigin(StateKeys.create(view.getContractId(), row.key()), row.version()));
+  }
 
-    EntryCollector(Predicate<StateEntry> entryFilter) {
-      this.entryFilter = entryFilter;
-    }
+  private long findHeightBefore(long timeMs) {
+    return view.findHeight(Math.max(0, timeMs) - 1);
+  }
 
-    @Override
-    public boolean visitTerm(String term) {
-      return !isBudgetSpent() || endPage(term, ByteString.EMPTY);
-    }
-
-    @Override
-    public boolean visitCandidate(ContractIndexes.Candidate candidate) {
-      return visitPosition(candidate.term(), candidate.key(), () -> findEntryWithTerm(candidate));
-    }
-
-    /** Returns false once the page has ended. */
-    boolean visitPosition(String term, ByteString key, Supplier<Optional<StateEntry>> entryReader) {
-      // Every page visits one candidate at least, so that the cursor advances.
-      if (hasVisitedCandidate && isBudgetSpent()) {
-        return endPage(term, key);
-      }
-      hasVisitedCandidate = true;
-      StateEntry entry = entryReader.get().filter(entryFilter).orElse(null);
-      if (entry == null) {
-        return true;
-      }
-      if (entries.size() == rowLimit) {
-        return endPage(term, key);
-      }
-      entries.add(entry);
-      rowCursors.add(cursor.withPosition(term, key));
-      valueBytes += entry.value().length;
-      return true;
-    }
-
-    private boolean endPage(String nextTerm, ByteString nextKey) {
-      nextCursor = cursor.withPosition(nextTerm, nextKey);
+  /** Returns false once the page has ended. */
+  private boolean tryAddEntry(
+      List<StateEntry> entries, PageCursor position, HistoryRow row, Predicate<StateEntry> filter) {
+    if (!page.tryVisit(position)) {
       return false;
     }
+    StateEntry entry = row.toEntry();
+    return !filter.test(entry)
+        || (page.tryAddRow(position, entry.value().length) && entries.add(entry));
+  }
+
+  private void visitPrefix(String keyPrefix, ByteString startKey, Predicate<HistoryRow> visitor) {
+    ByteString prefix = ByteString.copyFromUtf8(keyPrefix);
+    view.visitRows(
+        startKey.startsWith(prefix) ? startKey : prefix,
+        HistoryView.createPrefixEnd(keyPrefix),
+        visitor);
+  }
+
+  private void visitTermRows(
+      TermRange range, Predicate<String> termFilter, Predicate<HistoryRow> visitor) {
+    page.requireIndexes();
+    view.visitTerms(
+        range,
+        ByteString.EMPTY,
+        termFilter,
+        new HistoryView.TermVisitor() {
+          @Override
+          public boolean skipTerm(String term) {
+            return true;
+          }
+
+          @Override
+          public boolean visitRow(String term, HistoryRow row) {
+            return visitor.test(row);
+          }
+        });
+  }
+
+  private static Map<String, BigInteger> listSums(SumReader reader, String namePrefix) {
+    Map<String, BigInteger> sums = new LinkedHashMap<>();
+    reader.visitSums(
+        namePrefix,
+        "",
+        (name, sum) -> {
+          sums.put(name, sum);
+          requireReducible(sums.size());
+          return true;
+        });
+    return sums;
+  }
+
+  private static void requireReducible(int count) {
+    if (count > MAX_REDUCED_COUNT) {
+      throw new ContractRejection(
+          "the report reads more than "
+              + MAX_REDUCED_COUNT
+              + " entries or sums; narrow its arguments");
+    }
+  }
+
+  private static int requireCount(String name, int count, int maxCount) {
+    if (count < 1 || count > maxCount) {
+      throw new ContractRejection(name + " is " + count + ", but must be from 1 to " + maxCount);
+    }
+    return count;
   }
 }

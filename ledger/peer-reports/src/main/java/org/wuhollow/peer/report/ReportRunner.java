@@ -7,44 +7,34 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.Contract;
-import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.SecretReader;
-import org.wuhollow.contract.report.Report;
-import org.wuhollow.contract.report.ReportSource;
-import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SecretVault;
-import org.wuhollow.contract.spi.Simulation;
-import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.secret.Keyring;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.contract.OrganizationDirectories;
 import org.wuhollow.peer.endorse.Authenticator;
+import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.endorse.RequestFailure;
-import org.wuhollow.peer.index.ContractIndexes;
-import org.wuhollow.peer.index.IndexEnvironment;
-import org.wuhollow.peer.index.IndexNotReadyException;
-import org.wuhollow.peer.index.InvariantMonitor;
+import org.wuhollow.peer.history.History;
+import org.wuhollow.peer.history.HistoryView;
+import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.NamedArgument;
@@ -52,57 +42,46 @@ import org.wuhollow.protocol.ReportCall;
 import org.wuhollow.protocol.ReportRequest;
 import org.wuhollow.protocol.ReportResponse;
 
-/** Resolves a report's names and runs its handler. */
-final class ReportRunner implements AutoCloseable {
+/** Resolves a report's names and height, and runs its handler. Thread-safe. */
+final class ReportRunner {
   static final int MAX_ROW_LIMIT = 1_000;
 
-  /** Only bundled contracts have reports, and each bounds its own scans. */
+  /** {@link ViewStateReader} bounds a scan by its bytes instead. */
   private static final int MAX_SCAN_ROWS = Integer.MAX_VALUE;
 
   private static final int MAX_CACHED_DIRECTORY_COUNT = 16;
-  private static final int MAX_INTERRUPTED_REDUCTION_COUNT = 256;
+  private static final int MAX_WAITING_CALL_COUNT = 1_024;
+  private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(5);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(20);
 
-  private final IndexEnvironment environment;
-  private final InitialValues initialValues;
-  private final ReportSecrets secrets;
+  private final History history;
+  private final BlockSource blocks;
+  private final ReportCatalog catalog;
+  private final Keyring keyring;
   private final InstantSource clock;
   private final Cache<Long, OrganizationDirectory> directoriesByConfigurationNumber =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_DIRECTORY_COUNT).build();
-  private final InterruptedReports interruptedReports;
 
-  /** Is separate, since any member may ask for an attestation. */
-  private final InterruptedReports interruptedAnswers;
-
-  /** By request without its timestamp, the height and time at which a reduction continues. */
-  private final Cache<ReportRequest, PageCursor> interruptedCursors =
+  /** A retry keeps its first attempt's height, which a history that lags can reach. */
+  private final Cache<Long, Long> heightsByCallId =
       CacheBuilder.newBuilder()
-          .maximumSize(MAX_INTERRUPTED_REDUCTION_COUNT)
-          .expireAfterWrite(RETRY_TIMEOUT)
+          .maximumSize(MAX_WAITING_CALL_COUNT)
+          .expireAfterAccess(RETRY_TIMEOUT)
           .build();
 
-  private final Map<String, Contract> contractsByName = new HashMap<>();
-  private final Map<Integer, ContractIndexes> indexesByContractId = new ConcurrentHashMap<>();
-  private final Set<InvariantMonitor> monitors = new HashSet<>();
-  private long monitoredConfigurationNumber = -1;
-
   ReportRunner(
-      IndexEnvironment environment,
-      InitialValues initialValues,
-      Iterable<Contract> contracts,
-      ReportSecrets secrets,
+      History history,
+      BlockSource blocks,
+      ReportCatalog catalog,
+      Keyring keyring,
       InstantSource clock) {
-    this.environment = environment;
-    this.initialValues = initialValues;
-    this.secrets = secrets;
+    this.history = history;
+    this.blocks = blocks;
+    this.catalog = catalog;
+    this.keyring = keyring;
     this.clock = clock;
-    var historyCache = new HistoryCache(environment.summary(), environment.directory());
-    interruptedReports = new InterruptedReports(historyCache);
-    interruptedAnswers = new InterruptedReports(historyCache);
-    contracts.forEach(contract -> contractsByName.put(contract.getDescriptor().name(), contract));
   }
 
-  /** For one thread only, which owns the indexes. */
   ReportResponse runReport(LedgerSnapshot snapshot, int organizationId, ReportRequest request) {
     if (request.getRowLimit() < 1 || request.getRowLimit() > MAX_ROW_LIMIT) {
       throw createInvalidRequest(
@@ -110,122 +89,96 @@ final class ReportRunner implements AutoCloseable {
     }
     ReportCall call = request.getCall();
     requireHeight(snapshot, request.getMinHeight());
-    ReportRequest retryKey = request.toBuilder().clearTimestampMs().build();
-    Optional<PageCursor> interruptedCursor =
-        Optional.ofNullable(interruptedCursors.asMap().remove(retryKey));
+    NetworkConfiguration configuration = snapshot.getConfiguration();
+    ContractDefinition definition = resolveDefinition(configuration, call);
+    ContractReports reports = requireReports(catalog.findReports(configuration, definition), call);
+    List<@Nullable String> arguments = orderArguments(reports, call);
     PageCursor cursor =
         request.getCursor().isEmpty()
-            ? interruptedCursor.orElseGet(() -> createFirstCursor(snapshot, request))
+            ? createFirstCursor(snapshot, definition.getId(), request)
             : PageCursor.decode(request.getCursor(), call);
     requireHeight(snapshot, cursor.height());
-    OrganizationDirectory organizations =
-        getOrganizations(
-            snapshot,
-            cursor.height() == snapshot.getHeight()
-                ? snapshot.getConfiguration().getNumber()
-                : HeightContext.readContext(environment.blocks(), cursor.height())
-                    .configurationNumber());
-    // The caller can have joined above the height.
-    Organization caller =
-        organizations
-            .findById(organizationId)
-            .orElse(new Organization(organizationId, "", Set.of()));
-    ContractDefinition definition = resolveDefinition(snapshot, call);
-    Contract contract = resolveContract(snapshot, definition);
-    ContractIndexes indexes = getIndexes(definition);
-    var target =
-        new InterruptedReports.Target(
-            call, cursor.height(), request.getCursor(), request.getRowLimit());
-    ReportProgress progress = interruptedReports.getProgress(target);
-    var state =
-        new HistoricalState(
-            snapshot,
-            definition,
-            indexes,
-            cursor.height(),
-            environment.blocks(),
-            initialValues,
-            progress);
-    var source = new PageSource(state, indexes, cursor, request.getRowLimit());
-    source.setDecrypter(secret -> secrets.findText(snapshot.getConfiguration(), secret));
-    source.resumeReduction(progress.reduction);
-    ByteString value;
-    boolean canContinue = false;
-    try {
-      value =
-          invokeHandler(
-              organizations,
-              resolveReport(contract, call),
-              call,
-              new Caller(caller, "", Set.of()),
-              cursor.timeMs(),
-              state,
-              source,
-              secrets.createReader(snapshot.getConfiguration(), state, progress));
-    } catch (IndexNotReadyException e) {
-      progress.reduction = source.getReduction();
-      boolean keepsHeight = interruptedCursor.isPresent() || source.isReductionTimedOut();
-      if (request.getCallId() != 0 && keepsHeight) {
-        interruptedCursors.put(retryKey, cursor);
+    try (HistoryView view = history.openView(snapshot, definition.getId(), cursor.height())) {
+      OrganizationDirectory organizations =
+          getOrganizations(
+              snapshot,
+              cursor.height() == snapshot.getHeight()
+                  ? configuration.getNumber()
+                  : HeightContext.readContext(blocks, cursor.height()).configurationNumber());
+      // The caller can have joined above the height.
+      Organization caller =
+          organizations
+              .findById(organizationId)
+              .orElse(new Organization(organizationId, "", Set.of()));
+      var page = new Page(cursor, request.getRowLimit(), false);
+      var origins =
+          new OriginReader(
+              blocks,
+              configuration,
+              secret ->
+                  keyring
+                      .openValue(configuration, secret)
+                      .map(opening -> opening.text().toStringUtf8()));
+      byte[] value =
+          reports.runReport(
+              call.getReport(),
+              createInvocation(
+                  new Caller(caller, "", Set.of()),
+                  arguments,
+                  cursor,
+                  organizations,
+                  createSecretReader(configuration, view)),
+              new ViewStateReader(view),
+              new PageSource(view, origins, page));
+      ReportResponse.Builder response =
+          ReportResponse.newBuilder()
+              .setHeight(cursor.height())
+              .setValue(UnsafeByteOperations.unsafeWrap(value));
+      page.findNextCursor().ifPresent(next -> response.setNextCursor(next.encode(call)));
+      if (request.hasAsOfMs()) {
+        response.setAsOfMs(request.getAsOfMs());
       }
-      canContinue = keepsHeight || request.hasHeight() || !request.getCursor().isEmpty();
-      throw e;
-    } finally {
-      interruptedReports.endRequest(target, progress, canContinue);
+      heightsByCallId.invalidate(request.getCallId());
+      return response.build();
     }
-    PageCursor nextCursor = source.getNextCursor();
-    return ReportResponse.newBuilder()
-        .setHeight(cursor.height())
-        .setValue(value)
-        .setNextCursor(nextCursor == null ? ByteString.EMPTY : nextCursor.encode(call))
-        .build();
   }
 
-  /** Checks one block for each contract with invariants, and returns false if there is none. */
-  boolean advanceMonitors() {
-    NetworkConfiguration configuration = environment.ledger().getConfiguration();
-    if (monitoredConfigurationNumber != configuration.getNumber()) {
-      monitoredConfigurationNumber = configuration.getNumber();
-      for (ContractDefinition definition : configuration.getContracts()) {
-        findCurrentContract(configuration, definition.getId())
-            .filter(contract -> !contract.getIndexer().getInvariantKeyPrefixes().isEmpty())
-            .ifPresent(_ -> monitors.add(getIndexes(definition).getInvariantMonitor()));
-      }
-    }
-    boolean hasMoreBlocks = false;
-    for (InvariantMonitor monitor : monitors) {
-      hasMoreBlocks |= monitor.checkNextBlock();
-    }
-    return hasMoreBlocks;
-  }
-
-  /** For the thread that calls {@link #advanceMonitors}. */
-  void storeMonitors() {
-    monitors.forEach(InvariantMonitor::storeHeights);
-  }
-
-  /**
-   * This release's indexer also serves the previous version's reports. Otherwise all peers would
-   * rebuild their indexes at the same time, at the activation.
-   */
-  private ContractIndexes getIndexes(ContractDefinition definition) {
-    Contract contract = Objects.requireNonNull(contractsByName.get(definition.getName()));
-    return indexesByContractId.computeIfAbsent(
-        definition.getId(),
-        id ->
-            new ContractIndexes(environment, id, contract.getIndexer(), initialValues::awaitValue));
+  private SecretReader createSecretReader(NetworkConfiguration configuration, HistoryView view) {
+    return MemberSecrets.createReader(
+        keyring,
+        configuration,
+        view.getContractId(),
+        stateKey ->
+            view.findAccount(StateKeys.getContractKey(stateKey))
+                .flatMap(account -> account.findBalance(view.getHeight())));
   }
 
   /**
    * A report at a given height has the time of that block. A current one has the caller's time, as
    * a query does, since the last block of an idle ledger can be days old.
    */
-  private PageCursor createFirstCursor(LedgerSnapshot snapshot, ReportRequest request) {
-    long height = request.hasHeight() ? request.getHeight() : snapshot.getHeight();
+  private PageCursor createFirstCursor(
+      LedgerSnapshot snapshot, int contractId, ReportRequest request) {
+    if (request.hasHeight() && request.hasAsOfMs()) {
+      throw createInvalidRequest("a report has either a height or a time, not both");
+    }
+    long height = request.hasHeight() ? request.getHeight() : getCurrentHeight(snapshot, request);
     requireHeight(snapshot, height);
+    if (request.hasAsOfMs()) {
+      if (request.getAsOfMs() < 0
+          || request.getAsOfMs() > clock.millis() + MAX_CLOCK_LEAD.toMillis()) {
+        throw createInvalidRequest(
+            "the report's time "
+                + Instant.ofEpochMilli(request.getAsOfMs())
+                + " must be from 1970 to now");
+      }
+      try (HistoryView view = history.openView(snapshot, contractId, height)) {
+        return PageCursor.ofFirstPage(view.findHeight(request.getAsOfMs()), request.getAsOfMs());
+      }
+    }
     if (request.hasHeight() || request.getTimestampMs() <= 0) {
       return PageCursor.ofFirstPage(
-          height, HeightContext.readContext(environment.blocks(), height).blockTimeMs());
+          height, HeightContext.readContext(blocks, height).blockTimeMs());
     }
     try {
       Authenticator.checkTimestamp(request.getTimestampMs(), clock);
@@ -235,7 +188,16 @@ final class ReportRunner implements AutoCloseable {
     return PageCursor.ofFirstPage(height, request.getTimestampMs());
   }
 
-  /** Thread-safe. */
+  private long getCurrentHeight(LedgerSnapshot snapshot, ReportRequest request) {
+    return request.getCallId() == 0
+        ? snapshot.getHeight()
+        : Math.max(
+            request.getMinHeight(),
+            heightsByCallId
+                .asMap()
+                .computeIfAbsent(request.getCallId(), _ -> snapshot.getHeight()));
+  }
+
   OrganizationDirectory getOrganizations(LedgerSnapshot snapshot, long configurationNumber) {
     return directoriesByConfigurationNumber
         .asMap()
@@ -244,58 +206,38 @@ final class ReportRunner implements AutoCloseable {
             number -> OrganizationDirectories.createDirectory(snapshot.getConfiguration(), number));
   }
 
-  /** Returns the whole answer, which is the same on every peer. For one thread only. */
+  /** Returns the whole answer, which is the same on every peer. */
   ByteString computeAnswer(LedgerSnapshot snapshot, ReportCall call, HeightContext context) {
-    ContractDefinition definition = resolveDefinition(snapshot, call);
-    var target =
-        new InterruptedReports.Target(call, context.height(), ByteString.EMPTY, MAX_ROW_LIMIT);
-    ReportProgress progress = interruptedAnswers.getProgress(target);
-    var state =
-        new HistoricalState(
-            snapshot,
-            definition,
-            null,
-            context.height(),
-            environment.blocks(),
-            initialValues,
-            progress);
-    var source =
-        new PageSource(
-            state,
-            null,
-            PageCursor.ofFirstPage(context.height(), context.blockTimeMs()),
-            MAX_ROW_LIMIT);
-    source.resumeReduction(progress.reduction);
-    ByteString value;
-    boolean canContinue = false;
-    try {
-      value =
-          invokeHandler(
-              getOrganizations(snapshot, context.configurationNumber()),
-              resolveReport(resolveContract(snapshot, definition), call),
-              call,
-              Invocation.NO_CALLER,
-              context.blockTimeMs(),
-              state,
-              source,
-              SecretReader.NONE);
-    } catch (IndexNotReadyException e) {
-      progress.reduction = source.getReduction();
-      canContinue = true;
-      throw e;
-    } finally {
-      interruptedAnswers.endRequest(target, progress, canContinue);
+    NetworkConfiguration configuration = snapshot.getConfiguration();
+    ContractDefinition definition = resolveDefinition(configuration, call);
+    ContractReports reports =
+        requireReports(catalog.findAttestedReports(configuration, definition), call);
+    PageCursor cursor = PageCursor.ofFirstPage(context.height(), context.blockTimeMs());
+    Invocation invocation =
+        createInvocation(
+            Invocation.NO_CALLER,
+            orderArguments(reports, call),
+            cursor,
+            getOrganizations(snapshot, context.configurationNumber()),
+            SecretReader.NONE);
+    var page = new Page(cursor, MAX_ROW_LIMIT, true);
+    try (HistoryView view = history.openView(snapshot, definition.getId(), context.height())) {
+      byte[] value =
+          reports.runReport(
+              call.getReport(),
+              invocation,
+              new ViewStateReader(view),
+              new PageSource(
+                  view, new OriginReader(blocks, configuration, _ -> Optional.empty()), page));
+      if (page.findNextCursor().isPresent()) {
+        throw new ContractRejection("the answer has more than one page, so it has no proof");
+      }
+      return UnsafeByteOperations.unsafeWrap(value);
     }
-    if (source.getNextCursor() != null) {
-      throw new ContractRejection("the answer has more than one page, so it has no proof");
-    }
-    return value;
   }
 
-  /** Call this after the builder and the last report have ended. */
-  @Override
-  public void close() {
-    indexesByContractId.values().forEach(ContractIndexes::close);
+  Optional<Contract> findContract(NetworkConfiguration configuration, int contractId) {
+    return catalog.findContract(configuration, contractId);
   }
 
   static void requireHeight(LedgerSnapshot snapshot, long height) {
@@ -310,43 +252,42 @@ final class ReportRunner implements AutoCloseable {
     }
   }
 
-  private static ByteString invokeHandler(
-      OrganizationDirectory organizations,
-      Report report,
-      ReportCall call,
-      Caller caller,
-      long timeMs,
-      StateReader state,
-      ReportSource source,
-      SecretReader reader) {
-    var function =
-        new ContractFunction(
-            report.name(),
-            report.parameterNames(),
-            true,
-            context -> report.handler().invoke(context, source));
-    var invocation =
-        new Invocation(
-            caller,
-            orderArguments(report, call),
-            timeMs,
-            new byte[Hash.BYTES],
-            organizations,
-            MAX_SCAN_ROWS,
-            SecretVault.forReading(reader));
-    return UnsafeByteOperations.unsafeWrap(
-        Simulation.run(function, invocation, state).returnValue());
+  static StatusRuntimeException createInvalidRequest(String message) {
+    return Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException();
   }
 
-  private static List<@Nullable String> orderArguments(Report report, ReportCall call) {
+  private static Invocation createInvocation(
+      Caller caller,
+      List<@Nullable String> arguments,
+      PageCursor cursor,
+      OrganizationDirectory organizations,
+      SecretReader secrets) {
+    return new Invocation(
+        caller,
+        arguments,
+        cursor.timeMs(),
+        new byte[Hash.BYTES],
+        organizations,
+        MAX_SCAN_ROWS,
+        SecretVault.forReading(secrets));
+  }
+
+  private static List<@Nullable String> orderArguments(ContractReports reports, ReportCall call) {
+    Map<String, List<String>> namesByReport = reports.getParameterNamesByReport();
+    List<String> parameterNames = namesByReport.get(call.getReport());
+    if (parameterNames == null) {
+      throw createInvalidRequest(
+          "contract %s has no report \"%s\"; it has %s"
+              .formatted(call.getContract(), call.getReport(), namesByReport.keySet()));
+    }
     List<@Nullable String> values =
-        new ArrayList<>(Collections.nCopies(report.parameterNames().size(), null));
+        new ArrayList<>(Collections.nCopies(parameterNames.size(), null));
     for (NamedArgument argument : call.getArgumentsList()) {
-      int index = report.parameterNames().indexOf(argument.getName());
+      int index = parameterNames.indexOf(argument.getName());
       if (index < 0) {
         throw createInvalidRequest(
             "%s has no parameter \"%s\"; it has %s"
-                .formatted(report.name(), argument.getName(), report.parameterNames()));
+                .formatted(call.getReport(), argument.getName(), parameterNames));
       }
       if (values.set(index, argument.getValue()) != null) {
         throw createInvalidRequest("argument " + argument.getName() + " is given twice");
@@ -355,88 +296,22 @@ final class ReportRunner implements AutoCloseable {
     return values;
   }
 
-  private static ContractDefinition resolveDefinition(LedgerSnapshot snapshot, ReportCall call) {
-    ContractDefinition definition = snapshot.getConfiguration().findContract(call.getContract());
+  private static ContractDefinition resolveDefinition(
+      NetworkConfiguration configuration, ReportCall call) {
+    ContractDefinition definition = configuration.findContract(call.getContract());
     if (definition == null) {
       throw createInvalidRequest(
           "unknown contract \"%s\"; the network has %s"
               .formatted(
                   call.getContract(),
-                  snapshot.getConfiguration().getContracts().stream()
-                      .map(ContractDefinition::getName)
-                      .toList()));
+                  configuration.getContracts().stream().map(ContractDefinition::getName).toList()));
     }
     return definition;
   }
 
-  private Contract resolveContract(LedgerSnapshot snapshot, ContractDefinition definition) {
-    return findContract(snapshot.getConfiguration(), definition.getId())
-        .orElseThrow(
-            () -> createInvalidRequest("contract " + definition.getName() + " has no reports"));
-  }
-
-  /**
-   * Returns the version in force of a bundled contract, so that peers of two releases attest equal
-   * answers. An installed JAR numbers its versions independently, so the rules version decides.
-   */
-  Optional<Contract> findContract(NetworkConfiguration configuration, int contractId) {
-    ContractDefinition definition = configuration.findContract(contractId);
-    int version =
-        definition == null || configuration.getRulesVersion() < NetworkConfiguration.RULES_VERSION
-            ? 0
-            : definition.getVersion();
-    return findCurrentContract(configuration, contractId)
-        .map(contract -> ContractVersions.selectVersion(contract, version));
-  }
-
-  /**
-   * Returns the bundled contract of which {@code contractId} is any version, an installed one
-   * included. Its first definition decides, because a later JAR and a later release can append
-   * different functions.
-   */
-  private Optional<Contract> findCurrentContract(
-      NetworkConfiguration configuration, int contractId) {
-    return Stream.concat(
-            Stream.of(configuration.getGenesis().getConfiguration()),
-            configuration.listUpdates().stream()
-                .map(signed -> UpdateRules.parseUpdate(signed.getUpdate()).getConfiguration()))
-        .flatMap(message -> message.getContractsList().stream())
-        .filter(definition -> definition.getId() == contractId)
-        .findFirst()
-        .flatMap(this::findContractWithSameFunctions);
-  }
-
-  /** An upgrade only appends functions, so two versions start with the same ones. */
-  private Optional<Contract> findContractWithSameFunctions(ContractDefinition definition) {
-    return Optional.ofNullable(contractsByName.get(definition.getName()))
-        .filter(
-            contract -> {
-              List<ContractFunction> functions = contract.getDescriptor().functions();
-              return IntStream.range(0, Math.min(functions.size(), definition.getFunctionsCount()))
-                  .allMatch(
-                      index ->
-                          functions
-                              .get(index)
-                              .name()
-                              .equals(definition.getFunctions(index).getName()));
-            });
-  }
-
-  private static Report resolveReport(Contract contract, ReportCall call) {
-    return contract.getReports().stream()
-        .filter(report -> report.name().equals(call.getReport()))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                createInvalidRequest(
-                    "contract %s has no report \"%s\"; it has %s"
-                        .formatted(
-                            call.getContract(),
-                            call.getReport(),
-                            contract.getReports().stream().map(Report::name).toList())));
-  }
-
-  private static StatusRuntimeException createInvalidRequest(String message) {
-    return Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException();
+  private static ContractReports requireReports(
+      Optional<ContractReports> reports, ReportCall call) {
+    return reports.orElseThrow(
+        () -> createInvalidRequest("contract " + call.getContract() + " has no reports"));
   }
 }

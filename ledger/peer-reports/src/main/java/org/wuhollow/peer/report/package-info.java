@@ -1,2 +1,2 @@
-/** Serves reports, references and attestations, on threads of their own. */
+/** Reports and attestations, from the peer's history. */
 package org.wuhollow.peer.report;

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +26,7 @@ import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Report;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
@@ -32,10 +34,9 @@ import org.wuhollow.peer.contract.OrganizationDirectories;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
-import org.wuhollow.peer.index.BlockSource;
-import org.wuhollow.peer.index.BlockSummary;
-import org.wuhollow.peer.index.HistoryUnavailableException;
-import org.wuhollow.peer.index.IndexEnvironment;
+import org.wuhollow.peer.history.fixture.TestHistory;
+import org.wuhollow.peer.ledger.BlockSource;
+import org.wuhollow.peer.ledger.HistoryUnavailableException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.AttestationRequest;
 import org.wuhollow.protocol.Configuration;
@@ -89,7 +90,7 @@ class ReportHeightTest {
 
   private TestChain chain;
   private TestLedger ledger;
-  private InitialValues initialValues;
+  private TestHistory history;
   private ReportRunner runner;
   private Attester attester;
   private long firstHeight = 1;
@@ -118,28 +119,16 @@ class ReportHeightTest {
 
     var blocks = new BlockSource(() -> firstHeight, ledger.get()::readBlock);
     InstantSource clock = () -> Instant.ofEpochMilli(PEER_TIME_MS);
-    initialValues =
-        new InitialValues(directory, directory, ByteString.EMPTY, Runnable::run, () -> false);
-    runner =
-        new ReportRunner(
-            new IndexEnvironment(
-                ledger.get(),
-                blocks,
-                directory,
-                8,
-                () -> BlockSummary.EMPTY,
-                Runnable::run,
-                () -> false),
-            initialValues,
-            List.of(new ReportingContract()),
-            TestSecrets.NONE,
-            clock);
-    attester = new Attester(blocks, runner, initialValues, TestChain.getKey(1));
+    var catalog = new ReportCatalog(List.of(new ReportingContract()), (_, _) -> Optional.empty());
+    history = new TestHistory(ledger, directory, catalog::getIndexer);
+    history.awaitHead();
+    runner = new ReportRunner(history.get(), blocks, catalog, new Keyring(1, List.of()), clock);
+    attester = new Attester(blocks, runner, history.get(), TestChain.getKey(1));
   }
 
   @AfterEach
   void closeLedger() throws IOException {
-    initialValues.close();
+    history.close();
     ledger.close();
   }
 
@@ -184,7 +173,7 @@ class ReportHeightTest {
 
   /** With the current members, the bundled contract's check rejects the result in block 1. */
   private void verifyFirstResultAs(int functionId) throws IOException {
-    BundleEntry.Transaction entry = HistoricalState.findValidEntry(ledger.get().readBlock(1), 0);
+    BundleEntry.Transaction entry = OriginReader.findValidEntry(ledger.get().readBlock(1), 0);
     Proposal original = Proposal.decode(entry.proposal());
     NetworkConfiguration configuration = chain.getConfiguration();
     Proposal proposal =
@@ -223,6 +212,18 @@ class ReportHeightTest {
     assertThatThrownBy(() -> runReport(createRequest("time").setHeight(1)))
         .isInstanceOf(HistoryUnavailableException.class);
     assertThat(runReport(createRequest("time").setHeight(0))).isEqualTo("0");
+  }
+
+  @Test
+  void reportAsOfATimeHasThatTimeAndTheLastBlockUpToIt() {
+    assertThat(runReport(createRequest("time").setAsOfMs(1_000))).isEqualTo("1000");
+    assertThat(runReport(createRequest("members").setAsOfMs(6))).isEqualTo("[1, 2, 3, 4, 5]");
+    assertThat(runReport(createRequest("members").setAsOfMs(8))).isEqualTo("[1, 2, 3, 4]");
+    assertThat(runReport(createRequest("members").setAsOfMs(9))).isEqualTo("[1, 2, 3, 4, 6]");
+    assertThatThrownBy(() -> runReport(createRequest("time").setAsOfMs(2 * PEER_TIME_MS)))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "from 1970 to now");
+    assertThatThrownBy(() -> runReport(createRequest("time").setAsOfMs(8).setHeight(1)))
+        .hasMessageContaining("not both");
   }
 
   @Test

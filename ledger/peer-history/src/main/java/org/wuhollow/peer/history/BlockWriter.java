@@ -1,0 +1,201 @@
+package org.wuhollow.peer.history;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.codec.ByteReader;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.ExecutedCall;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.KeyView;
+import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.ResultView;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.FunctionDefinition;
+import org.wuhollow.protocol.StoredBlock;
+
+/** Writes what consecutive blocks did to one contract to one batch. */
+final class BlockWriter {
+  private final HistoryEnvironment environment;
+  private final int contractId;
+  private final RowWriter rows;
+  private final PostingWriter postings;
+  private final ResultView resultView = new ResultView();
+
+  BlockWriter(HistoryEnvironment environment, int contractId, StoreBatch batch, RowWriter rows) {
+    this.environment = environment;
+    this.contractId = contractId;
+    this.rows = rows;
+    postings = new PostingWriter(environment, contractId, batch);
+  }
+
+  /** A block whose time steps back must be the first of its batch. */
+  static void writeTime(StoreBatch batch, StoreHead previous, BlockHeader header) {
+    long version = Versions.of(header.height(), 0);
+    byte[] timeKey = StoreKeys.createTimeKey(header.timeMs());
+    if (header.timeMs() < previous.timeMs()) {
+      var reader =
+          TemporalReader.afterBlock(batch.getSnapshot(), previous.height(), previous.height());
+      try (TemporalCursor laterTimes = reader.openCursor(new byte[] {StoreKeys.TIME}, timeKey)) {
+        for (var entry = laterTimes.readNext(); entry != null; entry = laterTimes.readNext()) {
+          batch.closeEntry(entry, version);
+        }
+      }
+    }
+    batch.replaceEntry(
+        header.timeMs() > previous.timeMs() ? null : batch.findOpenEntry(timeKey),
+        new TemporalEntry(timeKey, version, new byte[0]));
+    batch.putValue(
+        StoreKeys.createNumberKey(StoreKeys.BLOCK_TIME, header.height()),
+        Longs.toByteArray(header.timeMs()));
+  }
+
+  void writeTransactions(StoredBlock block, long height) {
+    for (StoredTransaction stored : StoredTransaction.decodeAll(block)) {
+      BundleEntry.Transaction transaction = stored.findValidEntry();
+      if (transaction == null) {
+        continue;
+      }
+      ProposalView proposal = ProposalView.parse(transaction.proposal());
+      resultView.readResult(
+          proposal, new ByteReader(transaction.result()), NetworkConfiguration.RULES_VERSION);
+      if (changesContract()) {
+        writeTransaction(proposal, resultView.toResult(), Versions.of(height, stored.index()));
+      }
+    }
+  }
+
+  private boolean changesContract() {
+    for (int index = 0; index < resultView.keyCount(); index++) {
+      KeyView key = resultView.getKey(index);
+      if (key.isChanged() && key.getContractId() == contractId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void writeTransaction(ProposalView proposal, TransactionResult result, long version) {
+    for (int index = 0; index < result.keys().size(); index++) {
+      KeyEntry entry = result.keys().get(index);
+      Change change = entry.change();
+      if (change == null
+          || StateKeys.getContractId(entry.stateKey()) != contractId
+          || environment.isDebitKey(entry.stateKey())) {
+        continue;
+      }
+      ByteString key = StateKeys.getContractKey(entry.stateKey());
+      HistoryRow replaced = null;
+      // A credit is a delta of 0, which must not cost a new row.
+      if (!(change instanceof Change.Add add && CallDeltas.sumDeltas(add.deltas()) == 0)) {
+        replaced = entry.readVersion() == Versions.ABSENT ? null : rows.findRow(key);
+        replaceRow(
+            entry.stateKey(), replaced, applyChange(key, replaced, change, version), version);
+      }
+      if (rows.hasTotals(key)) {
+        listEffects(result, result.listCalls(proposal), index, replaced)
+            .forEach(effect -> rows.addEffect(effect, Versions.getHeight(version)));
+      }
+    }
+    postings.addPayments(result, version);
+  }
+
+  private void replaceRow(
+      ByteString stateKey, @Nullable HistoryRow replaced, @Nullable HistoryRow row, long version) {
+    if (replaced != null) {
+      rows.closeRow(replaced, version);
+    }
+    if (row != null) {
+      rows.openRow(row);
+    }
+    postings.addPublicChange(
+        stateKey, version, getIntegerOrZero(row).subtract(getIntegerOrZero(replaced)));
+  }
+
+  private static @Nullable HistoryRow applyChange(
+      ByteString key, @Nullable HistoryRow replaced, Change change, long version) {
+    OrganizationSet guards = replaced == null ? OrganizationSet.EMPTY : replaced.guards();
+    return switch (change) {
+      case Change.Delete _ -> null;
+      case Change.Write write ->
+          new HistoryRow(
+              key, version, Objects.requireNonNullElse(write.guards(), guards), write.value());
+      case Change.Add add -> {
+        long integer =
+            Objects.requireNonNull(replaced, "a valid delta has no row")
+                .findInteger()
+                .orElseThrow();
+        yield new HistoryRow(
+            key,
+            version,
+            guards,
+            ByteString.copyFrom(
+                IntegerValues.encode(integer + CallDeltas.sumDeltas(add.deltas()))));
+      }
+    };
+  }
+
+  /** Returns one effect for a write or deletion, and one for the deltas of each function call. */
+  private List<Indexer.KeyEffect> listEffects(
+      TransactionResult result,
+      List<ExecutedCall> calls,
+      int keyIndex,
+      @Nullable HistoryRow replaced) {
+    KeyEntry entry = result.keys().get(keyIndex);
+    String key = StateKeys.getContractKey(entry.stateKey()).toStringUtf8();
+    byte[] returnValue = result.returnValue().toByteArray();
+    if (!(entry.change() instanceof Change.Add add)) {
+      return List.of(
+          new Indexer.KeyEffect(
+              getFunctionName(ExecutedCall.findLastChanging(calls, keyIndex)),
+              key,
+              entry.change() instanceof Change.Write write ? write.value().toByteArray() : null,
+              0,
+              returnValue,
+              replaced != null,
+              replaced == null ? OptionalLong.empty() : replaced.findInteger()));
+    }
+    List<Indexer.KeyEffect> effects = new ArrayList<>();
+    CallDeltas.visitSums(
+        add,
+        calls,
+        keyIndex,
+        (call, sum) ->
+            effects.add(
+                new Indexer.KeyEffect(
+                    getFunctionName(call),
+                    key,
+                    null,
+                    sum,
+                    returnValue,
+                    false,
+                    OptionalLong.empty())));
+    return effects;
+  }
+
+  private String getFunctionName(@Nullable ExecutedCall call) {
+    FunctionDefinition function =
+        call == null || call.function().contractId() != contractId
+            ? null
+            : call.function().findDefinition(environment.ledger().getConfiguration());
+    return function == null ? "" : function.getName();
+  }
+
+  private static BigInteger getIntegerOrZero(@Nullable HistoryRow row) {
+    return row == null ? BigInteger.ZERO : BigInteger.valueOf(row.findInteger().orElse(0));
+  }
+}

@@ -1,0 +1,141 @@
+package org.wuhollow.peer.history;
+
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.peer.ledger.HistoryUnavailableException;
+import org.wuhollow.peer.ledger.IndexNotReadyException;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.NodeDefinition;
+
+/** The histories of all contracts at one peer. Thread-safe. */
+public final class History implements AutoCloseable {
+  /**
+   * How far a contract's history is.
+   *
+   * @param firstHeight from which it serves every height
+   * @param height negative until it serves one
+   * @param failure why it is paused
+   */
+  public record ContractStatus(long firstHeight, long height, @Nullable String failure) {}
+
+  private final HistoryEnvironment environment;
+  private final Predicate<NetworkConfiguration> isEnabled;
+  private final Map<Integer, ContractHistory> historiesByContractId = new ConcurrentSkipListMap<>();
+  private final Object engineLock = new Object();
+  private @Nullable StoreEngine engine;
+  private volatile long configurationNumber = -1;
+  private boolean isClosed;
+
+  private History(HistoryEnvironment environment, Predicate<NetworkConfiguration> isEnabled) {
+    this.environment = environment;
+    this.isEnabled = isEnabled;
+  }
+
+  /** Keeps the history from the first configuration for which {@code isEnabled} is true. */
+  public static History start(
+      HistoryEnvironment environment, Predicate<NetworkConfiguration> isEnabled) {
+    var history = new History(environment, isEnabled);
+    environment.ledger().addCommitListener(block -> history.startContracts(block.configuration()));
+    history.startContracts(environment.ledger().getConfiguration());
+    return history;
+  }
+
+  /**
+   * Returns whether a peer is one of the two that keep its member's history by default. The lowest
+   * peer endorses most, so they are the highest, and the highest of the middle ones in another
+   * site.
+   */
+  public static boolean isDefaultKeeper(List<NodeDefinition> memberPeers, int peerId) {
+    List<NodeDefinition> peers =
+        memberPeers.stream()
+            .sorted(Comparator.comparingInt(NodeDefinition::getId).reversed())
+            .toList();
+    if (peers.size() <= 2) {
+      return true;
+    }
+    NodeDefinition second =
+        peers.subList(1, peers.size() - 1).stream()
+            .filter(peer -> !peer.getSite().equals(peers.getFirst().getSite()))
+            .findFirst()
+            .orElse(peers.get(1));
+    return peerId == peers.getFirst().getId() || peerId == second.getId();
+  }
+
+  /**
+   * Opens a contract at {@code height}, after waiting up to a second for its history to reach that.
+   *
+   * @param state at least at {@code height}, and open for as long as the view
+   * @throws IndexNotReadyException while the history is being built
+   * @throws HistoryUnavailableException if this peer cannot serve the height
+   */
+  public HistoryView openView(LedgerSnapshot state, int contractId, long height) {
+    startContracts(state.getConfiguration());
+    ContractHistory history = historiesByContractId.get(contractId);
+    if (history == null) {
+      throw new HistoryUnavailableException(
+          "the peer keeps no history; see the setting history in its node.yaml");
+    }
+    return history.openView(state, height);
+  }
+
+  /** Returns no entries if the peer keeps no history. */
+  public Map<Integer, ContractStatus> getStatusByContractId() {
+    return new TreeMap<>(Maps.transformValues(historiesByContractId, ContractHistory::getStatus));
+  }
+
+  /** Call it after all views are closed. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+    }
+    historiesByContractId.values().forEach(ContractHistory::requestStop);
+    historiesByContractId.values().forEach(ContractHistory::awaitStop);
+    synchronized (engineLock) {
+      if (engine != null) {
+        engine.close();
+      }
+    }
+  }
+
+  private void startContracts(NetworkConfiguration configuration) {
+    if (configuration.getNumber() <= configurationNumber) {
+      return;
+    }
+    synchronized (this) {
+      if (!isClosed && (!historiesByContractId.isEmpty() || isEnabled.test(configuration))) {
+        for (ContractDefinition contract : configuration.getContracts()) {
+          var history = new ContractHistory(environment, this::getEngine, contract.getId());
+          if (historiesByContractId.putIfAbsent(contract.getId(), history) == null) {
+            history.start();
+          }
+        }
+      }
+      configurationNumber = Math.max(configurationNumber, configuration.getNumber());
+    }
+  }
+
+  /** Loading the native library takes too long for the commit thread. */
+  private StoreEngine getEngine() {
+    synchronized (engineLock) {
+      try {
+        if (engine == null) {
+          engine = new StoreEngine(environment.directory(), environment.offHeapBudgetBytes());
+        }
+        return engine;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e.getMessage(), e);
+      }
+    }
+  }
+}

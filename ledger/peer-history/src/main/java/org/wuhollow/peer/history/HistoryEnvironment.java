@@ -1,0 +1,56 @@
+package org.wuhollow.peer.history;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.report.BatchIndexer;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.secret.Keyring;
+import org.wuhollow.core.transaction.AccountKeys;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.ledger.BlockSource;
+import org.wuhollow.peer.ledger.PaymentSums;
+
+/**
+ * What the history takes from its peer.
+ *
+ * @param blocks those of {@code ledger}
+ * @param paymentSums supplies the payments below the start of a history that lacks blocks
+ */
+public record HistoryEnvironment(
+    Ledger ledger,
+    BlockSource blocks,
+    Path directory,
+    Path initialStateFile,
+    Keyring keyring,
+    PaymentSums paymentSums,
+    IndexerResolver indexers,
+    long offHeapBudgetBytes) {
+  /** Finds the indexer of a contract. It is called from that contract's own thread. */
+  @FunctionalInterface
+  public interface IndexerResolver {
+    BatchIndexer getIndexer(NetworkConfiguration configuration, int contractId);
+  }
+
+  /** Returns whether the peer's member gets the payments of that key. */
+  boolean isOwnAccount(ByteString stateKey) {
+    OrganizationSet guards = deriveGuards(stateKey);
+    return guards != null && guards.contains(keyring.getOrganizationId());
+  }
+
+  /** The history omits these: validators give them a value that the result does not state. */
+  boolean isDebitKey(ByteString stateKey) {
+    return AccountKeys.isDebitKey(stateKey)
+        && deriveGuards(AccountKeys.getAccountKey(stateKey)) != null;
+  }
+
+  /** Updates keep all guard rules, so the latest serve for every block. */
+  private @Nullable OrganizationSet deriveGuards(ByteString stateKey) {
+    return ledger
+        .getConfiguration()
+        .getGuardRules(StateKeys.getContractId(stateKey))
+        .deriveGuards(stateKey);
+  }
+}

@@ -1,0 +1,140 @@
+package org.wuhollow.peer.history;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.peer.ledger.HistoryUnavailableException;
+import org.wuhollow.peer.ledger.IndexNotReadyException;
+
+/**
+ * One RocksDB database. It has no log of its own: after a crash it stands at the end of an earlier
+ * batch, and continues from the block log. One thread writes and closes it; any reads.
+ */
+final class Store implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+
+  /** Bounds the blocks that a store needs again after a crash. */
+  private static final long FLUSH_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final Path directory;
+  private final RocksDB database;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
+  /** Readers share it, so that the native memory outlives them. */
+  private final ReadWriteLock lifetimeLock = new ReentrantReadWriteLock();
+
+  private long flushNanos = System.nanoTime();
+  private boolean isClosed;
+  private volatile boolean isDamaged;
+  private volatile boolean isDiskFull;
+
+  private Store(Path directory, RocksDB database) {
+    this.directory = directory;
+    this.database = database;
+  }
+
+  /** Replaces a damaged store by an empty one. */
+  static Store open(StoreEngine engine, Path directory) throws IOException, RocksDBException {
+    try {
+      return new Store(directory, engine.openDatabase(directory));
+    } catch (RocksDBException e) {
+      if (isDiskFull(e)) {
+        throw e;
+      }
+      LOG.warn("{} is damaged, and is built again: {}", directory, e.getMessage());
+      deleteDirectory(directory);
+      return new Store(directory, engine.openDatabase(directory));
+    }
+  }
+
+  static void deleteDirectory(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /** The calling thread must close the result. */
+  StoreSnapshot openSnapshot() {
+    Lock lock = lifetimeLock.readLock();
+    lock.lock();
+    if (isClosed || isDamaged) {
+      lock.unlock();
+      throw new IndexNotReadyException("building the history again");
+    }
+    return new StoreSnapshot(database, this::recordFailure, lock::unlock);
+  }
+
+  void writeBatch(StoreBatch batch) {
+    try (WriteBatch writes = new WriteBatch()) {
+      batch.addWritesTo(writes);
+      database.write(writeOptions, writes);
+    } catch (RocksDBException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  void flushIfDue() {
+    if (System.nanoTime() - flushNanos > FLUSH_INTERVAL_NANOS) {
+      flushWrites();
+    }
+  }
+
+  void flushWrites() {
+    try (FlushOptions options = new FlushOptions()) {
+      database.flush(options.setWaitForFlush(true));
+      flushNanos = System.nanoTime();
+    } catch (RocksDBException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  boolean isDamaged() {
+    return isDamaged;
+  }
+
+  /** RocksDB refuses all writes after a failed one, until it is opened again. */
+  boolean hasFailed() {
+    return isDamaged || isDiskFull;
+  }
+
+  /** Waits for the readers, and flushes the writes. */
+  @Override
+  public void close() {
+    lifetimeLock.writeLock().lock();
+    try {
+      isClosed = true;
+      database.close();
+      writeOptions.close();
+    } finally {
+      lifetimeLock.writeLock().unlock();
+    }
+  }
+
+  private RuntimeException recordFailure(RocksDBException cause) {
+    if (isDiskFull(cause)) {
+      isDiskFull = true;
+      return new HistoryUnavailableException("the disk of " + directory + " is full");
+    }
+    isDamaged = true;
+    LOG.warn("{} is damaged, and is built again: {}", directory, cause.getMessage());
+    return new IndexNotReadyException("building the history again: " + cause.getMessage());
+  }
+
+  private static boolean isDiskFull(RocksDBException e) {
+    return e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
+  }
+}

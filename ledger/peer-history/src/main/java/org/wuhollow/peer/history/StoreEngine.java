@@ -1,0 +1,71 @@
+package org.wuhollow.peer.history;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The RocksDB settings and the native memory that a peer's stores share. journal/history-indexes.md
+ * has the measurements behind them.
+ */
+final class StoreEngine implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+  private static final int FILTER_BITS_PER_KEY = 10;
+  private static final int MAX_OPEN_FILES = 512;
+
+  private final Cache cache;
+  private final Filter filter;
+  private final Options options;
+
+  StoreEngine(Path directory, long offHeapBudgetBytes) throws IOException {
+    Files.createDirectories(directory);
+    // The temporary directory may forbid execution, and a killed process would leave a copy there.
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    RocksDB.loadLibrary();
+    cache = new LRUCache(Math.clamp(offHeapBudgetBytes / 32, 16 * MIB, 512 * MIB), 2);
+    filter = new BloomFilter(FILTER_BITS_PER_KEY);
+    options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setWriteBufferSize(Math.clamp(offHeapBudgetBytes / 128, 8 * MIB, 32 * MIB))
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setOptimizeFiltersForHits(true)
+            .setAllowConcurrentMemtableWrite(false)
+            .setMaxOpenFiles(MAX_OPEN_FILES)
+            // Small writes to the disk keep a compaction from delaying the block log's fsync.
+            .setBytesPerSync(MIB)
+            .setAllowFAllocate(false)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setStatsDumpPeriodSec(0)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig()
+                    .setBlockCache(cache)
+                    .setFilterPolicy(filter)
+                    .setIndexType(IndexType.kTwoLevelIndexSearch)
+                    .setPartitionFilters(true));
+  }
+
+  RocksDB openDatabase(Path directory) throws RocksDBException {
+    return RocksDB.open(options, directory.toString());
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    filter.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,32 @@
+package org.wuhollow.peer.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.protocol.NodeDefinition;
+
+class HistoryKeeperTest {
+  @ParameterizedTest
+  @CsvSource({"a, 1", "aa, 1 2", "aaaa, 3 4", "aabb, 2 4", "abab, 3 4", "abbb, 3 4"})
+  void twoPeersKeepTheHistoryInTwoSitesUnlessThatTakesTheFirst(String sites, String expectedIds) {
+    List<NodeDefinition> peers =
+        IntStream.range(0, sites.length())
+            .mapToObj(
+                index ->
+                    NodeDefinition.newBuilder()
+                        .setId(index + 1)
+                        .setSite(sites.substring(index, index + 1))
+                        .build())
+            .toList();
+
+    assertThat(
+            peers.stream()
+                .map(NodeDefinition::getId)
+                .filter(id -> History.isDefaultKeeper(peers, id))
+                .map(String::valueOf))
+        .containsExactly(expectedIds.split(" "));
+  }
+}

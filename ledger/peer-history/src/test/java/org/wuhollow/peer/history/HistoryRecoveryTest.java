@@ -1,0 +1,370 @@
+package org.wuhollow.peer.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.BatchIndexer;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.contract.report.TermRange;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.fixture.Conditions;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.history.fixture.RandomLedger;
+import org.wuhollow.peer.history.fixture.TestHistory;
+import org.wuhollow.peer.ledger.HistoryUnavailableException;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+
+/** Whatever happens to a store, its inputs or its indexer, it answers correctly or not at all. */
+class HistoryRecoveryTest {
+  enum Damage {
+    FLIPPED_BYTES,
+    TRUNCATED,
+    DELETED
+  }
+
+  @TempDir private Path directory;
+  private RandomLedger model;
+  private TestHistory history;
+  private final AtomicReference<Function<BatchIndexer, BatchIndexer>> indexerWrapper =
+      new AtomicReference<>(indexer -> indexer);
+
+  @BeforeEach
+  void createLedger() throws Exception {
+    model = new RandomLedger(directory, 1);
+    history =
+        new TestHistory(
+            model.getLedger(),
+            directory,
+            (configuration, id) -> {
+              BatchIndexer indexer = RandomLedger.getIndexer(configuration, id);
+              return id == TestChain.CONTRACT_ID ? indexerWrapper.get().apply(indexer) : indexer;
+            });
+    model.commitBlocks(20);
+  }
+
+  @AfterEach
+  void closeLedger() throws IOException {
+    history.close();
+    model.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damageToAnyFileChangesNoAnswer(Damage damage) throws Exception {
+    history.awaitHead();
+    history.close();
+    model.commitBlocks(5);
+    history.awaitHead();
+    history.close();
+    Path store = history.getStoreDirectory("complete");
+    Path intact = copyDirectory(store, directory.resolve("intact"));
+    assertThat(listFiles(intact).stream().filter(file -> file.toString().endsWith(".sst")))
+        .hasSizeGreaterThan(1);
+
+    for (Path file : listFiles(intact)) {
+      copyDirectory(intact, store);
+      damageFile(store.resolve(file.getFileName()), damage);
+      assertAllHeights(0);
+      history.close();
+    }
+  }
+
+  /** A copy of a running store is what a crash leaves, and it lacks the unflushed blocks. */
+  @Test
+  void storeContinuesAfterACrashOrFromAnOldDisk() throws Exception {
+    history.awaitHead();
+    Path store = history.getStoreDirectory("complete");
+    Path crashed = copyDirectory(store, directory.resolve("crashed"));
+    history.close();
+    Path old = copyDirectory(store, directory.resolve("old"));
+    model.commitBlocks(10);
+
+    for (Path copy : List.of(crashed, old)) {
+      copyDirectory(copy, store);
+      assertAllHeights(0);
+      history.close();
+    }
+  }
+
+  @Test
+  void importThatWasInterruptedStartsAgain() throws Exception {
+    var isFailing = new AtomicBoolean(true);
+    indexerWrapper.set(indexer -> new FailingIndexer(indexer, isFailing));
+    assertThatThrownBy(history::awaitHead).isInstanceOf(HistoryUnavailableException.class);
+    history.close();
+    isFailing.set(false);
+
+    assertAllHeights(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {19, 20, 21})
+  void storeOfAnotherChainIsNeverServed(int foreignHeight) throws Exception {
+    Path foreignDirectory = Files.createDirectory(directory.resolve("foreign"));
+    try (var foreign = new RandomLedger(foreignDirectory, 2);
+        var foreignHistory =
+            new TestHistory(foreign.getLedger(), foreignDirectory, RandomLedger::getIndexer)) {
+      foreign.commitBlocks(foreignHeight);
+      foreignHistory.awaitHead();
+      foreignHistory.close();
+      copyDirectory(
+          foreignHistory.getStoreDirectory("complete"), history.getStoreDirectory("complete"));
+    }
+
+    assertAllHeights(0);
+  }
+
+  @Test
+  void blocksThatWentOfflineAfterTheirIndexingAreNotNeeded() throws Exception {
+    history.awaitHead();
+    history.close();
+    history.setFirstHeight(21);
+    Files.delete(directory.resolve("initial-state.bin"));
+    model.commitBlocks(5);
+
+    assertAllHeights(0);
+  }
+
+  @Test
+  void historyWithoutEarlyBlocksStartsAtTheStateUntilTheyReturn() throws Exception {
+    history.setFirstHeight(10);
+    history.awaitHead();
+    model.commitBlocks(10);
+    history.awaitHead();
+    history.close();
+
+    assertAllHeights(20);
+    assertRefusedBelow(20);
+    assertThatThrownBy(() -> history.readView(30, view -> view.findHeight(0)))
+        .hasMessageContaining("starts at height 20");
+
+    history.setFirstHeight(1);
+    Conditions.waitUntil(
+        "the complete store has replaced it",
+        () -> !Files.exists(history.getStoreDirectory("recent")));
+    assertAllHeights(0);
+  }
+
+  @Test
+  void gapInTheBlocksIsRefusedAndBothSidesAreServed() throws Exception {
+    history.awaitHead();
+    history.close();
+    model.commitBlocks(10);
+    history.setFirstHeight(25);
+    history.awaitHead();
+    model.commitBlocks(5);
+
+    assertAllHeights(30);
+    assertHeight(20);
+    assertRefusedBelow(30);
+  }
+
+  @Test
+  void peerRestoredFromASnapshotServesFromThere() throws Exception {
+    model.commitBlocks(20);
+    Path restoredDirectory = Files.createDirectory(directory.resolve("restored"));
+    Files.copy(
+        directory.resolve("initial-state.bin"), restoredDirectory.resolve("initial-state.bin"));
+    try (TestLedger restored = TestLedger.openOnDisk(model.getChain(), restoredDirectory)) {
+      try (LedgerSnapshot state = model.getLedger().get().acquireSnapshot()) {
+        restored.installSnapshot(model.getLedger().get(), state);
+      }
+      history = new TestHistory(restored, restoredDirectory, RandomLedger::getIndexer);
+      history.awaitHead();
+      model.commitBlocks(5);
+      restored.catchUp();
+
+      assertAllHeights(40);
+      assertRefusedBelow(40);
+      history.close();
+    }
+  }
+
+  @Test
+  void damagedInitialStateIsNeverServed() throws Exception {
+    Path file = directory.resolve("initial-state.bin");
+    byte[] bytes = Files.readAllBytes(file);
+    // This is the last byte of the last value, so only the file's hash shows the damage.
+    bytes[bytes.length - Integer.BYTES - 1] ^= 1;
+    Files.write(file, bytes);
+
+    assertAllHeights(20);
+    assertRefusedBelow(20);
+  }
+
+  @Test
+  void failingIndexerPausesOnlyItsContractAndLosesNothing() throws Exception {
+    var isFailing = new AtomicBoolean();
+    indexerWrapper.set(indexer -> new FailingIndexer(indexer, isFailing));
+    history.awaitHead();
+    isFailing.set(true);
+    model.commitBlocks(5);
+
+    assertThatThrownBy(() -> assertHeight(25))
+        .hasMessageContaining("paused: the indexer's process has ended");
+    assertHeight(20);
+    assertThat(history.readView(StateKeys.IDENTITY_CONTRACT_ID, 25, HistoryView::getHeight))
+        .isEqualTo(25);
+
+    isFailing.set(false);
+    Conditions.waitUntil(
+        "the history continues",
+        () -> history.get().getStatusByContractId().get(TestChain.CONTRACT_ID).failure() == null);
+    assertAllHeights(0);
+  }
+
+  @Test
+  void newIndexerVersionRebuildsItsStore() throws Exception {
+    indexerWrapper.set(_ -> BatchIndexer.of(Indexer.NONE));
+    history.awaitHead();
+    indexerWrapper.set(indexer -> indexer);
+    model.getChain().appendWindowUpdate(TestChain.WINDOW_BLOCKS + 1);
+    model.commitEmptyBlocks(0);
+    assertHeight(20);
+
+    assertAllHeights(0);
+  }
+
+  @Test
+  void contractThatWasInstalledLaterNeedsNoEarlierBlock() throws Exception {
+    model
+        .getChain()
+        .appendUpdate(
+            next ->
+                next.addContracts(
+                    TestChain.createContract().toBuilder().setId(2).setName("later")));
+    model.commitEmptyBlocks(2);
+    history.setFirstHeight(21);
+
+    assertThat(history.readView(2, 0, HistoryRecoveryTest::listRows)).isEmpty();
+    assertThat(history.readView(2, 23, HistoryRecoveryTest::listRows)).isEmpty();
+  }
+
+  private record FailingIndexer(BatchIndexer delegate, AtomicBoolean isFailing)
+      implements BatchIndexer {
+    @Override
+    public Scope getScope() {
+      return delegate.getScope();
+    }
+
+    @Override
+    public List<IndexedEntry> indexEntries(List<StateEntry> entries) {
+      if (isFailing.get()) {
+        throw new IllegalStateException("the indexer's process has ended");
+      }
+      return delegate.indexEntries(entries);
+    }
+
+    @Override
+    public List<List<Amount>> indexEffects(List<Indexer.KeyEffect> effects) {
+      return delegate.indexEffects(effects);
+    }
+  }
+
+  private void assertRefusedBelow(long firstHeight) {
+    assertThatThrownBy(() -> assertHeight(firstHeight - 1))
+        .isInstanceOf(HistoryUnavailableException.class)
+        .hasMessageContaining("starts at height " + firstHeight);
+  }
+
+  private void assertAllHeights(long firstHeight) {
+    LongStream.rangeClosed(firstHeight, model.getHeight()).forEach(this::assertHeight);
+  }
+
+  private void assertHeight(long height) {
+    assertThat(history.readView(height, HistoryRecoveryTest::listRows))
+        .as("rows at %d", height)
+        .isEqualTo(model.getRows(height));
+    assertThat(history.readView(height, HistoryRecoveryTest::listTerms))
+        .as("terms at %d", height)
+        .isEqualTo(model.listTerms(height));
+    assertThat(history.readView(height, HistoryRecoveryTest::listSums))
+        .as("sums at %d", height)
+        .isEqualTo(model.sumInvariants(height));
+  }
+
+  private static List<HistoryRow> listRows(HistoryView view) {
+    List<HistoryRow> rows = new ArrayList<>();
+    view.visitRows(ByteString.EMPTY, ByteString.EMPTY, rows::add);
+    return rows;
+  }
+
+  private static List<String> listTerms(HistoryView view) {
+    List<String> terms = new ArrayList<>();
+    view.visitTerms(
+        TermRange.ofPrefix(""),
+        ByteString.EMPTY,
+        _ -> true,
+        new HistoryView.TermVisitor() {
+          @Override
+          public boolean skipTerm(String term) {
+            return false;
+          }
+
+          @Override
+          public boolean visitRow(String term, HistoryRow row) {
+            return terms.add(term + " " + row.key().toStringUtf8());
+          }
+        });
+    return terms;
+  }
+
+  private static Map<String, BigInteger> listSums(HistoryView view) {
+    Map<String, BigInteger> sums = new HashMap<>();
+    view.getInvariants().visitSums("", "", (name, sum) -> sums.put(name, sum) == null);
+    return sums;
+  }
+
+  private static void damageFile(Path file, Damage damage) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    switch (damage) {
+      case FLIPPED_BYTES -> {
+        for (int index = bytes.length / 8; index < bytes.length / 2; index += 97) {
+          bytes[index] ^= 1;
+        }
+        Files.write(file, bytes);
+      }
+      case TRUNCATED -> Files.write(file, Arrays.copyOf(bytes, bytes.length * 3 / 4));
+      case DELETED -> Files.delete(file);
+    }
+  }
+
+  private static Path copyDirectory(Path source, Path target) throws IOException {
+    Store.deleteDirectory(target);
+    Files.createDirectories(target);
+    for (Path file : listFiles(source)) {
+      Files.copy(file, target.resolve(file.getFileName()));
+    }
+    return target;
+  }
+
+  private static List<Path> listFiles(Path parent) throws IOException {
+    try (Stream<Path> files = Files.list(parent)) {
+      return files.sorted().toList();
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package org.wuhollow.peer.report;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.report.Posting;
+import org.wuhollow.contract.report.Revision;
+import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.secret.SecretValue;
+import org.wuhollow.core.transaction.AccountKeys;
+import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.ExecutedCall;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Payment;
+import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.history.AccountHistory;
+import org.wuhollow.peer.history.CallDeltas;
+import org.wuhollow.peer.ledger.BlockSource;
+import org.wuhollow.protocol.FunctionDefinition;
+import org.wuhollow.protocol.StoredBlock;
+
+/**
+ * Describes the transactions that the history names by version, from their blocks. {@code
+ * decrypter} decides which secret arguments are shown. For one report.
+ */
+final class OriginReader {
+  private record Transaction(
+      long version,
+      long blockTimeMs,
+      Hash id,
+      Proposal proposal,
+      TransactionResult result,
+      List<ExecutedCall> calls) {
+    int findKeyIndex(ByteString stateKey) {
+      return Iterables.indexOf(result.keys(), entry -> entry.stateKey().equals(stateKey));
+    }
+
+    String getKey(int keyIndex) {
+      return StateKeys.getContractKey(result.keys().get(keyIndex).stateKey()).toStringUtf8();
+    }
+  }
+
+  private final BlockSource blocks;
+  private final NetworkConfiguration configuration;
+  private final Function<SecretValue, Optional<String>> decrypter;
+  private long lastHeight;
+  private StoredBlock lastBlock = StoredBlock.getDefaultInstance();
+
+  OriginReader(
+      BlockSource blocks,
+      NetworkConfiguration configuration,
+      Function<SecretValue, Optional<String>> decrypter) {
+    this.blocks = blocks;
+    this.configuration = configuration;
+    this.decrypter = decrypter;
+  }
+
+  static BundleEntry.@Nullable Transaction findValidEntry(StoredBlock block, int index) {
+    List<StoredTransaction> found = StoredTransaction.decodeRange(block, index, index + 1);
+    return found.isEmpty() ? null : found.getFirst().findValidEntry();
+  }
+
+  /** Returns null for a value of the initial state. */
+  Revision.@Nullable Origin findOrigin(ByteString stateKey, long version) {
+    if (version == Versions.INITIAL) {
+      return null;
+    }
+    Transaction transaction = readTransaction(version);
+    return describeCall(
+        transaction,
+        ExecutedCall.findLastChanging(transaction.calls(), transaction.findKeyIndex(stateKey)));
+  }
+
+  /** Returns the keys of the same contract that the transaction of {@code version} changed. */
+  List<String> listChangedKeys(int contractId, long version) {
+    if (version == Versions.INITIAL) {
+      return List.of();
+    }
+    return readTransaction(version).result().keys().stream()
+        .filter(
+            entry ->
+                entry.change() != null && StateKeys.getContractId(entry.stateKey()) == contractId)
+        .map(entry -> StateKeys.getContractKey(entry.stateKey()).toStringUtf8())
+        .toList();
+  }
+
+  Posting describePosting(ByteString stateKey, AccountHistory.Entry entry) {
+    Transaction transaction = readTransaction(entry.position().version());
+    List<String> debitedKeys = new ArrayList<>();
+    List<String> creditedKeys = new ArrayList<>();
+    BiConsumer<String, Boolean> legs =
+        (key, isDebit) -> (isDebit ? debitedKeys : creditedKeys).add(key);
+    ExecutedCall call =
+        entry.paymentIndex() < 0
+            ? visitPublicLegs(transaction, stateKey, legs)
+            : visitPaymentLegs(transaction, entry.paymentIndex(), legs);
+    return new Posting(
+        entry.units(), entry.balance(), debitedKeys, creditedKeys, describeCall(transaction, call));
+  }
+
+  /** Visits the legs of the call that made a payment, and returns that call. */
+  private static @Nullable ExecutedCall visitPaymentLegs(
+      Transaction transaction, int paymentIndex, BiConsumer<String, Boolean> legs) {
+    List<Payment> payments = transaction.result().secrets().payments();
+    ExecutedCall payingCall = null;
+    int start = 0;
+    for (ExecutedCall call : transaction.calls()) {
+      if (paymentIndex - start < call.paymentCount()) {
+        payingCall = call;
+        break;
+      }
+      start += call.paymentCount();
+    }
+    for (Payment payment :
+        Iterables.limit(
+            Iterables.skip(payments, start),
+            payingCall == null ? payments.size() : payingCall.paymentCount())) {
+      for (Payment.Leg leg : payment.legs()) {
+        ByteString stateKey =
+            AccountKeys.getAccountKey(transaction.result().keys().get(leg.keyIndex()).stateKey());
+        legs.accept(StateKeys.getContractKey(stateKey).toStringUtf8(), leg.isDebit());
+      }
+    }
+    return payingCall;
+  }
+
+  /**
+   * Visits the deltas that the call which changed a key added to its type, and returns that call.
+   */
+  private static @Nullable ExecutedCall visitPublicLegs(
+      Transaction transaction, ByteString stateKey, BiConsumer<String, Boolean> legs) {
+    int ownIndex = transaction.findKeyIndex(stateKey);
+    ExecutedCall changingCall = ExecutedCall.findLastChanging(transaction.calls(), ownIndex);
+    String ownKey = transaction.getKey(ownIndex);
+    ByteString typePrefix =
+        StateKeys.create(
+            StateKeys.getContractId(stateKey), ownKey.substring(0, ownKey.indexOf('/') + 1));
+    List<KeyEntry> keys = transaction.result().keys();
+    for (int index = 0; index < keys.size(); index++) {
+      if (keys.get(index).change() instanceof Change.Add add
+          && keys.get(index).stateKey().startsWith(typePrefix)) {
+        String key = transaction.getKey(index);
+        CallDeltas.visitSums(
+            add,
+            transaction.calls(),
+            index,
+            (call, sum) -> {
+              if (sum != 0 && Objects.equals(call, changingCall)) {
+                legs.accept(key, sum < 0);
+              }
+            });
+      }
+    }
+    return changingCall;
+  }
+
+  /** Endorsers can state a change without a call, which then has no function and no arguments. */
+  private Revision.Origin describeCall(Transaction transaction, @Nullable ExecutedCall call) {
+    FunctionDefinition function =
+        call == null ? null : call.function().findDefinition(configuration);
+    Map<String, @Nullable String> arguments = new LinkedHashMap<>();
+    if (call != null && function != null) {
+      arguments.putAll(call.function().getNamedArguments(function));
+      for (int index = 0;
+          index < Math.min(call.function().arguments().size(), function.getParameterNamesCount());
+          index++) {
+        Optional<SecretValue> secret =
+            transaction
+                .result()
+                .secrets()
+                .findArgument(call.function().firstArgumentIndex() + index);
+        if (secret.isPresent()) {
+          arguments.put(
+              function.getParameterNames(index), decrypter.apply(secret.get()).orElse(null));
+        }
+      }
+    }
+    return new Revision.Origin(
+        Versions.getHeight(transaction.version()),
+        Versions.getTransactionIndex(transaction.version()),
+        transaction.id().toHex(),
+        transaction.blockTimeMs(),
+        transaction.proposal().organizationId(),
+        transaction.proposal().identity(),
+        function == null ? "" : function.getName(),
+        arguments);
+  }
+
+  private Transaction readTransaction(long version) {
+    if (Versions.getHeight(version) != lastHeight) {
+      lastBlock = blocks.readBlock(Versions.getHeight(version));
+      lastHeight = Versions.getHeight(version);
+    }
+    BundleEntry.Transaction entry =
+        Objects.requireNonNull(
+            findValidEntry(lastBlock, Versions.getTransactionIndex(version)),
+            "the history names a transaction that is not valid");
+    Proposal proposal = Proposal.decode(entry.proposal());
+    TransactionResult result = TransactionResult.decode(proposal, entry.result());
+    return new Transaction(
+        version,
+        BlockSource.decodeHeader(lastBlock).timeMs(),
+        entry.computeId(configuration.getNetworkId()),
+        proposal,
+        result,
+        result.listCalls(proposal));
+  }
+}

@@ -1,0 +1,79 @@
+package org.wuhollow.peer;
+
+import io.micrometer.core.instrument.Gauge;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.history.History;
+import org.wuhollow.peer.history.HistoryEnvironment;
+import org.wuhollow.peer.ledger.BlockSource;
+import org.wuhollow.peer.ledger.PaymentSums;
+import org.wuhollow.peer.report.ReportCatalog;
+import org.wuhollow.protocol.NodeDefinition;
+
+/** Starts a peer's history as its settings say, and reports its progress. */
+final class PeerHistory {
+  private PeerHistory() {}
+
+  static History startHistory(
+      NodeContext context,
+      NodeDefinition self,
+      Ledger ledger,
+      BlockSource blocks,
+      PaymentSums paymentSums,
+      ReportCatalog catalog) {
+    Path directory = context.getDataDirectory().resolve("history");
+    History history =
+        History.start(
+            new HistoryEnvironment(
+                ledger,
+                blocks,
+                directory,
+                context.getDirectory().getInitialStateFile(),
+                context.getKeyring(self.getOrganizationId()),
+                paymentSums,
+                catalog::getIndexer,
+                context.getSettings().getOffHeapBudgetBytes()),
+            configuration ->
+                switch (context.getSettings().history()) {
+                  case ALWAYS -> true;
+                  case NEVER -> false;
+                  case AUTO ->
+                      Files.exists(directory)
+                          || History.isDefaultKeeper(
+                              configuration.getPeers(self.getOrganizationId()), self.getId());
+                });
+    Gauge.builder(
+            "wuhollow.history.lag.blocks",
+            () ->
+                history.getStatusByContractId().values().stream()
+                    .mapToLong(status -> Math.max(0, ledger.getHeight() - status.height()))
+                    .max()
+                    .orElse(0))
+        .register(context.getMeterRegistry());
+    return history;
+  }
+
+  static List<Map<String, Object>> describeHistory(History history) {
+    List<Map<String, Object>> contracts = new ArrayList<>();
+    history
+        .getStatusByContractId()
+        .forEach(
+            (contractId, status) -> {
+              Map<String, Object> fields = new LinkedHashMap<>();
+              fields.put("contract_id", contractId);
+              fields.put("first_height", status.firstHeight());
+              fields.put("height", status.height());
+              Optional.ofNullable(status.failure())
+                  .ifPresent(failure -> fields.put("failure", failure));
+              contracts.add(fields);
+            });
+    return contracts;
+  }
+}
