@@ -1,7 +1,6 @@
 package org.wuhollow.core.secret;
 
 import com.google.protobuf.ByteString;
-import java.math.BigDecimal;
 
 /**
  * The canonical text of an amount, which has no sign and no redundant zero or point. A client
@@ -9,6 +8,9 @@ import java.math.BigDecimal;
  */
 final class DecimalText {
   private static final int MAX_DECIMAL_BYTES = 64;
+
+  /** The digits of a {@code long}, and a point. */
+  private static final int MAX_AMOUNT_BYTES = 20;
 
   private DecimalText() {}
 
@@ -37,8 +39,26 @@ final class DecimalText {
     return text.substring(start, end);
   }
 
+  /** {@code units} is at least 0, and {@code scale} at most {@link SecretHeader#MAX_SCALE}. */
   static ByteString formatUnits(long units, int scale) {
-    return canonicalizeText(
-        ByteString.copyFromUtf8(BigDecimal.valueOf(units, scale).toPlainString()));
+    if (units < 0) {
+ throw new IllegalArgumentException("units is negative");
+}
+    long rest = units;
+    int decimalCount = scale;
+    while (decimalCount > 0 && rest % 10 == 0) {
+      rest /= 10;
+      decimalCount--;
+    }
+    byte[] text = new byte[MAX_AMOUNT_BYTES];
+    int start = text.length;
+    for (int digitCount = 0; rest > 0 || digitCount <= decimalCount; digitCount++) {
+      if (digitCount == decimalCount && digitCount > 0) {
+        text[--start] = '.';
+      }
+      text[--start] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    }
+    return ByteString.copyFrom(text, start, text.length - start);
   }
 }

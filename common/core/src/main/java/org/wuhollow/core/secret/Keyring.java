@@ -94,10 +94,22 @@ public final class Keyring {
 
   /** Returns nothing if this member is no reader, or the value does not match its commitment. */
   public Optional<Opening> openValue(NetworkConfiguration configuration, SecretValue value) {
+    ByteString valueKey = unwrapValueKey(configuration, value);
+    return valueKey == null ? Optional.empty() : value.open(valueKey);
+  }
+
+  /** Like {@link #openValue}, but returns an amount's units, and nothing for a byte string. */
+  public OptionalLong openAmount(NetworkConfiguration configuration, SecretValue value) {
+    ByteString valueKey = value.header().isAmount() ? unwrapValueKey(configuration, value) : null;
+    return valueKey == null ? OptionalLong.empty() : value.openAmount(valueKey);
+  }
+
+  /** Returns null if this member is no reader. Only the commitment can confirm the result. */
+  private @Nullable ByteString unwrapValueKey(NetworkConfiguration configuration, SecretValue value) {
     SecretHeader header = value.header();
     int ownIndex = header.findReaderIndex(organizationId);
     if (ownIndex < 0) {
-      return Optional.empty();
+      return null;
     }
     boolean isWriter = ownIndex == header.writerIndex();
     int wrapIndex = isWriter ? 0 : ownIndex - (ownIndex > header.writerIndex() ? 1 : 0);
@@ -105,18 +117,8 @@ public final class Keyring {
     HmacKey pairKey =
         findDerivedKey(configuration, PAIR_KEY_DOMAIN, header.readers().get(ownIndex), other);
     return pairKey == null
-        ? Optional.empty()
-        : value.open(
-            applyPad(pairKey, value.encodeHeader(), value.commitment(), value.getWrap(wrapIndex)));
-  }
-
-  /** Like {@link #openValue}, but returns an amount's units, and nothing for a byte string. */
-  public OptionalLong openAmount(NetworkConfiguration configuration, SecretValue value) {
-    Optional<Opening> opening =
-        value.header().isAmount() ? openValue(configuration, value) : Optional.empty();
-    return opening.isEmpty()
-        ? OptionalLong.empty()
-        : OptionalLong.of(opening.get().getUnits(value.header().type()));
+        ? null
+        : applyPad(pairKey, value.encodeHeader(), value.commitment(), value.getWrap(wrapIndex));
   }
 
   /**

@@ -47,15 +47,14 @@ final class SecretBodies {
   /** Returns a plaintext that only the commitment can confirm, or nothing if none is possible. */
   static Optional<ByteString> decryptBody(
       SecretHeader header, ByteString encodedHeader, ByteString valueKey, ByteReader reader) {
-    Hash bodyKey = deriveBodyKey(valueKey, encodedHeader);
-    byte[] body = readBody(header, reader).toByteArray();
     if (header.isAmount()) {
-      long units = ByteBuffer.wrap(body).getLong() ^ bodyKey.word0();
+      long units = decryptUnits(encodedHeader, valueKey, reader);
       return units < 0
           ? Optional.empty()
           : Optional.of(DecimalText.formatUnits(units, header.type()));
     }
-    ByteBuffer padded = ByteBuffer.wrap(applyKeystream(bodyKey, body));
+    byte[] body = readBody(header, reader).toByteArray();
+    ByteBuffer padded = ByteBuffer.wrap(applyKeystream(deriveBodyKey(valueKey, encodedHeader), body));
     int length = padded.getInt();
     if (length < 0 || length > padded.remaining()) {
       return Optional.empty();
@@ -65,6 +64,12 @@ final class SecretBodies {
     return padded.equals(ByteBuffer.allocate(padded.remaining()))
         ? Optional.of(text)
         : Optional.empty();
+  }
+
+  /** Only the commitment can confirm the result. A negative one is no amount. */
+  static long decryptUnits(ByteString encodedHeader, ByteString valueKey, ByteReader reader) {
+    long body = ByteBuffer.wrap(reader.getArray()).getLong(reader.skipRaw(Long.BYTES));
+    return body ^ deriveBodyKey(valueKey, encodedHeader).word0();
   }
 
   static ByteString readBody(SecretHeader header, ByteReader reader) {

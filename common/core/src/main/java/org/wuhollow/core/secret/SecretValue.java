@@ -2,6 +2,7 @@ package org.wuhollow.core.secret;
 
 import com.google.protobuf.ByteString;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -84,6 +85,18 @@ public record SecretValue(Hash commitment, SecretHeader header, ByteString envel
         .filter(opening -> opening.computeCommitment().equals(commitment));
   }
 
+  /** Like {@link #open} for an amount, but returns its units without parsing a text. */
+  OptionalLong openAmount(ByteString valueKey) {
+    ByteString encodedHeader = encodeHeader();
+    var reader = new ByteReader(envelope);
+    reader.skipRaw(encodedHeader.size());
+    long units = SecretBodies.decryptUnits(encodedHeader, valueKey, reader);
+    return units >= 0
+            && Opening.ofAmount(valueKey, units, header.type()).computeCommitment().equals(commitment)
+        ? OptionalLong.of(units)
+        : OptionalLong.empty();
+  }
+
   private static Hash readCommitment(ByteReader reader) {
     if ((byte) reader.readByte() != MARKER) {
       throw new MalformedDataException("a secret argument or value must start with the byte 0xff");
@@ -92,6 +105,10 @@ public record SecretValue(Hash commitment, SecretHeader header, ByteString envel
   }
 
   ByteString encodeHeader() {
+    if (header.isAmount()) {
+      int wrapBytes = header.getWrapCount() * Opening.VALUE_KEY_BYTES;
+      return envelope.substring(0, envelope.size() - wrapBytes - Long.BYTES);
+    }
     var writer = new ByteWriter(32);
     header.encode(writer);
     return envelope.substring(0, writer.size());

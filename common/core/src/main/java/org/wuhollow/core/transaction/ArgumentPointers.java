@@ -1,11 +1,12 @@
 package org.wuhollow.core.transaction;
 
 import com.google.protobuf.ByteString;
-import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ArrayView;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -89,11 +90,20 @@ final class ArgumentPointers {
 
   /** Tries only the first match of the argument's start, since a full search can be quadratic. */
   private static int findOffset(ByteString value, ByteString argument) {
-    int offset =
-        value
-            .toString(StandardCharsets.ISO_8859_1)
-            .indexOf(
-                argument.substring(0, MIN_ARGUMENT_BYTES).toString(StandardCharsets.ISO_8859_1));
-    return offset >= 0 && value.substring(offset).startsWith(argument) ? offset : -1;
+    ArrayView text = ArrayView.of(value);
+    ArrayView part = ArrayView.of(argument);
+    byte[] bytes = text.getArray();
+    byte first = part.getArray()[part.getStart()];
+    for (int start = text.getStart(); start <= text.getEnd() - argument.size(); start++) {
+      if (bytes[start] == first) {
+        int index =
+            Arrays.mismatch(
+                bytes, start, start + argument.size(), part.getArray(), part.getStart(), part.getEnd());
+        if (index < 0 || index >= MIN_ARGUMENT_BYTES) {
+          return index < 0 ? start - text.getStart() : -1;
+        }
+      }
+    }
+    return -1;
   }
 }

@@ -3,10 +3,10 @@ package org.wuhollow.contract.spi;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.ContractFunction;
@@ -204,8 +204,14 @@ final class SecretRecorder implements Secrets {
   }
 
   private List<Integer> addCaller(Collection<Integer> readerIds) {
-    var ids = new TreeSet<>(readerIds);
+    List<Integer> ids = new ArrayList<>(readerIds.size() + 1);
     ids.add(invocation.caller().organization().id());
+    for (Integer id : readerIds) {
+      int index = Collections.binarySearch(ids, id);
+      if (index < 0) {
+        ids.add(-index - 1, id);
+      }
+    }
     return List.copyOf(ids);
   }
 
