@@ -1,5 +1,6 @@
 package org.wuhollow.bench.load;
 
+import org.wuhollow.bench.workload.Procedure;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.wuhollow.bench.preload.ReceiptState;
  * @param organization the caller's index among the members
  * @param minHeight the height of the receipt's last change, which another client may have made
  * @param guards the indexes of the old and new guards of the keys that an operation changes
+ * @param continuation null unless further steps of a procedure follow
  */
 record Call(
     CallKind kind,
@@ -19,9 +21,17 @@ record Call(
     Map<String, String> arguments,
     long minHeight,
     @Nullable Effect effect,
-    List<Integer> guards) {
+    List<Integer> guards,
+    @Nullable Continuation continuation) {
+  /** The remaining steps of a procedure. There is at least one. */
+  record Continuation(Procedure procedure, List<Call> steps) {}
+
   /** The state of a slot once the operation has committed. */
   record Effect(int slot, ReceiptState state) {}
+
+  Call(CallKind kind, int organization, Map<String, String> arguments, long minHeight, @Nullable Effect effect, List<Integer> guards) {
+    this(kind, organization, arguments, minHeight, effect, guards, null);
+  }
 
   static Call createRead(
       CallKind kind, int organization, Map<String, String> arguments, long minHeight) {

@@ -37,6 +37,7 @@ final class CallFactory {
   private final WeightedSampler banks;
   private final MemoSampler memos;
   private final double organizationZipf;
+  private final double crossBankFraction;
 
   CallFactory(
       Workload workload,
@@ -54,6 +55,7 @@ final class CallFactory {
     members = population.getMembers();
     serials = records.getSerials();
     organizationZipf = workload.organizationZipf();
+    crossBankFraction = workload.crossBankFraction();
     holders = members.createHolderSampler(organizationZipf, Members.MAX_COUNT);
     banks = members.createBankSampler(organizationZipf);
     memos = new MemoSampler(workload.memoBytes(), GrainRecords.MAX_MEMO_BYTES);
@@ -66,13 +68,15 @@ final class CallFactory {
         && (state.quantity() < 2 || state.generation() == serials.getMaxGeneration())) {
       return createReceiptCall(CallKind.TRANSFER_RECEIPT, slot);
     }
+    if (kind == CallKind.SETTLE_TRADE || kind == CallKind.CROSS_BANK_SETTLEMENT) {
+      return createSettlement(slot, state);
+    }
     Map<String, String> arguments = nameReceipt(slot, "serial");
     addMemo(arguments);
     ReceiptState next =
         switch (kind) {
           case TRANSFER_RECEIPT -> addTransfer(arguments, state);
           case OFFER_TRADE -> addOffer(arguments, state, slot);
-          case SETTLE_TRADE -> addSettlement(arguments, state, slot);
           case SPLIT_RECEIPT -> addSplit(arguments, state, slot);
           case PLEDGE_RECEIPT -> addPledge(arguments, state);
           case RELEASE_PLEDGE -> state.assignTo(state.holder());
@@ -85,14 +89,35 @@ final class CallFactory {
         arguments,
         table.getHeight(slot),
         new Call.Effect(slot, next),
-        listGuards(kind, slot, state, next));
+        List.of(getWarehouse(slot), getGuard(state), getGuard(next)));
   }
 
-  private List<Integer> listGuards(CallKind kind, int slot, ReceiptState state, ReceiptState next) {
-    int warehouse = population.getWarehouse(population.getBalance(slot));
-    return kind == CallKind.SETTLE_TRADE
-        ? List.of(warehouse, state.holder(), state.buyer(), state.bank())
-        : List.of(warehouse, getGuard(state), getGuard(next));
+  private Call createSettlement(int slot, ReceiptState state) {
+    int bank =
+        crossBankFraction > 0 && random.nextDouble() < crossBankFraction
+            ? accounts.drawOtherBank(random, state.bank())
+            : state.bank();
+    Map<String, String> arguments = nameReceipt(slot, "serial");
+    addMemo(arguments);
+    addPayment(arguments, slot, state.buyer(), bank);
+    arguments.putAll(nameStock(population, population.getBalance(slot)));
+    arguments.put("grade", GrainRecords.GRADE);
+    arguments.put("unit", "lb");
+    arguments.put("quantity", Weights.formatWeight(state.quantity()));
+    if (bank != state.bank()) {
+      arguments.put("bank", formatId(bank));
+    }
+    return new Call(
+        bank == state.bank() ? CallKind.SETTLE_TRADE : CallKind.CROSS_BANK_SETTLEMENT,
+        state.buyer(),
+        arguments,
+        table.getHeight(slot),
+        new Call.Effect(slot, state.assignTo(state.buyer())),
+        List.of(getWarehouse(slot), state.holder(), state.buyer(), state.bank(), bank));
+  }
+
+  private int getWarehouse(int slot) {
+    return population.getWarehouse(population.getBalance(slot));
   }
 
   private static int getGuard(ReceiptState state) {
@@ -179,15 +204,6 @@ final class CallFactory {
     return state.offerTo(buyer, bank);
   }
 
-  private ReceiptState addSettlement(Map<String, String> arguments, ReceiptState state, int slot) {
-    addPayment(arguments, slot, state.buyer(), state.bank());
-    arguments.putAll(nameStock(population, population.getBalance(slot)));
-    arguments.put("grade", GrainRecords.GRADE);
-    arguments.put("unit", "lb");
-    arguments.put("quantity", Weights.formatWeight(state.quantity()));
-    return state.assignTo(state.buyer());
-  }
-
   private void addPayment(Map<String, String> arguments, int slot, int owner, int bank) {
     arguments.put("price", records.getPrice(slot).formatAmount());
     arguments.put(
@@ -229,7 +245,7 @@ final class CallFactory {
 
   private Map<String, String> nameReceipt(int slot, String serialParameter) {
     Map<String, String> arguments = new HashMap<>();
-    arguments.put("warehouse", formatId(population.getWarehouse(population.getBalance(slot))));
+    arguments.put("warehouse", formatId(getWarehouse(slot)));
     arguments.put(
         serialParameter, Long.toString(serials.getSerial(slot, table.getState(slot).generation())));
     return arguments;

@@ -14,11 +14,40 @@ enum CallKind {
   ISSUE_RECEIPT,
   REDEEM_RECEIPT,
   ADJUST_STOCK,
+  CROSS_BANK_SETTLEMENT("settle_trade"),
+  REQUEST_LOAN,
+  OPEN_LOAN,
+  REPAY_LOAN,
+  REQUEST_CREDIT,
+  OPEN_CREDIT,
+  PRESENT_DOCUMENTS,
+  DECIDE_CREDIT,
+  CLOSE_CREDIT,
+  SHIP_LOT,
+  ACCEPT_SHIPMENT,
+  DELIVER_SHIPMENT,
+  TRANSFER_CASH,
+  REJECTED_PAYMENT("transfer_cash"),
+  GET_ACCOUNT,
   GET_RECEIPT,
   GET_BALANCE,
   LIST_RECEIPTS;
 
-  private final String functionName = name().toLowerCase(Locale.ROOT);
+  private final String label = name().toLowerCase(Locale.ROOT);
+  private final String functionName;
+
+  CallKind() {
+    functionName = label;
+  }
+
+  CallKind(String functionName) {
+    this.functionName = functionName;
+  }
+
+  /** Returns its name among the report's functions. */
+  String getLabel() {
+    return label;
+  }
 
   String getFunctionName() {
     return functionName;
@@ -34,18 +63,18 @@ enum CallKind {
   }
 
   boolean isRead() {
-    return this == GET_RECEIPT || this == GET_BALANCE || this == LIST_RECEIPTS;
+    return this == GET_ACCOUNT || this == GET_RECEIPT || this == GET_BALANCE || this == LIST_RECEIPTS;
   }
 
-  /** Returns whether it touches a warehouse balance. */
-  boolean isHot() {
-    return this == ISSUE_RECEIPT || this == REDEEM_RECEIPT || this == ADJUST_STOCK;
+  /** Returns whether a chained operation or a race can replace its arrival. */
+  boolean isReplaceable() {
+    return isExclusive() || this == OFFER_TRADE;
   }
 
   /** Returns whether the contract rejects a second such operation once the first has committed. */
   boolean isExclusive() {
     return switch (this) {
-      case TRANSFER_RECEIPT, SETTLE_TRADE, SPLIT_RECEIPT, PLEDGE_RECEIPT, RELEASE_PLEDGE -> true;
+      case TRANSFER_RECEIPT, SETTLE_TRADE, CROSS_BANK_SETTLEMENT, SPLIT_RECEIPT, PLEDGE_RECEIPT, RELEASE_PLEDGE -> true;
       default -> false;
     };
   }

@@ -35,6 +35,9 @@ final class CallPlanner {
   private final Population population;
   private final ReceiptTable table;
   private final CallFactory factory;
+  private final PaymentFactory payments;
+  private final ProcedurePlanner procedures;
+  private final double procedureShare;
   private final RandomGenerator random;
   private final Accounts accounts;
   private final WeightedSampler mixKinds;
@@ -65,6 +68,10 @@ final class CallPlanner {
             Math.max(2, workload.accountCount()),
             workload.accountZipf());
     factory = new CallFactory(workload, records, table, accounts, stocks, random);
+    payments = new PaymentFactory(workload, population, accounts, random);
+    WeightedSampler shippers = members.createShipperSampler(workload.organizationZipf());
+    procedures = new ProcedurePlanner(workload.mix(), new ProcedureFactory(records, table, accounts, stocks, shippers, random), payments, table, this::drawSellerSlot, random);
+    procedureShare = workload.mix().sumProcedureWeights() / workload.mix().getTotalWeight();
     mixKinds = new WeightedSampler(IntStream.range(0, KINDS.length), i -> getWeight(KINDS[i]));
     holderKinds =
         new WeightedSampler(
@@ -86,9 +93,17 @@ final class CallPlanner {
   }
 
   @Nullable Call planWrite(long arrivalNanos) {
-    return random.nextDouble() < workload.hot().fraction()
-        ? planHotWrite(hotKeys.drawBalance(random, arrivalNanos))
-        : planMixWrite(KINDS[mixKinds.drawValue(random)]);
+    if (random.nextDouble() < workload.hot().fraction()) {
+      return planHotWrite(hotKeys.drawBalance(random, arrivalNanos));
+    }
+    return drawChance(procedureShare) ? procedures.planStep() : planMixWrite(KINDS[mixKinds.drawValue(random)]);
+  }
+
+  /** Lets a later arrival take the step that follows {@code committedCall}, if there is one. */
+  void continueProcedure(Call committedCall) {
+    if (committedCall.continuation() != null) {
+      procedures.continueProcedure(committedCall.continuation());
+    }
   }
 
   /** Plans a second operation that competes with a call whose kind is exclusive. */
@@ -118,6 +133,10 @@ final class CallPlanner {
   }
 
   @Nullable Call planRead(boolean isRange, long arrivalNanos) {
+    if (!isRange && drawChance(workload.reads().accountFraction())) {
+      Call read = payments.createAccountRead();
+      return table.isLocal(read.organization()) ? read : null;
+    }
     int reader = readers.drawValue(random);
     if (!table.isLocal(reader)) {
       return null;
@@ -129,6 +148,15 @@ final class CallPlanner {
     return isRange
         ? factory.createRangeRead(reader, slot)
         : factory.createReceiptRead(reader, slot);
+  }
+
+  private boolean drawChance(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  private int drawSellerSlot() {
+    int seller = drawEligibleActor(OFFER_TRADE);
+    return seller == NONE ? NONE : table.drawIdleSlot(random, seller, Status.FREE);
   }
 
   private double getWeight(CallKind kind) {

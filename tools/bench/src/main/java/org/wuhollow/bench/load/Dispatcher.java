@@ -98,7 +98,7 @@ final class Dispatcher {
     if (random.nextDouble() < workload.chainFraction() && dueChainCount < getMaxAdvance()) {
       dueChainCount++;
     }
-    if (advancedCount > 0 && !call.kind().isHot()) {
+    if (advancedCount > 0 && call.kind().isReplaceable()) {
       advancedCount--;
       return;
     }
@@ -194,6 +194,7 @@ final class Dispatcher {
       Call.Effect effect = completion.call.effect();
       if (effect != null && result.outcome() == Outcome.COMMITTED) {
         table.applyChange(effect.slot(), effect.state(), result.height());
+        planner.continueProcedure(completion.call);
         isCommitted = true;
       }
       isStateKnown &=

@@ -31,6 +31,7 @@ record LoadModel(
     Population population = records.getPopulation();
     int slotCount = population.getPlan().receiptCount();
     checkHeap(slotCount);
+    ProcedurePlanner.checkMix(workload.mix(), population.getMembers(), localOrganizations.cardinality());
     var ranking = new Permutation(slotCount, Seeds.createRandom(workload.seed(), RANKING_LABEL));
     var table = new ReceiptTable(population, localOrganizations, ranking, workload.receiptZipf());
     var stocks = new StockEstimates(population);

@@ -20,12 +20,23 @@ final class ReceiptTable {
 
   private static final Status[] STATUSES = Status.values();
 
+  /** The pool of the preloaded offers, whose prices are public. It follows those of the statuses. */
+  private static final int PUBLIC_OFFER_POOL = STATUSES.length;
+
+  private static final int POOL_COUNT = STATUSES.length + 1;
+
+  /**
+   * A buyer with this many confidential offers settles no public one. With fewer, it would settle
+   * most of them just after their commits.
+   */
+  private static final int CONFIDENTIAL_OFFER_RESERVE = 1024;
+
   private final ReceiptStates states;
   private final BitSet busySlots;
   private final BitSet localOrganizations;
   private final Permutation ranking;
 
-  /** Indexed by actor and status. Only the pools of local organizations are filled. */
+  /** Indexed by actor and {@link #findPool}. Only the pools of local organizations are filled. */
   private final ReceiptPool[][] pools;
 
   private final int[][] idleCounts;
@@ -41,25 +52,23 @@ final class ReceiptTable {
     // Clearing the highest bit would scan the set for the next one.
     busySlots.set(slotCount);
 
-    idleCounts = new int[organizationCount][STATUSES.length];
-    pools = new ReceiptPool[organizationCount][STATUSES.length];
+    idleCounts = new int[organizationCount][POOL_COUNT];
+    pools = new ReceiptPool[organizationCount][POOL_COUNT];
     int[] indexesByRank = new int[slotCount];
     for (int actor = 0; actor < organizationCount; actor++) {
-      for (Status status : STATUSES) {
-        pools[actor][status.ordinal()] = new ReceiptPool(zipf, indexesByRank);
-      }
+      Arrays.setAll(pools[actor], _ -> new ReceiptPool(zipf, indexesByRank));
     }
     // Deriving is most of the work. Each element holds a pool's number until its rank is listed.
     Arrays.parallelSetAll(
         indexesByRank,
         rank -> {
           ReceiptState state = population.deriveReceipt(ranking.getIndex(rank)).state();
-          return state.getActor() * STATUSES.length + state.status().ordinal();
+          return state.getActor() * POOL_COUNT + findPool(state, 0);
         });
     for (int rank = 0; rank < slotCount; rank++) {
       int poolNumber = indexesByRank[rank];
       indexesByRank[rank] = 0;
-      listRank(rank, poolNumber / STATUSES.length, STATUSES[poolNumber % STATUSES.length]);
+      listRank(rank, poolNumber / POOL_COUNT, poolNumber % POOL_COUNT);
     }
   }
 
@@ -85,7 +94,7 @@ final class ReceiptTable {
   }
 
   int getIdleCount(int actor, Status status) {
-    return idleCounts[actor][status.ordinal()];
+    return idleCounts[actor][status.ordinal()] + (status == Status.OFFERED ? idleCounts[actor][PUBLIC_OFFER_POOL] : 0);
   }
 
   long getRedrawCount() {
@@ -94,7 +103,11 @@ final class ReceiptTable {
 
   /** Draws a slot that is not busy. The actor must be local, and its idle count positive. */
   int drawIdleSlot(RandomGenerator random, int actor, Status status) {
-    ReceiptPool pool = pools[actor][status.ordinal()];
+    boolean takesPublicOffer =
+        status == Status.OFFERED
+            && idleCounts[actor][PUBLIC_OFFER_POOL] > 0
+            && random.nextInt(CONFIDENTIAL_OFFER_RESERVE) >= idleCounts[actor][status.ordinal()];
+    ReceiptPool pool = pools[actor][takesPublicOffer ? PUBLIC_OFFER_POOL : status.ordinal()];
     int rank = pool.drawRank(random);
     while (isBusy(ranking.getIndex(rank))) {
       // Removal bounds the redraws by one per operation, even if one slot has nearly all weight.
@@ -107,16 +120,17 @@ final class ReceiptTable {
 
   void markBusy(int slot) {
     ReceiptState state = getState(slot);
-    idleCounts[state.getActor()][state.status().ordinal()]--;
+    idleCounts[state.getActor()][findPool(state, getHeight(slot))]--;
     busySlots.set(slot);
   }
 
   void markIdle(int slot) {
     int rank = ranking.getRank(slot);
     ReceiptState state = getState(slot);
-    removeFromPool(rank, state);
+    int pool = findPool(state, getHeight(slot));
+    removeFromPool(rank, state.getActor(), pool);
     busySlots.clear(slot);
-    listRank(rank, state.getActor(), state.status());
+    listRank(rank, state.getActor(), pool);
   }
 
   /**
@@ -132,25 +146,31 @@ final class ReceiptTable {
     }
 
     int rank = ranking.getRank(slot);
-    removeFromPool(rank, previous);
+    int previousPool = findPool(previous, getHeight(slot));
+    removeFromPool(rank, previous.getActor(), previousPool);
     states.storeState(slot, state, height);
     if (!isBusy(slot)) {
-      idleCounts[previous.getActor()][previous.status().ordinal()]--;
-      listRank(rank, state.getActor(), state.status());
+      idleCounts[previous.getActor()][previousPool]--;
+      listRank(rank, state.getActor(), findPool(state, height));
     }
     return true;
   }
 
-  private void listRank(int rank, int actor, Status status) {
-    idleCounts[actor][status.ordinal()]++;
+  /** {@code height} is that of the slot's last change. */
+  private static int findPool(ReceiptState state, long height) {
+    return state.status() == Status.OFFERED && height == 0 ? PUBLIC_OFFER_POOL : state.status().ordinal();
+  }
+
+  private void listRank(int rank, int actor, int pool) {
+    idleCounts[actor][pool]++;
     if (isLocal(actor)) {
-      pools[actor][status.ordinal()].addRank(rank);
+      pools[actor][pool].addRank(rank);
     }
   }
 
-  private void removeFromPool(int rank, ReceiptState state) {
-    if (isLocal(state.getActor())) {
-      pools[state.getActor()][state.status().ordinal()].removeRank(rank);
+  private void removeFromPool(int rank, int actor, int pool) {
+    if (isLocal(actor)) {
+      pools[actor][pool].removeRank(rank);
     }
   }
 }

@@ -55,7 +55,7 @@ final class RunRecorder {
   Entry recordOffer(Call call, long arrivalNanos, long sentNanos, boolean isMeasured) {
     Series series =
         switch (call.kind()) {
-          case GET_RECEIPT, GET_BALANCE -> Series.POINT_READS;
+          case GET_ACCOUNT, GET_RECEIPT, GET_BALANCE -> Series.POINT_READS;
           case LIST_RECEIPTS -> Series.RANGE_READS;
           default -> Series.WRITES;
         };
@@ -99,7 +99,7 @@ final class RunRecorder {
 
   private void addWriteTallies(Call call, List<Tally> tallies) {
     tallies.add(statistics.getOrganizationTally(getOrganizationName(call)));
-    tallies.add(statistics.getFunctionTally(call.kind().getFunctionName()));
+    tallies.add(statistics.getFunctionTally(call.kind().getLabel()));
     addBalanceTally(
         call, statistics.getTally(Series.HOT), statistics.getTally(Series.EXACT), tallies);
   }

@@ -57,6 +57,12 @@ public final class Accounts {
     return findFirstAccount(owner, bank) >= 0;
   }
 
+  /** Returns one of the banks at which every owner has an account, if possible not {@code bank}. */
+  public int drawOtherBank(RandomGenerator random, int bank) {
+    int position = random.nextInt(Math.max(1, bankCount - 1));
+    return members.banks[members.banks[position] == bank ? bankCount - 1 : position];
+  }
+
   public boolean isOwner(int organization) {
     return hasAccount(organization, members.banks[0]);
   }

@@ -1,5 +1,9 @@
 package org.wuhollow.bench.preload;
 
+import org.wuhollow.grain.model.Correspondent;
+import org.wuhollow.grain.model.Account;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
@@ -35,13 +39,23 @@ import org.wuhollow.storage.StateRecord;
 public final class GrainRecords {
   public static final int MAX_MEMO_BYTES = 16_384;
   public static final String GRADE = "US2";
+
+  /** The name of a customer's only account, and of a bank's account at any bank. */
+  public static final String MAIN_ACCOUNT = "main";
+
+  /** An amount in major units that no account ever holds. */
+  public static final String UNCOVERED_AMOUNT = "90000000000000000";
+
   private static final long INITIAL_VERSION = 1;
   private static final int LETTER_COUNT = 26;
   private static final long PRELOADED_OFFER_EXPIRY_MS =
       Instant.parse("2200-01-01T00:00:00Z").toEpochMilli();
   private static final Duration MIN_OFFER_VALIDITY = Duration.ofHours(6);
   private static final long TOTAL_CASH = 1_000_000_000_000_000_000L;
+  private static final long CORRESPONDENT_LIMIT = 100_000_000;
   private static final Pattern BALANCE_KEY = Pattern.compile("balance/(\\d+)/s(\\d{1,8})/\\w+");
+
+  private record BankPair(int bank, int otherBank) {}
 
   private final Population population;
   private final Members members;
@@ -75,6 +89,10 @@ public final class GrainRecords {
     return "a" + account;
   }
 
+  public static String getCustomerName(int customer) {
+    return "c" + customer;
+  }
+
   /** Uses capital letters only, so that distinct serials give distinct canonical tickets. */
   public static String getTicket(long serial) {
     char[] digits = Long.toString(serial, LETTER_COUNT).toCharArray();
@@ -96,16 +114,39 @@ public final class GrainRecords {
     return contract;
   }
 
-  StateRecord createAccountRecord(int account) {
+  /** Returns the accounts of members, customers and banks, in no order. */
+  Stream<StateRecord> createAccountRecords() {
+    PreloadPlan plan = population.getPlan();
     Accounts accounts = population.getAccounts();
-    String key =
-        GrainKeys.buildAccountKey(
-            members.getId(accounts.getBank(account)),
-            members.getId(accounts.getOwner(account)),
-            Money.DEFAULT_CURRENCY,
-            getAccountName(account));
-    long cash = TOTAL_CASH / Math.max(1000, population.getPlan().accountCount());
-    return createRecord(key, OrganizationSet.EMPTY, IntegerValues.encode(cash));
+    Stream<StateRecord> records =
+        IntStream.range(0, plan.accountCount())
+            .mapToObj(number -> createAccountRecord(accounts.getBank(number), accounts.getOwner(number), "", getAccountName(number), plan.accountCount()));
+    if (plan.customerCount() > 0) {
+      Accounts customers = population.createCustomerAccounts(1, 0);
+      records = Stream.concat(records, IntStream.range(0, plan.customerCount())
+            .mapToObj(number -> createAccountRecord(customers.getBank(number), customers.getOwner(number), getCustomerName(number), MAIN_ACCOUNT, plan.customerCount())));
+    }
+    return Stream.concat(records, listBankPairs().map(pair -> createAccountRecord(pair.bank, pair.otherBank, "", MAIN_ACCOUNT, members.banks.length)));
+  }
+
+  Stream<StateRecord> createCorrespondentRecords() {
+    ByteString value = ByteString.copyFrom(new Correspondent(CORRESPONDENT_LIMIT, MAIN_ACCOUNT, MAIN_ACCOUNT).encode());
+    return listBankPairs()
+        .filter(pair -> pair.bank != pair.otherBank)
+        .map(pair -> GrainKeys.buildCorrespondentKey(members.getId(pair.bank), members.getId(pair.otherBank), Money.DEFAULT_CURRENCY))
+        .map(key -> createRecord(key, OrganizationSet.EMPTY, value));
+  }
+
+  private Stream<BankPair> listBankPairs() {
+    int count = population.getPlan().hasBankAccounts() ? members.banks.length : 0;
+    return IntStream.range(0, count * count).mapToObj(index -> new BankPair(members.banks[index / count], members.banks[index % count]));
+  }
+
+  /** The account is one of {@code accountCount} that share at most {@link #TOTAL_CASH}. */
+  private StateRecord createAccountRecord(int bank, int owner, String customer, String name, int accountCount) {
+    var account = new Account(members.getId(bank), members.getId(owner), customer, Money.DEFAULT_CURRENCY, name);
+    long cash = TOTAL_CASH / Math.max(1000, accountCount);
+    return createRecord(account.buildKey(), OrganizationSet.EMPTY, IntegerValues.encode(cash));
   }
 
   StateRecord createBalanceRecord(int balance) {

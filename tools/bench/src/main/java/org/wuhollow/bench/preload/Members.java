@@ -22,6 +22,7 @@ public final class Members {
   private final int[] ids;
   final int[] warehouses;
   final int[] banks;
+  private final int[] shippers;
 
   /** The organizations that hold receipts and own accounts. */
   final int[] holders;
@@ -32,6 +33,7 @@ public final class Members {
     ids = organizations.stream().mapToInt(Organization::getId).toArray();
     warehouses = findWithAnyRole(Roles.WAREHOUSE);
     banks = findWithAnyRole(Roles.BANK);
+    shippers = findWithAnyRole(Roles.SHIPPER);
     int[] merchants = findWithAnyRole(Roles.TRADER, Roles.SHIPPER);
     holders = merchants.length >= 2 ? merchants : IntStream.range(0, ids.length).toArray();
     if (warehouses.length == 0 || banks.length == 0 || ids.length < 3 || ids.length > MAX_COUNT) {
@@ -79,6 +81,11 @@ public final class Members {
 
   public WeightedSampler createBankSampler(double zipf) {
     return createSampler(Arrays.stream(banks), zipf);
+  }
+
+  /** The sampler is empty if there is no shipper. */
+  public WeightedSampler createShipperSampler(double zipf) {
+    return createSampler(Arrays.stream(shippers), zipf);
   }
 
   /** Draws among the first maxCount holders. */

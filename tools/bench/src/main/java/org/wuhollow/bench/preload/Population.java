@@ -50,7 +50,7 @@ public final class Population {
     int balanceCount = Math.max(workload.hot().keyCount(), minBalanceCount);
     int accountCount = Math.max(2, workload.accountCount());
     int clientCount = Math.max(members.getCount(), workload.clientCount());
-    int otherCount = countSites(balanceCount, members) + balanceCount + accountCount + clientCount;
+    int otherCount = countSites(balanceCount, members) + balanceCount + accountCount + clientCount + workload.customerCount() + countBankKeys(workload.needsBankAccounts(), members);
     int receiptCount = Math.max(keyCount - otherCount, Math.max(keyCount / 2, balanceCount));
     var plan =
         new PreloadPlan(
@@ -61,8 +61,13 @@ public final class Population {
             accountCount,
             clientCount,
             workload.accountZipf(),
-            workload.organizationZipf());
+            workload.organizationZipf(), workload.customerCount(), workload.needsBankAccounts());
     return new Population(plan, members);
+  }
+
+  /** Each bank has an account at every bank, and a correspondent agreement for every other one. */
+  private static int countBankKeys(boolean hasBankAccounts, Members members) {
+    return hasBankAccounts ? members.banks.length * (2 * members.banks.length - 1) : 0;
   }
 
   private static int countSites(int balanceCount, Members members) {
@@ -80,6 +85,11 @@ public final class Population {
     return members;
   }
 
+  /** Assigns each customer's account, of which the first {@code activeCount} are drawn. */
+  public Accounts createCustomerAccounts(int activeCount, double zipf) {
+    return new Accounts(members, plan.customerCount(), activeCount, zipf);
+  }
+
   Accounts getAccounts() {
     return accounts;
   }
@@ -89,7 +99,7 @@ public final class Population {
         + countSites(plan.balanceCount(), members)
         + plan.balanceCount()
         + plan.accountCount()
-        + plan.clientCount();
+        + plan.clientCount() + plan.customerCount() + countBankKeys(plan.hasBankAccounts(), members);
   }
 
   public int getBalance(int slot) {
@@ -111,6 +121,15 @@ public final class Population {
 
   public Commodity getCommodity(int balance) {
     return COMMODITIES.get(balance / members.warehouses.length % COMMODITIES.size());
+  }
+
+  public int drawBalanceOfSameCommodity(RandomGenerator random, int balance) {
+    while (true) {
+      int other = random.nextInt(plan.balanceCount());
+      if (getCommodity(other).equals(getCommodity(balance))) {
+        return other;
+      }
+    }
   }
 
   /** Returns the first balance of each site. */

@@ -1,5 +1,7 @@
 package org.wuhollow.bench.preload;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -23,7 +25,9 @@ public record PreloadPlan(
     int accountCount,
     int clientCount,
     double accountZipf,
-    double organizationZipf) {
+    double organizationZipf,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int customerCount,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasBankAccounts) {
   static final int FORMAT_VERSION = 1;
   private static final String FILE_NAME = "preload.json";
   private static final JsonMapper MAPPER =
@@ -45,7 +49,9 @@ public record PreloadPlan(
               + " directory with: wuhollow cluster up --dir D --workload F [--keys N]");
     }
     try {
-      PreloadPlan plan = MAPPER.readValue(file.toFile(), PreloadPlan.class);
+      ObjectNode fields = MAPPER.createObjectNode().put("customer_count", 0).put("has_bank_accounts", false);
+      fields.setAll(MAPPER.readValue(file.toFile(), ObjectNode.class));
+      PreloadPlan plan = MAPPER.treeToValue(fields, PreloadPlan.class);
       if (plan.formatVersion != FORMAT_VERSION) {
         throw new BenchException(
             String.format(
@@ -66,6 +72,12 @@ public record PreloadPlan(
     checkCount("hot.key_count", workload.hot().keyCount(), balanceCount);
     checkCount("account_count", workload.accountCount(), accountCount);
     checkCount("client_count", workload.clientCount(), clientCount);
+    checkCount("customer_count", workload.customerCount(), customerCount);
+    if (workload.needsBankAccounts() && !hasBankAccounts) {
+      throw new BenchException(
+          "mix.loan and cross_bank_fraction need the banks' own accounts, which were not preloaded;"
+              + " create a network in a new directory with cluster up --workload and this workload");
+    }
   }
 
   private static void checkCount(String field, int requiredCount, int preloadedCount) {

@@ -91,7 +91,7 @@ public final class Preloader implements InitialStateWriter {
             population.getKeyCount(),
             plan.receiptCount(),
             plan.balanceCount(),
-            plan.accountCount(),
+            plan.accountCount() + plan.customerCount(),
             plan.clientCount()));
     Path identityFile = cluster.path().resolve(IDENTITY_FILE_NAME);
     try (var writer = new StateFileWriter(LocalFileSystem.INSTANCE, identityFile)) {
@@ -145,10 +145,11 @@ public final class Preloader implements InitialStateWriter {
         // The common pool would leave one core idle.
         ExecutorService executor =
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      // The sections are in the order of their keys: client, account, balance, receipt, site.
+      // The sections are in the order of their keys: client, account, balance, correspondent, receipt, site.
       identities.readRecords(writer::add);
-      writeSorted(writer, IntStream.range(0, plan.accountCount()), records::createAccountRecord);
+      writeSorted(writer, records.createAccountRecords());
       writeSorted(writer, IntStream.range(0, plan.balanceCount()), records::createBalanceRecord);
+      writeSorted(writer, records.createCorrespondentRecords());
       for (int warehouse : sortByKeySegment(Arrays.stream(members.warehouses), members)) {
         writeReceipts(writer, records, warehouse, executor);
       }
@@ -204,7 +205,11 @@ public final class Preloader implements InitialStateWriter {
 
   private static void writeSorted(
       StateFileWriter writer, IntStream numbers, IntFunction<StateRecord> createRecord) {
-    numbers.parallel().mapToObj(createRecord).sorted(KEY_ORDER).toList().forEach(writer::add);
+    writeSorted(writer, numbers.mapToObj(createRecord));
+  }
+
+  private static void writeSorted(StateFileWriter writer, Stream<StateRecord> records) {
+    records.parallel().sorted(KEY_ORDER).toList().forEach(writer::add);
   }
 
   /** Encodes and hashes ranges of slots in parallel, and writes them in order. */

@@ -16,7 +16,7 @@ public record ReceiptState(
     FREE,
     OFFERED,
     PLEDGED,
-    /** Redeemed, or in a state that the benchmark does not produce. */
+    /** Redeemed, shipped, within a procedure, or in a state that the benchmark does not produce. */
     UNUSABLE
   }
 
@@ -43,6 +43,10 @@ public record ReceiptState(
 
   public ReceiptState pledgeTo(int pledgee) {
     return new ReceiptState(Status.PLEDGED, holder, 0, pledgee, generation, quantity);
+  }
+
+  public ReceiptState markUnusable() {
+    return new ReceiptState(Status.UNUSABLE, holder, 0, 0, generation, quantity);
   }
 
   public ReceiptState reduceBy(int redeemedQuantity) {

@@ -12,8 +12,8 @@ public final class ReferenceShares {
 
   public static long countReferences(Workload workload, Members members, int organizationId) {
     Workload.Mix mix = workload.mix();
-    // Banks release pledges, and holders call the rest. Each settlement follows an offer.
-    double holderWeight = mix.transfer() + 2 * mix.settle() + mix.split() + mix.pledge();
+    // Banks release pledges, and the rest counts as the holders'.
+    double holderWeight = mix.getTotalWeight() - mix.release();
     WeightedSampler holders =
         members.createHolderSampler(workload.organizationZipf(), Members.MAX_COUNT);
     WeightedSampler banks = members.createBankSampler(workload.organizationZipf());

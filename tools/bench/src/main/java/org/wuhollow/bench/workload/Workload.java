@@ -1,5 +1,6 @@
 package org.wuhollow.bench.workload;
 
+import java.util.SortedMap;
 import java.util.List;
 import java.util.Locale;
 import org.wuhollow.bench.BenchException;
@@ -14,8 +15,10 @@ public record Workload(
     double receiptZipf,
     double accountZipf,
     int accountCount,
+    int customerCount,
     double organizationZipf,
     int clientCount,
+    double crossBankFraction,
     double chainFraction,
     double raceFraction,
     double duplicateFraction,
@@ -30,10 +33,23 @@ public record Workload(
   /** Rates are operations per second; the rate moves linearly from rate to endRate. */
   public record Phase(double durationS, double rate, double endRate, boolean isWarmup) {}
 
-  /** Relative weights. Each settlement adds an offer of the same weight. */
-  public record Mix(double transfer, double settle, double split, double pledge, double release) {
+  /**
+   * Relative weights. Each settlement adds an offer of the same weight.
+   *
+   * @param procedures the weight of each step of each procedure
+   */
+  public record Mix(double transfer, double settle, double split, double pledge, double release, SortedMap<Procedure, Double> procedures) {
     public double getTotalWeight() {
-      return transfer + 2 * settle + split + pledge + release;
+      return transfer + 2 * settle + split + pledge + release + sumProcedureWeights();
+    }
+
+    /** Returns the weight of all steps of {@code procedure} together. */
+    public double getWeight(Procedure procedure) {
+      return procedure.getStepCount() * procedures.getOrDefault(procedure, 0.0);
+    }
+
+    public double sumProcedureWeights() {
+      return procedures.keySet().stream().mapToDouble(this::getWeight).sum();
     }
   }
 
@@ -42,7 +58,12 @@ public record Workload(
 
   public record MemoBytes(int p50, int p99) {}
 
-  public record Reads(double pointRate, double rangeRate) {}
+  public record Reads(double pointRate, double rangeRate, double accountFraction) {}
+
+  /** Returns whether banks pay: by a loan, or through a correspondent account. */
+  public boolean needsBankAccounts() {
+    return crossBankFraction > 0 || mix.getWeight(Procedure.LOAN) > 0;
+  }
 
   public double getDurationS() {
     return phases.stream().mapToDouble(Phase::durationS).sum();
@@ -91,15 +112,17 @@ public record Workload(
         receiptZipf,
         accountZipf,
         accountCount,
+        customerCount,
         organizationZipf,
         clientCount,
+        crossBankFraction,
         chainFraction,
         raceFraction,
         duplicateFraction,
         referenceFraction,
         preloadedReferenceCount,
         memoBytes,
-        new Reads(reads.pointRate * rateScale, reads.rangeRate * rateScale));
+        new Reads(reads.pointRate * rateScale, reads.rangeRate * rateScale, reads.accountFraction));
   }
 
   private static void checkScale(

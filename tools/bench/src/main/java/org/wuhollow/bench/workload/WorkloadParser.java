@@ -1,5 +1,10 @@
 package org.wuhollow.bench.workload;
 
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -62,8 +67,10 @@ public final class WorkloadParser {
             "receipt_zipf",
             "account_zipf",
             "account_count",
+            "customer_count",
             "organization_zipf",
             "client_count",
+            "cross_bank_fraction",
             "chain_fraction",
             "race_fraction",
             "duplicate_fraction",
@@ -74,7 +81,7 @@ public final class WorkloadParser {
     fields.requireField("phases");
     FieldReader memo = fields.readMapping("memo_bytes", "p50", "p99");
     int memoP50 = memo.readInt("p50", 0, 0, MAX_MEMO_BYTES);
-    FieldReader reads = fields.readMapping("reads", "point_rate", "range_rate");
+    FieldReader reads = fields.readMapping("reads", "point_rate", "range_rate", "account_fraction");
     return new Workload(
         fields.readLong("seed", 1, Long.MIN_VALUE, Long.MAX_VALUE),
         fields.readInt("key_count", 40_000_000, 1, Workload.MAX_KEY_COUNT),
@@ -84,8 +91,10 @@ public final class WorkloadParser {
         fields.readNumber("receipt_zipf", 0, 0, MAX_ZIPF),
         fields.readNumber("account_zipf", 0.8, 0, MAX_ZIPF),
         fields.readInt("account_count", 10_000, 1, 10_000_000),
+        fields.readInt("customer_count", 0, 0, 10_000_000),
         fields.readNumber("organization_zipf", 0.5, 0, MAX_ZIPF),
         fields.readInt("client_count", 1000, 1, 10_000_000),
+        fields.readFraction("cross_bank_fraction", 0),
         fields.readFraction("chain_fraction", 0),
         fields.readFraction("race_fraction", 0),
         fields.readFraction("duplicate_fraction", 0),
@@ -94,7 +103,7 @@ public final class WorkloadParser {
         new Workload.MemoBytes(memoP50, memo.readInt("p99", memoP50, memoP50, MAX_MEMO_BYTES)),
         new Workload.Reads(
             reads.readNumber("point_rate", 0, 0, Workload.MAX_RATE),
-            reads.readNumber("range_rate", 0, 0, Workload.MAX_RATE)));
+            reads.readNumber("range_rate", 0, 0, Workload.MAX_RATE), reads.readFraction("account_fraction", 0)));
   }
 
   private static List<Workload.Phase> readPhases(JsonNode list) {
@@ -119,20 +128,20 @@ public final class WorkloadParser {
   }
 
   private static Workload.Mix readMix(FieldReader parent) {
-    FieldReader fields =
-        parent.readMapping(
-            "mix",
-            "transfer_receipt",
-            "settle_trade",
-            "split_receipt",
-            "pledge_receipt",
-            "release_pledge");
+    Stream<String> names = Stream.concat(
+        Stream.of("transfer_receipt", "settle_trade", "split_receipt", "pledge_receipt", "release_pledge"),
+        Arrays.stream(Procedure.values()).map(Procedure::getFieldName));
+    FieldReader fields = parent.readMapping("mix", names.toArray(String[]::new));
+    SortedMap<Procedure, Double> procedures = new TreeMap<>();
+    for (Procedure procedure : Procedure.values()) {
+      procedures.put(procedure, fields.readNumber(procedure.getFieldName(), 0, 0, MAX_WEIGHT));
+    }
     return new Workload.Mix(
         fields.readNumber("transfer_receipt", 40, 0, MAX_WEIGHT),
         fields.readNumber("settle_trade", 30, 0, MAX_WEIGHT),
         fields.readNumber("split_receipt", 10, 0, MAX_WEIGHT),
         fields.readNumber("pledge_receipt", 10, 0, MAX_WEIGHT),
-        fields.readNumber("release_pledge", 10, 0, MAX_WEIGHT));
+        fields.readNumber("release_pledge", 10, 0, MAX_WEIGHT), Collections.unmodifiableSortedMap(procedures));
   }
 
   private static Workload.Hot readHot(FieldReader parent) {
@@ -148,6 +157,9 @@ public final class WorkloadParser {
   }
 
   private static void checkConsistency(Workload workload) {
+    if (workload.customerCount() == 1) {
+      throw new BenchException("customer_count is 1, but a payment needs 2; raise it, or set it to 0");
+    }
     if (workload.hot().fraction() == 1) {
       return;
     }
