@@ -40,6 +40,11 @@
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-state-store</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-test-support</artifactId>
       <scope>test</scope>
     </dependency>

@@ -105,6 +105,6 @@ final class AuditCommand implements Callable<Integer> {
   private List<AuditObserver> loadHistories() throws IOException {
     return historyFiles.isEmpty()
         ? List.of()
-        : List.of(HistoryChecker.load(directory, historyFiles, output::printProgress));
+        : List.of(HistoryChecker.startLoading(directory, historyFiles, output::printProgress));
   }
 }

@@ -204,6 +204,7 @@ public final class Auditor {
     Map<PeerLedger, BlockSummaryCheck> blockSummaries = new LinkedHashMap<>();
     peers.forEach(peer -> blockSummaries.put(peer, new BlockSummaryCheck(peer, findings)));
     observers.addAll(blockSummaries.values());
+    options.observers().forEach(observer -> observer.setPaymentSums(secrets::findSum));
     observers.addAll(options.observers());
     var delegations = new DelegationHistory(new ReplayState(delegationStore));
     Replay replay =

@@ -1,5 +1,7 @@
 package org.wuhollow.audit;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import org.wuhollow.audit.state.PaymentSums;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.audit.TestNetwork.BANK;
 import static org.wuhollow.audit.TestNetwork.BUYER;
@@ -72,6 +74,24 @@ class ConfidentialHistoryTest extends AuditTestBase {
         .contains("differs from the state");
   }
 
+  @Test
+  void comparesAReadBalanceWithThePaymentsUpToItsHeight() throws IOException {
+    network.commit(BUYER, "withdraw_cash bank=bank account=main amount=120.05");
+    assertThat(auditBalanceRead(BUYER, "500.00")).isEmpty();
+    assertThat(auditBalanceRead(SELLER, null)).isEmpty();
+    assertThat(auditBalanceRead(SELLER, "379.95")).hasSize(1);
+
+    network.secrets.storePrivateKey(cluster, BANK);
+    assertThat(auditBalanceRead(BUYER, "379.95")).isEmpty();
+    assertThat(auditBalanceRead(BUYER, "500.00")).singleElement().asString().contains("in a balance").doesNotContain("379");
+  }
+
+  private List<Finding> auditBalanceRead(int callerId, String balance) throws IOException {
+    ObjectNode answer = JsonNodeFactory.instance.objectNode().put("bank", "bank").put("owner", "buyer").put("account", "main").put("balance", balance).put("currency", "USD");
+    List<String> arguments = List.of(Integer.toString(BANK), Integer.toString(BUYER), "main", "", "");
+    return auditRecordedCall(callerId, "get_account", arguments, createAnswer(answer)).failures();
+  }
+
   private List<Finding> auditOffer(String price, String account) throws IOException {
     var result =
         HistoryEvent.Result.newBuilder()
@@ -91,7 +111,7 @@ class ConfidentialHistoryTest extends AuditTestBase {
         new QueryAnswers(
                 network.state,
                 network.genesis.getConfiguration(),
-                new SecretOpener(network.secrets.networkId, cluster))
+                new SecretOpener(network.secrets.networkId, cluster), PaymentSums.UNKNOWN)
             .prepareAnswer(callerId, "get_receipt", arguments)
             .formatter()
             .get();

@@ -1,5 +1,6 @@
 package org.wuhollow.audit;
 
+import org.wuhollow.audit.state.PaymentSums;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.audit.TestNetwork.ELEVATOR;
 
@@ -66,7 +67,7 @@ class QueryAnswersTest extends AuditTestBase {
     return new QueryAnswers(
         network.state,
         network.genesis.getConfiguration(),
-        new SecretOpener(network.secrets.networkId, cluster));
+        new SecretOpener(network.secrets.networkId, cluster), PaymentSums.UNKNOWN);
   }
 
   private List<ObjectNode> listSizeLimitedPages(int fromSerial) {

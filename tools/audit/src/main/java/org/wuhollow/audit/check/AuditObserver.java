@@ -1,5 +1,6 @@
 package org.wuhollow.audit.check;
 
+import org.wuhollow.audit.state.PaymentSums;
 import java.io.IOException;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.state.StateView;
@@ -13,6 +14,9 @@ public interface AuditObserver {
    * callbacks.
    */
   void onStart(StateView state, Findings findings);
+
+  /** Called before {@link #onStart}, for the observers of the audit's options. */
+  default void setPaymentSums(PaymentSums sums) {}
 
   /** Called with the genesis configuration, and with each update before its block's end. */
   default void onConfiguration(Configuration configuration) {}

@@ -42,15 +42,26 @@ public final class Digest {
   /** Used only in the audit's own state runs. */
   public static final int AUDIT_PAGE = 0xfd;
 
+  /** Never updated. Looking a digest up costs more than hashing a row, so each one is a clone. */
+  private static final MessageDigest PROTOTYPE = createPrototype();
+
   private final MessageDigest sha256;
 
   public Digest(int domain) {
     try {
-      sha256 = MessageDigest.getInstance("SHA-256");
+      sha256 = (MessageDigest) PROTOTYPE.clone();
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException("the JDK cannot clone SHA-256", e);
+    }
+    sha256.update((byte) domain);
+  }
+
+  private static MessageDigest createPrototype() {
+    try {
+      return MessageDigest.getInstance("SHA-256", "SUN");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK lacks SHA-256", e);
     }
-    sha256.update((byte) domain);
   }
 
   public static ByteString compute(int domain, ByteString... parts) {

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.grain;
 
+import org.wuhollow.audit.state.PaymentSums;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -67,15 +68,15 @@ public final class GrainModel implements ContractModel {
   }
 
   @Override
-  public String getSecretField() {
-    return QueryAnswers.SECRET_FIELD;
+  public List<String> listSecretFields() {
+    return QueryAnswers.SECRET_FIELDS;
   }
 
   @Override
   public CallModel createCallModel(
-      StateView state, Configuration configuration, SecretOpener opener) {
+      StateView state, Configuration configuration, SecretOpener opener, PaymentSums sums) {
     return new GrainCalls(
-        new QueryAnswers(state, configuration, opener),
+        new QueryAnswers(state, configuration, opener, sums),
         new ExpectedChanges(
             findContract(configuration).orElse(ContractDefinition.getDefaultInstance())));
   }

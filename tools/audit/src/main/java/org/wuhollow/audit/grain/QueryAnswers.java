@@ -1,5 +1,8 @@
 package org.wuhollow.audit.grain;
 
+import org.wuhollow.audit.state.PaymentSums;
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.wuhollow.audit.format.BadDataException.require;
 
@@ -31,12 +34,12 @@ import org.wuhollow.audit.state.StateView;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
 
-/** Computes from the state what the benchmark's three queries must answer, without the contract. */
+/** Computes from the state what the benchmark's queries must answer, without the contract. */
 public final class QueryAnswers {
   /** A rounded conversion of the quantity, which these answers leave out. */
   public static final String DISPLAY_FIELD = "bushels";
 
-  static final String SECRET_FIELD = "price";
+  static final List<String> SECRET_FIELDS = List.of("price", "balance");
 
   private static final int MAX_DISPLAY_FIELD_BYTES = 40;
   private static final int MAX_PAGE_BYTES = 2 << 20;
@@ -49,10 +52,12 @@ public final class QueryAnswers {
 
   private final StateView state;
   private final SecretOpener opener;
+  private final PaymentSums sums;
   private final int contractId;
   private final Map<Integer, String> organizationNames = new HashMap<>();
 
-  public QueryAnswers(StateView state, Configuration configuration, SecretOpener opener) {
+  public QueryAnswers(StateView state, Configuration configuration, SecretOpener opener, PaymentSums sums) {
+    this.sums = sums;
     this.opener = opener;
     this.state = state;
     contractId = GrainModel.findContract(configuration).map(ContractDefinition::getId).orElse(-1);
@@ -64,12 +69,15 @@ public final class QueryAnswers {
   /**
    * Reads the records that a query needs from the current state.
    *
-   * @param arguments all of them, in parameter order, with the warehouse as a decimal ID
+   * @param arguments all of them, in parameter order, with organizations as decimal IDs
    * @throws BadDataException for another function or other arguments
    */
   public Answer prepareAnswer(int callerId, String function, List<String> arguments) {
     require(contractId >= 0, "the network has no grain contract");
     try {
+      if (function.equals("get_account")) {
+        return getAccount(callerId, arguments);
+      }
       int warehouseId = Integer.parseInt(arguments.get(0));
       return switch (function) {
         case "get_receipt" -> getReceipt(callerId, warehouseId, Long.parseLong(arguments.get(1)));
@@ -175,6 +183,34 @@ public final class QueryAnswers {
     return json;
   }
 
+  private Answer getAccount(int callerId, List<String> arguments) {
+    int bankId = Integer.parseInt(arguments.get(0));
+    int ownerId = Integer.parseInt(arguments.get(1));
+    String name = arguments.get(2);
+    String currency = arguments.get(3).isEmpty() ? "USD" : arguments.get(3);
+    String customer = arguments.size() > 4 ? arguments.get(4) : "";
+    String path = "/" + bankId + "/" + ownerId + (customer.isEmpty() ? "" : "/~" + customer) + "/" + currency + "/" + name;
+    byte[] key = ("account" + path).getBytes(UTF_8);
+    StateValue account = state.get(contractId, key);
+    if (account == null) {
+      return new Answer(0, () -> null);
+    }
+    BigInteger openingBalance = BigInteger.valueOf(GrainRecords.decodeInteger(account));
+    String balance =
+        callerId != bankId && callerId != ownerId
+            ? null
+            : sums.findSum(contractId, ByteString.copyFrom(key))
+                .map(sum -> new BigDecimal(sum.add(openingBalance), getScale(currency)).toPlainString())
+                .orElse(CallModel.UNKNOWN_AMOUNT);
+    ObjectNode json = JsonNodeFactory.instance.objectNode().put("bank", getName(bankId)).put("owner", getName(ownerId)).put("account", name).put("balance", balance).put("currency", currency);
+    putNonEmpty(json, "customer", customer);
+    StateValue freeze = state.get(contractId, ("freeze" + path).getBytes(UTF_8));
+    if (freeze != null && GrainRecords.isFrozen(freeze)) {
+      json.put("frozen", true);
+    }
+    return new Answer(2, () -> json);
+  }
+
   private Answer getBalance(int warehouseId, String site, String commodity) {
     String sitePath = warehouseId + "/" + site;
     StateValue siteValue = state.get(contractId, ("site/" + sitePath).getBytes(UTF_8));
@@ -225,7 +261,7 @@ public final class QueryAnswers {
   private void putOffer(int callerId, ObjectNode json, GrainRecords.Offer offer) {
     GrainRecords.SecretMoney price = offer.price();
     json.put("buyer", getName(offer.buyerId()))
-        .put(SECRET_FIELD, formatAmount(callerId, price))
+        .put("price", formatAmount(callerId, price))
         .put("currency", price.currency())
         .put("bank", getName(offer.bankId()))
         .put("account", offer.account())

@@ -16,8 +16,8 @@ import org.wuhollow.protocol.HistoryEvent.Result;
  * Two 64-bit hashes of a JSON answer that ignore spacing, the order of fields and the model's
  * display field. They detect faults, and are not collision-resistant against a forger.
  *
- * @param publicHash covers, of the model's secret field, only whether it is null
- * @param secretHash covers the texts of that field; {@link #UNKNOWN} if one of them is unknown
+ * @param publicHash covers, of the model's secret fields, only whether each is null
+ * @param secretHash covers the texts of those fields; {@link #UNKNOWN} if one of them is unknown
  */
 record AnswerDigest(long publicHash, long secretHash) {
   private static final long UNKNOWN = -1;
@@ -93,7 +93,7 @@ record AnswerDigest(long publicHash, long secretHash) {
     }
 
     private long digestField(String name) throws IOException {
-      if (parser.nextToken() == JsonToken.VALUE_STRING && name.equals(model.getSecretField())) {
+      if (parser.nextToken() == JsonToken.VALUE_STRING && model.listSecretFields().contains(name)) {
         boolean isUnknown =
             secretHash == UNKNOWN || parser.getText().equals(CallModel.UNKNOWN_AMOUNT);
         secretHash = isUnknown ? UNKNOWN : digestText(secretHash, parser.getText());

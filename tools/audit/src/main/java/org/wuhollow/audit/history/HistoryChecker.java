@@ -1,5 +1,8 @@
 package org.wuhollow.audit.history;
 
+import org.wuhollow.audit.state.PaymentSums;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -39,12 +42,20 @@ public final class HistoryChecker implements AuditObserver {
   private final OperationJoin operations;
   private final ReadChecker reads;
   private final CheckQueue checks = CheckQueue.createOrdered();
+  private final Consumer<String> progress;
+  private final ExecutorService loaders = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), Thread.ofPlatform().daemon().factory());
+
+  /** The descriptions of the files whose loading has not been awaited. */
+  private final Queue<Future<String>> pendingFiles = new ArrayDeque<>();
+
+  private PaymentSums paymentSums = PaymentSums.UNKNOWN;
   private @Nullable Findings auditFindings;
   private @Nullable StateView state;
   private @Nullable CallModel callModel;
 
   private HistoryChecker(
-      List<CallFindings.Source> sources, long historyBytes, SecretOpener opener) {
+      List<CallFindings.Source> sources, long historyBytes, SecretOpener opener, Consumer<String> progress) {
+    this.progress = progress;
     this.opener = opener;
     callFindings = new CallFindings(sources, new Findings());
     operations = new OperationJoin(callFindings, historyBytes);
@@ -58,6 +69,16 @@ public final class HistoryChecker implements AuditObserver {
    */
   public static HistoryChecker load(Path directory, List<Path> files, Consumer<String> progress)
       throws IOException {
+    HistoryChecker checker = startLoading(directory, files, progress);
+    checker.awaitLoading();
+    return checker;
+  }
+
+  /**
+   * Like {@link #load}, but reads only the headers before it returns, so that the audit can check
+   * the initial state meanwhile. {@link #onBlockEnd} then throws an {@link UncheckedIOException}.
+   */
+  public static HistoryChecker startLoading(Path directory, List<Path> files, Consumer<String> progress) throws IOException {
     ByteString genesis = ByteString.copyFrom(Files.readAllBytes(directory.resolve("genesis.bin")));
     ByteString networkId = Digest.compute(Digest.NETWORK_ID, genesis);
     Set<Path> realPaths = new HashSet<>();
@@ -69,14 +90,9 @@ public final class HistoryChecker implements AuditObserver {
         historyBytes += Files.size(path);
       }
     }
-    var checker = new HistoryChecker(sources, historyBytes, new SecretOpener(networkId, directory));
-    try {
-      checker.loadFiles(progress);
-      return checker;
-    } catch (IOException | RuntimeException e) {
-      checker.deleteFiles();
-      throw e;
-    }
+    var checker = new HistoryChecker(sources, historyBytes, new SecretOpener(networkId, directory), progress);
+    checker.submitFiles();
+    return checker;
   }
 
   private static CallFindings.Source readSource(Path path, ByteString networkId)
@@ -90,24 +106,29 @@ public final class HistoryChecker implements AuditObserver {
     }
   }
 
-  private void loadFiles(Consumer<String> progress) throws IOException {
-    List<Future<String>> descriptions = new ArrayList<>();
-    try (ExecutorService executor =
-        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      for (int index = 0; index < callFindings.sources().size(); index++) {
-        int fileIndex = index;
-        descriptions.add(executor.submit(() -> loadFile(fileIndex)));
-      }
-      for (Future<String> description : descriptions) {
-        progress.accept(description.get());
+  private void submitFiles() {
+    for (int index = 0; index < callFindings.sources().size(); index++) {
+      int fileIndex = index;
+      pendingFiles.add(loaders.submit(() -> loadFile(fileIndex)));
+    }
+    loaders.shutdown();
+  }
+
+  private void awaitLoading() throws IOException {
+    loaders.close();
+    try {
+      while (!pendingFiles.isEmpty()) {
+        progress.accept(pendingFiles.remove().get());
       }
     } catch (ExecutionException e) {
+      deleteFiles();
       switch (e.getCause()) {
         case IOException cause -> throw cause;
         case UncheckedIOException cause -> throw cause;
         case null, default -> throw new IllegalStateException("loading a history failed", e);
       }
     } catch (InterruptedException e) {
+      deleteFiles();
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while loading the histories");
     }
@@ -134,7 +155,12 @@ public final class HistoryChecker implements AuditObserver {
   @Override
   public void onConfiguration(Configuration configuration) {
     opener.addPublicKeys(configuration);
-    callModel = model.createCallModel(requireStarted(state), configuration, opener);
+    callModel = model.createCallModel(requireStarted(state), configuration, opener, paymentSums);
+  }
+
+  @Override
+  public void setPaymentSums(PaymentSums sums) {
+    paymentSums = sums;
   }
 
   @Override
@@ -145,6 +171,11 @@ public final class HistoryChecker implements AuditObserver {
 
   @Override
   public void onBlockEnd(long height) {
+    try {
+      awaitLoading();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     reads.checkReadsAt(height, requireStarted(callModel));
   }
 

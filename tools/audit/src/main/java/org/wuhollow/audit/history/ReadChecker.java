@@ -140,12 +140,12 @@ final class ReadChecker implements AutoCloseable {
     if (read.answerDigest.equals(AnswerDigest.NOT_JSON)) {
       return "the answer is not JSON";
     }
-    String field = model.getSecretField();
-    if (AnswerDigest.digestAnswer(expected, model).publicHash() == read.answerDigest.publicHash()) {
-      return "the read of %s differs from the state in a %s".formatted(read.arguments, field);
-    }
-    if (expected != null) {
-      for (JsonNode parent : expected.findParents(field)) {
+    boolean isPublicPartEqual = AnswerDigest.digestAnswer(expected, model).publicHash() == read.answerDigest.publicHash();
+    for (String field : model.listSecretFields()) {
+      for (JsonNode parent : expected == null ? List.<JsonNode>of() : expected.findParents(field)) {
+        if (isPublicPartEqual) {
+          return "the read of %s differs from the state in a %s".formatted(read.arguments, field);
+        }
         if (parent instanceof ObjectNode object && object.hasNonNull(field)) {
           object.put(field, CallModel.UNKNOWN_AMOUNT);
         }

@@ -1,5 +1,7 @@
 package org.wuhollow.audit.model;
 
+import org.wuhollow.audit.state.PaymentSums;
+import java.util.List;
 import java.util.ServiceLoader;
 import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.state.StateView;
@@ -23,9 +25,9 @@ public interface ContractModel {
   /** Returns the name of the field of answers that {@link CallModel} does not compute. */
   String getDisplayField();
 
-  /** Returns the name of the field of answers that holds a confidential amount. */
-  String getSecretField();
+  /** Returns the names of the fields of answers that hold a confidential amount. */
+  List<String> listSecretFields();
 
   /** The result holds until the next configuration. */
-  CallModel createCallModel(StateView state, Configuration configuration, SecretOpener opener);
+  CallModel createCallModel(StateView state, Configuration configuration, SecretOpener opener, PaymentSums sums);
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.secret;
 
+import org.wuhollow.audit.state.PaymentSums;
 import com.google.protobuf.ByteString;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -61,6 +62,7 @@ public final class SecretChecker implements AuditObserver {
   private final Map<Integer, ContractDefinition> contractsById = new HashMap<>();
   private final SortedSet<String> checkedMembers = new TreeSet<>();
   private List<Organization> members = List.of();
+  private boolean hasPendingPayments;
   private StateView state = ReplayState.createEmpty();
 
   /** {@code store} takes the accounts' sums that do not fit the heap, and those of a checkpoint. */
@@ -72,6 +74,17 @@ public final class SecretChecker implements AuditObserver {
     this.findings = findings;
     sums = new AccountSums(new ReplayState(store));
     comparison = new BalanceComparison(findings);
+  }
+
+  /** Implements {@link PaymentSums}, for several threads at once. */
+  public Optional<BigInteger> findSum(int contractId, ByteString accountKey) {
+    synchronized (paymentChecks) {
+      if (hasPendingPayments) {
+        paymentChecks.awaitChecks();
+        hasPendingPayments = false;
+      }
+    }
+    return sums.findSum(contractId, accountKey);
   }
 
   public RunStore getStore() {
@@ -168,6 +181,7 @@ public final class SecretChecker implements AuditObserver {
     List<Secrets.Payment> payments = result.secrets().payments();
     if (!payments.isEmpty()) {
       Map<ByteString, BigInteger> openingBalances = readDebitedAccounts(contract.getId(), payments);
+      hasPendingPayments = true;
       paymentChecks.submitCheck(
           () -> {
             payments.forEach(payment -> applyPayment(validated, contract, payment));

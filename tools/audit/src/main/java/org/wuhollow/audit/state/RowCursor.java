@@ -12,6 +12,33 @@ interface RowCursor {
   /** Returns null at the end. */
   @Nullable StateRow readRow();
 
+  /** Omits the leading rows below {@code startKey}. */
+  default RowCursor skipRowsBelow(byte[] startKey) {
+    return new RowCursor() {
+      private boolean hasStarted;
+
+      @Override
+      public @Nullable StateRow readRow() {
+        StateRow row = RowCursor.this.readRow();
+        while (!hasStarted && row != null && Arrays.compareUnsigned(row.key(), startKey) < 0) {
+          row = RowCursor.this.readRow();
+        }
+        hasStarted = true;
+        return row;
+      }
+    };
+  }
+
+  /** Ends at the first row from {@code endKey} on, unless that is null. Read no further. */
+  default RowCursor endAt(byte @Nullable [] endKey) {
+    return endKey == null
+        ? this
+        : () -> {
+          StateRow row = readRow();
+          return row == null || Arrays.compareUnsigned(row.key(), endKey) >= 0 ? null : row;
+        };
+  }
+
   /** Returns the rows of one cursor after another. */
   static RowCursor concatenate(Iterator<? extends RowCursor> cursors) {
     return new RowCursor() {

@@ -1,5 +1,6 @@
 package org.wuhollow.audit.state;
 
+import java.util.List;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.google.protobuf.ByteString;
@@ -24,11 +25,16 @@ public final class SnapshotState extends StoredState {
   }
 
   @Override
-  RowCursor createCursor() {
+  List<byte[]> listBoundaryKeys() {
+    return List.of();
+  }
+
+  @Override
+  RowCursor createCursor(byte[] startKey) {
     return RowCursor.concatenate(
         IntStream.range(0, manifest.getStateChunkHashesCount())
             .mapToObj(this::readChunk)
-            .iterator());
+            .iterator()).skipRowsBelow(startKey);
   }
 
   @Override

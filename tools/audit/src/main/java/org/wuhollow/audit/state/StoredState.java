@@ -1,5 +1,9 @@
 package org.wuhollow.audit.state;
 
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.ArrayList;
+import java.util.List;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +23,10 @@ import org.wuhollow.audit.format.FieldWriter;
 public abstract sealed class StoredState implements AutoCloseable
     permits TableState, SnapshotState {
 
+  /** {@code end} is excluded, or null. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record KeyRange(byte[] start, byte @Nullable [] end) {}
+
   private final String description;
   private final long height;
   private final ByteString commitHash;
@@ -29,7 +37,10 @@ public abstract sealed class StoredState implements AutoCloseable
     this.commitHash = commitHash;
   }
 
-  abstract RowCursor createCursor();
+  /** Returns ascending keys at which a cursor starts cheaply, and which divide the rows evenly. */
+  abstract List<byte[]> listBoundaryKeys();
+
+  abstract RowCursor createCursor(byte[] startKey);
 
   @Override
   public abstract void close() throws IOException;
@@ -49,7 +60,12 @@ public abstract sealed class StoredState implements AutoCloseable
   /** Covers the commit hash and all rows. */
   public ByteString computeDigest() {
     var sum = new RowSum();
-    RowCursor rows = createCursor();
+    checkRanges(range -> addRows(range, sum));
+    return sum.computeDigest(commitHash);
+  }
+
+  private void addRows(KeyRange range, RowSum sum) {
+    RowCursor rows = createCursor(range.start).endAt(range.end);
     byte[] previousKey = new byte[0];
     for (StateRow row = readLiveRow(rows); row != null; row = readLiveRow(rows)) {
       // The sum does not cover the order, on which the peer's look-ups depend.
@@ -58,7 +74,6 @@ public abstract sealed class StoredState implements AutoCloseable
       previousKey = row.key();
       sum.addRow(row);
     }
-    return sum.computeDigest(commitHash);
   }
 
   /**
@@ -67,8 +82,37 @@ public abstract sealed class StoredState implements AutoCloseable
    * been deleted since.
    */
   public void compareRows(ReplayState expected, long expectedHeight) {
-    RowCursor storedRows = createCursor();
-    RowCursor expectedRows = expected.createCursor();
+    checkRanges(range -> compareRange(range, expected, expectedHeight));
+  }
+
+  /** Runs {@code check} on one range for each core, and throws the failure of the lowest range. */
+  private void checkRanges(Consumer<KeyRange> check) {
+    List<byte[]> startKeys = new ArrayList<>(listBoundaryKeys());
+    startKeys.addFirst(new byte[0]);
+    // Each range skips its way into the tables of the newer runs, so more ranges would cost more.
+    int step = Math.ceilDiv(startKeys.size(), Runtime.getRuntime().availableProcessors());
+    List<KeyRange> ranges = new ArrayList<>();
+    for (int index = 0; index < startKeys.size(); index += step) {
+      ranges.add(new KeyRange(startKeys.get(index), index + step < startKeys.size() ? startKeys.get(index + step) : null));
+    }
+    List<BadDataException> failures = ranges.parallelStream().flatMap(range -> findFailure(check, range).stream()).toList();
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+  }
+
+  private static Optional<BadDataException> findFailure(Consumer<KeyRange> check, KeyRange range) {
+    try {
+      check.accept(range);
+      return Optional.empty();
+    } catch (BadDataException e) {
+      return Optional.of(e);
+    }
+  }
+
+  private void compareRange(KeyRange range, ReplayState expected, long expectedHeight) {
+    RowCursor storedRows = createCursor(range.start).endAt(range.end);
+    RowCursor expectedRows = expected.createCursor(range.start).endAt(range.end);
     StateRow storedRow = readLiveRow(storedRows);
     StateRow expectedRow = readLiveRow(expectedRows);
     while (storedRow != null || expectedRow != null) {
@@ -115,7 +159,7 @@ public abstract sealed class StoredState implements AutoCloseable
 
   /** Returns the digest that a summary of format version 1 holds. It takes a pass on one thread. */
   public static ByteString computeSequentialDigest(ByteString commitHash, ReplayState state) {
-    RowCursor rows = state.createCursor();
+    RowCursor rows = state.createCursor(new byte[0]);
     var digest = new Digest(Digest.AUDIT_SUMMARY);
     digest.addRaw(commitHash);
     for (StateRow row = readLiveRow(rows); row != null; row = readLiveRow(rows)) {

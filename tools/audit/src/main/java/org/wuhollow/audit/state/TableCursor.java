@@ -1,5 +1,6 @@
 package org.wuhollow.audit.state;
 
+import java.util.Arrays;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import java.nio.ByteBuffer;
@@ -19,9 +20,11 @@ final class TableCursor implements RowCursor {
   private static final List<Integer> LONG_HEADER_BITS = List.of(10, 10, 18, 25);
 
   /** A table as the store's manifest describes it. */
-  record Table(TableFile keys, TableFile values, int rowCount, int indexOffset, int keyFileBytes) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  record Table(TableFile keys, TableFile values, int rowCount, int indexOffset, int keyFileBytes, byte[] firstKey) {}
 
   private final Table table;
+  private final byte @Nullable [] endKey;
   private final Decoder blockIndex;
   private final CompressedRows compressedRows = new CompressedRows();
   private int rowIndex;
@@ -30,8 +33,10 @@ final class TableCursor implements RowCursor {
   private Decoder valueGroup = new Decoder(new byte[0]);
   private IntBuffer groupOffsets = IntBuffer.allocate(0);
 
-  TableCursor(Table table) {
+  /** {@code endKey} is the first key of the run's next table, or null. */
+  TableCursor(Table table, byte @Nullable [] endKey) {
     this.table = table;
+    this.endKey = endKey;
     table.keys().readSection(0, TableFile.HEADER_BYTES);
     table.values().readSection(0, TableFile.HEADER_BYTES);
     blockIndex = new Decoder(table.keys().readSection(table.indexOffset(), table.keyFileBytes()));
@@ -48,6 +53,9 @@ final class TableCursor implements RowCursor {
     }
     int[] lengths = readRowHeader();
     byte[] key = compressedRows.readKey(block, lengths[0], lengths[1]);
+    // A cursor that starts at a later table relies on these bounds, as the peer's look-ups do.
+    require(rowIndex > 1 || Arrays.equals(key, table.firstKey()), "a table does not start with the manifest's first_key");
+    require(endKey == null || Arrays.compareUnsigned(key, endKey) < 0, "the keys of two tables overlap");
     byte[] metadata = block.readRaw(lengths[2]);
     return CompressedRows.createRow(
         key, metadata, lengths[3] == 0 ? null : readValue(lengths[3] - 1));

@@ -14,23 +14,21 @@ import org.wuhollow.audit.format.BadDataException;
  * The key file or the value file of a peer's table. It stays readable after the peer has deleted
  * it.
  */
-record TableFile(Path path, FileChannel channel, long tableNumber) {
+record TableFile(Path path, FileChannel channel, long sizeBytes, long tableNumber) {
   static final int HEADER_BYTES = 8;
 
   /** Returns the bytes between the offsets, without the checksum with which they start. */
   byte[] readSection(int startOffset, int endOffset) {
     ByteBuffer section;
     try {
-      require(
-          startOffset >= 0
-              && endOffset >= (long) startOffset + Integer.BYTES
-              && endOffset <= channel.size(),
-          path + " is truncated");
+      if (startOffset < 0 || endOffset < (long) startOffset + Integer.BYTES || endOffset > sizeBytes) {
+        throw new BadDataException(path + " is truncated");
+      }
       section = ByteBuffer.allocate(endOffset - startOffset);
       while (section.hasRemaining()) {
-        require(
-            channel.read(section, (long) startOffset + section.position()) >= 0,
-            path + " is truncated");
+        if (channel.read(section, (long) startOffset + section.position()) < 0) {
+          throw new BadDataException(path + " is truncated");
+        }
       }
     } catch (IOException e) {
       throw new BadDataException(path + " cannot be read: " + e.getMessage());

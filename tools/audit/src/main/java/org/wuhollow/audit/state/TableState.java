@@ -1,5 +1,6 @@
 package org.wuhollow.audit.state;
 
+import java.util.stream.IntStream;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.google.protobuf.ByteString;
@@ -80,16 +81,14 @@ public final class TableState extends StoredState {
     List<TableCursor.Table> tables = new ArrayList<>();
     for (int tableCount = manifest.readInt(); tableCount > 0; tableCount--) {
       long number = manifest.readUvarint();
-      tables.add(
-          new TableCursor.Table(
-              openFile(directory, number, ".keys"),
-              openFile(directory, number, ".values"),
-              manifest.readInt(),
-              manifest.readInt(),
-              manifest.readInt()));
+      int rowCount = manifest.readInt();
+      int indexOffset = manifest.readInt();
+      int keyFileBytes = manifest.readInt();
       manifest.readUvarint(); // value_file_bytes
       manifest.readUvarint(); // max_height
-      manifest.skipBytes(); // first_key
+      byte[] firstKey = manifest.readBytes();
+      require(tables.isEmpty() || Arrays.compareUnsigned(tables.getLast().firstKey(), firstKey) < 0, "the tables of a run are not in key order");
+      tables.add(new TableCursor.Table(openFile(directory, number, ".keys"), openFile(directory, number, ".values"), rowCount, indexOffset, keyFileBytes, firstKey));
     }
     runs.add(tables);
   }
@@ -97,14 +96,29 @@ public final class TableState extends StoredState {
   private TableFile openFile(Path directory, long tableNumber, String suffix) throws IOException {
     Path path = directory.resolve(tableNumber + suffix);
     channels.add(FileChannel.open(path));
-    return new TableFile(path, channels.getLast(), tableNumber);
+    return new TableFile(path, channels.getLast(), channels.getLast().size(), tableNumber);
   }
 
   @Override
-  RowCursor createCursor() {
-    return runs.stream()
-        .map(tables -> RowCursor.concatenate(tables.stream().map(TableCursor::new).iterator()))
-        .reduce(RowCursor.EMPTY, RowCursor::merge);
+  List<byte[]> listBoundaryKeys() {
+    return runs.isEmpty() ? List.of() : runs.getLast().stream().skip(1).map(TableCursor.Table::firstKey).toList();
+  }
+
+  @Override
+  RowCursor createCursor(byte[] startKey) {
+    return runs.stream().map(tables -> createRunCursor(tables, startKey)).reduce(RowCursor.EMPTY, RowCursor::merge);
+  }
+
+  private static RowCursor createRunCursor(List<TableCursor.Table> tables, byte[] startKey) {
+    int firstIndex = 0;
+    while (firstIndex + 1 < tables.size() && Arrays.compareUnsigned(tables.get(firstIndex + 1).firstKey(), startKey) <= 0) {
+      firstIndex++;
+    }
+    return RowCursor.concatenate(
+            IntStream.range(firstIndex, tables.size())
+                .mapToObj(index -> new TableCursor(tables.get(index), index + 1 < tables.size() ? tables.get(index + 1).firstKey() : null))
+                .iterator())
+        .skipRowsBelow(startKey);
   }
 
   @Override

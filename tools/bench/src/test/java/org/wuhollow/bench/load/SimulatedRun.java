@@ -1,5 +1,6 @@
 package org.wuhollow.bench.load;
 
+import org.wuhollow.contract.GuardRule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -201,7 +202,7 @@ final class SimulatedRun {
       guardIds.set(Integer.parseInt(parts[2]));
     }
     storedGuards.getOrDefault(key, List.of()).forEach(guardIds::set);
-    storedGuards.put(key, harness.findEntry(key).map(StateEntry::guards).orElse(List.of()));
+    storedGuards.put(key, harness.findEntry(key).map(StateEntry::guards).orElse(List.of()).stream().filter(id -> id != GuardRule.MAJORITY_ID).toList());
     storedGuards.get(key).forEach(guardIds::set);
   }
 
