@@ -308,6 +308,20 @@ abstract class GrainInvariantsTest extends AuditTestBase {
   }
 
   @Test
+  void passesABankThatBuysForItselfFromASellerAtAnotherBank() throws IOException {
+    network.commit(BARGE, "open_account owner=seller account=main");
+    network.commit(BARGE, "open_account owner=bank account=nostro");
+    network.commit(BARGE, "deposit_cash owner=bank account=nostro amount=100");
+    network.commit(BANK, "open_account owner=bank account=clearing");
+    network.commit(BANK, "set_correspondent bank=barge account=nostro bank_account=clearing limit=50");
+    network.commit(SELLER, OFFER.replace("bank=bank", "bank=barge").replace("buyer=buyer", "buyer=bank"));
+    network.commit(BANK, SETTLE + " bank=bank");
+    storePeer("only");
+
+    assertThat(Auditor.audit(AuditOptions.of(cluster)).failures()).isEmpty();
+  }
+
+  @Test
   void findsAPaymentBetweenBanksAboveTheLimit() throws IOException {
     String setLimit = "set_correspondent bank=barge account=nostro bank_account=main limit=";
     network.commit(BARGE, "open_account owner=seller account=main");

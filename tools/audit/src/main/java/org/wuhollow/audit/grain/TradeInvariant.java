@@ -36,10 +36,7 @@ final class TradeInvariant {
    * The buyer encrypts the price anew for the banks, so only a key shows that the two are equal.
    */
   static void checkPayment(Effects effects, Offer offer, Party seller) {
-    int buyerBankId = offer.bankId();
-    for (Effects.CashPosition position : effects.cashDeltas.keySet()) {
-      buyerBankId = position.bankId() == offer.bankId() ? buyerBankId : position.bankId();
-    }
+    int buyerBankId = findBuyerBankId(effects, offer);
     String currency = offer.price().currency();
     var paid =
         new SecretMoney(
@@ -65,6 +62,18 @@ final class TradeInvariant {
     require(
         offeredUnits.isEmpty() || paidUnits.isEmpty() || offeredUnits.equals(paidUnits),
         WRONG_PRICE);
+  }
+
+  private static int findBuyerBankId(Effects effects, Offer offer) {
+    // A bank that buys for itself pays between two of its own accounts, which changes no position.
+    if (!effects.result.secrets().payments().isEmpty() && effects.findArgument("bank").isPresent()) {
+      return effects.getArgumentMemberId("bank");
+    }
+    int buyerBankId = offer.bankId();
+    for (Effects.CashPosition position : effects.cashDeltas.keySet()) {
+      buyerBankId = position.bankId() == offer.bankId() ? buyerBankId : position.bankId();
+    }
+    return buyerBankId;
   }
 
   /** Returns the bank's account that the payer credits, and the one that pays at the other bank. */
