@@ -1,12 +1,11 @@
 package org.wuhollow.audit;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import org.wuhollow.audit.state.PaymentSums;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.audit.TestNetwork.BANK;
 import static org.wuhollow.audit.TestNetwork.BUYER;
 import static org.wuhollow.audit.TestNetwork.SELLER;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.wuhollow.audit.check.Finding;
 import org.wuhollow.audit.grain.QueryAnswers;
 import org.wuhollow.audit.secret.SecretOpener;
+import org.wuhollow.audit.state.PaymentSums;
 import org.wuhollow.protocol.HistoryEvent;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -83,12 +83,24 @@ class ConfidentialHistoryTest extends AuditTestBase {
 
     network.secrets.storePrivateKey(cluster, BANK);
     assertThat(auditBalanceRead(BUYER, "379.95")).isEmpty();
-    assertThat(auditBalanceRead(BUYER, "500.00")).singleElement().asString().contains("in a balance").doesNotContain("379");
+    assertThat(auditBalanceRead(BUYER, "500.00"))
+        .singleElement()
+        .asString()
+        .contains("in a balance")
+        .doesNotContain("379");
   }
 
   private List<Finding> auditBalanceRead(int callerId, String balance) throws IOException {
-    ObjectNode answer = JsonNodeFactory.instance.objectNode().put("bank", "bank").put("owner", "buyer").put("account", "main").put("balance", balance).put("currency", "USD");
-    List<String> arguments = List.of(Integer.toString(BANK), Integer.toString(BUYER), "main", "", "");
+    ObjectNode answer =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("bank", "bank")
+            .put("owner", "buyer")
+            .put("account", "main")
+            .put("balance", balance)
+            .put("currency", "USD");
+    List<String> arguments =
+        List.of(Integer.toString(BANK), Integer.toString(BUYER), "main", "", "");
     return auditRecordedCall(callerId, "get_account", arguments, createAnswer(answer)).failures();
   }
 
@@ -111,7 +123,8 @@ class ConfidentialHistoryTest extends AuditTestBase {
         new QueryAnswers(
                 network.state,
                 network.genesis.getConfiguration(),
-                new SecretOpener(network.secrets.networkId, cluster), PaymentSums.UNKNOWN)
+                new SecretOpener(network.secrets.networkId, cluster),
+                PaymentSums.UNKNOWN)
             .prepareAnswer(callerId, "get_receipt", arguments)
             .formatter()
             .get();

@@ -313,8 +313,10 @@ abstract class GrainInvariantsTest extends AuditTestBase {
     network.commit(BARGE, "open_account owner=bank account=nostro");
     network.commit(BARGE, "deposit_cash owner=bank account=nostro amount=100");
     network.commit(BANK, "open_account owner=bank account=clearing");
-    network.commit(BANK, "set_correspondent bank=barge account=nostro bank_account=clearing limit=50");
-    network.commit(SELLER, OFFER.replace("bank=bank", "bank=barge").replace("buyer=buyer", "buyer=bank"));
+    network.commit(
+        BANK, "set_correspondent bank=barge account=nostro bank_account=clearing limit=50");
+    network.commit(
+        SELLER, OFFER.replace("bank=bank", "bank=barge").replace("buyer=buyer", "buyer=bank"));
     network.commit(BANK, SETTLE + " bank=bank");
     storePeer("only");
 

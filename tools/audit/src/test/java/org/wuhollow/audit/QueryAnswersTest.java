@@ -1,6 +1,5 @@
 package org.wuhollow.audit;
 
-import org.wuhollow.audit.state.PaymentSums;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.audit.TestNetwork.ELEVATOR;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.grain.QueryAnswers;
 import org.wuhollow.audit.model.CallModel;
 import org.wuhollow.audit.secret.SecretOpener;
+import org.wuhollow.audit.state.PaymentSums;
 
 class QueryAnswersTest extends AuditTestBase {
   @ParameterizedTest
@@ -67,7 +67,8 @@ class QueryAnswersTest extends AuditTestBase {
     return new QueryAnswers(
         network.state,
         network.genesis.getConfiguration(),
-        new SecretOpener(network.secrets.networkId, cluster), PaymentSums.UNKNOWN);
+        new SecretOpener(network.secrets.networkId, cluster),
+        PaymentSums.UNKNOWN);
   }
 
   private List<ObjectNode> listSizeLimitedPages(int fromSerial) {

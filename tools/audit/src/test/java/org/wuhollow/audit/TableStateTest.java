@@ -35,7 +35,14 @@ class TableStateTest {
   @BeforeEach
   void createStore(@TempDir Path directory) throws IOException {
     byte[] hash = new byte[Digest.BYTES];
-    byte[] savepoint = new FieldWriter().writeUvarint(1).writeRaw(hash).writeUvarint(0).writeUvarint(0).writeRaw(hash).toByteArray();
+    byte[] savepoint =
+        new FieldWriter()
+            .writeUvarint(1)
+            .writeRaw(hash)
+            .writeUvarint(0)
+            .writeUvarint(0)
+            .writeRaw(hash)
+            .toByteArray();
     var entry = new StateEntry(1, OrganizationSet.EMPTY, ByteString.copyFrom(VALUE.value()));
     new SortedRunStateStoreFactory(LocalFileSystem.INSTANCE, directory, 1 << 16, 1 << 20, _ -> 0)
         .create(
@@ -43,7 +50,8 @@ class TableStateTest {
               for (int index = 0; index < ROW_COUNT; index++) {
                 byte[] key = buildKey(2 * index);
                 expected.put(CONTRACT_ID, key, VALUE);
-                sink.addRow(ByteString.copyFrom(ReplayState.buildStateKey(CONTRACT_ID, key)), entry);
+                sink.addRow(
+                    ByteString.copyFrom(ReplayState.buildStateKey(CONTRACT_ID, key)), entry);
               }
             },
             savepoint)
@@ -59,7 +67,8 @@ class TableStateTest {
 
   @Test
   void hashesEachRowOnce() {
-    assertThat(stored.computeDigest()).isEqualTo(expected.sumRows().computeDigest(stored.getCommitHash()));
+    assertThat(stored.computeDigest())
+        .isEqualTo(expected.sumRows().computeDigest(stored.getCommitHash()));
   }
 
   @Test
@@ -69,7 +78,8 @@ class TableStateTest {
       byte[] key = buildKey(number);
       StateValue original = expected.get(CONTRACT_ID, key);
       expected.put(CONTRACT_ID, key, original == null ? VALUE : null);
-      assertThatThrownBy(() -> stored.compareRows(expected, 0)).hasMessageContaining(new String(key, UTF_8));
+      assertThatThrownBy(() -> stored.compareRows(expected, 0))
+          .hasMessageContaining(new String(key, UTF_8));
       expected.put(CONTRACT_ID, key, original);
     }
   }

@@ -42,8 +42,8 @@ final class DecimalText {
   /** {@code units} is at least 0, and {@code scale} at most {@link SecretHeader#MAX_SCALE}. */
   static ByteString formatUnits(long units, int scale) {
     if (units < 0) {
- throw new IllegalArgumentException("units is negative");
-}
+      throw new IllegalArgumentException("units is negative");
+    }
     long rest = units;
     int decimalCount = scale;
     while (decimalCount > 0 && rest % 10 == 0) {

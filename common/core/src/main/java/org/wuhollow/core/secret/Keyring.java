@@ -105,7 +105,8 @@ public final class Keyring {
   }
 
   /** Returns null if this member is no reader. Only the commitment can confirm the result. */
-  private @Nullable ByteString unwrapValueKey(NetworkConfiguration configuration, SecretValue value) {
+  private @Nullable ByteString unwrapValueKey(
+      NetworkConfiguration configuration, SecretValue value) {
     SecretHeader header = value.header();
     int ownIndex = header.findReaderIndex(organizationId);
     if (ownIndex < 0) {

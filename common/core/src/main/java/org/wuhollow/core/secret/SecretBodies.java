@@ -54,7 +54,8 @@ final class SecretBodies {
           : Optional.of(DecimalText.formatUnits(units, header.type()));
     }
     byte[] body = readBody(header, reader).toByteArray();
-    ByteBuffer padded = ByteBuffer.wrap(applyKeystream(deriveBodyKey(valueKey, encodedHeader), body));
+    ByteBuffer padded =
+        ByteBuffer.wrap(applyKeystream(deriveBodyKey(valueKey, encodedHeader), body));
     int length = padded.getInt();
     if (length < 0 || length > padded.remaining()) {
       return Optional.empty();

@@ -92,7 +92,9 @@ public record SecretValue(Hash commitment, SecretHeader header, ByteString envel
     reader.skipRaw(encodedHeader.size());
     long units = SecretBodies.decryptUnits(encodedHeader, valueKey, reader);
     return units >= 0
-            && Opening.ofAmount(valueKey, units, header.type()).computeCommitment().equals(commitment)
+            && Opening.ofAmount(valueKey, units, header.type())
+                .computeCommitment()
+                .equals(commitment)
         ? OptionalLong.of(units)
         : OptionalLong.empty();
   }

@@ -98,7 +98,12 @@ final class ArgumentPointers {
       if (bytes[start] == first) {
         int index =
             Arrays.mismatch(
-                bytes, start, start + argument.size(), part.getArray(), part.getStart(), part.getEnd());
+                bytes,
+                start,
+                start + argument.size(),
+                part.getArray(),
+                part.getStart(),
+                part.getEnd());
         if (index < 0 || index >= MIN_ARGUMENT_BYTES) {
           return index < 0 ? start - text.getStart() : -1;
         }

@@ -1,8 +1,8 @@
 package org.wuhollow.audit.check;
 
-import org.wuhollow.audit.state.PaymentSums;
 import java.io.IOException;
 import org.wuhollow.audit.format.Header;
+import org.wuhollow.audit.state.PaymentSums;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.Configuration;

@@ -74,7 +74,9 @@ final class ExpectedChanges {
       return CHANGED_TYPES.get(function.getName());
     }
     if (function.getName().equals("settle_trade") && !result.secrets().payments().isEmpty()) {
-      return result.secrets().payments().size() == 1 ? "account-debit, account, receipt" : "account-debit, account-debit, account, account, receipt";
+      return result.secrets().payments().size() == 1
+          ? "account-debit, account, receipt"
+          : "account-debit, account-debit, account, account, receipt";
     }
     if (function.getName().equals("adjust_stock")) {
       return "adjustment, balance";

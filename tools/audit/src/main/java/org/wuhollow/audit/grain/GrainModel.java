@@ -1,6 +1,5 @@
 package org.wuhollow.audit.grain;
 
-import org.wuhollow.audit.state.PaymentSums;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.wuhollow.audit.model.ContractInvariants;
 import org.wuhollow.audit.model.ContractModel;
 import org.wuhollow.audit.model.IndexModel;
 import org.wuhollow.audit.secret.SecretOpener;
+import org.wuhollow.audit.state.PaymentSums;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.AppliedChange;
 import org.wuhollow.audit.validate.Transaction;

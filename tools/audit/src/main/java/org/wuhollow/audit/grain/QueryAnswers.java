@@ -1,8 +1,5 @@
 package org.wuhollow.audit.grain;
 
-import org.wuhollow.audit.state.PaymentSums;
-import com.google.protobuf.ByteString;
-import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.wuhollow.audit.format.BadDataException.require;
 
@@ -12,8 +9,10 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Currency;
@@ -29,6 +28,7 @@ import org.wuhollow.audit.grain.GrainRecords.TitleStatus;
 import org.wuhollow.audit.model.CallModel;
 import org.wuhollow.audit.model.CallModel.Answer;
 import org.wuhollow.audit.secret.SecretOpener;
+import org.wuhollow.audit.state.PaymentSums;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.protocol.Configuration;
@@ -56,7 +56,8 @@ public final class QueryAnswers {
   private final int contractId;
   private final Map<Integer, String> organizationNames = new HashMap<>();
 
-  public QueryAnswers(StateView state, Configuration configuration, SecretOpener opener, PaymentSums sums) {
+  public QueryAnswers(
+      StateView state, Configuration configuration, SecretOpener opener, PaymentSums sums) {
     this.sums = sums;
     this.opener = opener;
     this.state = state;
@@ -189,7 +190,16 @@ public final class QueryAnswers {
     String name = arguments.get(2);
     String currency = arguments.get(3).isEmpty() ? "USD" : arguments.get(3);
     String customer = arguments.size() > 4 ? arguments.get(4) : "";
-    String path = "/" + bankId + "/" + ownerId + (customer.isEmpty() ? "" : "/~" + customer) + "/" + currency + "/" + name;
+    String path =
+        "/"
+            + bankId
+            + "/"
+            + ownerId
+            + (customer.isEmpty() ? "" : "/~" + customer)
+            + "/"
+            + currency
+            + "/"
+            + name;
     byte[] key = ("account" + path).getBytes(UTF_8);
     StateValue account = state.get(contractId, key);
     if (account == null) {
@@ -200,9 +210,18 @@ public final class QueryAnswers {
         callerId != bankId && callerId != ownerId
             ? null
             : sums.findSum(contractId, ByteString.copyFrom(key))
-                .map(sum -> new BigDecimal(sum.add(openingBalance), getScale(currency)).toPlainString())
+                .map(
+                    sum ->
+                        new BigDecimal(sum.add(openingBalance), getScale(currency)).toPlainString())
                 .orElse(CallModel.UNKNOWN_AMOUNT);
-    ObjectNode json = JsonNodeFactory.instance.objectNode().put("bank", getName(bankId)).put("owner", getName(ownerId)).put("account", name).put("balance", balance).put("currency", currency);
+    ObjectNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("bank", getName(bankId))
+            .put("owner", getName(ownerId))
+            .put("account", name)
+            .put("balance", balance)
+            .put("currency", currency);
     putNonEmpty(json, "customer", customer);
     StateValue freeze = state.get(contractId, ("freeze" + path).getBytes(UTF_8));
     if (freeze != null && GrainRecords.isFrozen(freeze)) {

@@ -66,7 +66,8 @@ final class TradeInvariant {
 
   private static int findBuyerBankId(Effects effects, Offer offer) {
     // A bank that buys for itself pays between two of its own accounts, which changes no position.
-    if (!effects.result.secrets().payments().isEmpty() && effects.findArgument("bank").isPresent()) {
+    if (!effects.result.secrets().payments().isEmpty()
+        && effects.findArgument("bank").isPresent()) {
       return effects.getArgumentMemberId("bank");
     }
     int buyerBankId = offer.bankId();

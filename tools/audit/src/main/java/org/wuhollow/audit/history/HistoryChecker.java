@@ -1,17 +1,16 @@
 package org.wuhollow.audit.history;
 
-import org.wuhollow.audit.state.PaymentSums;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -26,6 +25,7 @@ import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.model.CallModel;
 import org.wuhollow.audit.model.ContractModel;
 import org.wuhollow.audit.secret.SecretOpener;
+import org.wuhollow.audit.state.PaymentSums;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.Configuration;
@@ -43,7 +43,9 @@ public final class HistoryChecker implements AuditObserver {
   private final ReadChecker reads;
   private final CheckQueue checks = CheckQueue.createOrdered();
   private final Consumer<String> progress;
-  private final ExecutorService loaders = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors(), Thread.ofPlatform().daemon().factory());
+  private final ExecutorService loaders =
+      Executors.newFixedThreadPool(
+          Runtime.getRuntime().availableProcessors(), Thread.ofPlatform().daemon().factory());
 
   /** The descriptions of the files whose loading has not been awaited. */
   private final Queue<Future<String>> pendingFiles = new ArrayDeque<>();
@@ -54,7 +56,10 @@ public final class HistoryChecker implements AuditObserver {
   private @Nullable CallModel callModel;
 
   private HistoryChecker(
-      List<CallFindings.Source> sources, long historyBytes, SecretOpener opener, Consumer<String> progress) {
+      List<CallFindings.Source> sources,
+      long historyBytes,
+      SecretOpener opener,
+      Consumer<String> progress) {
     this.progress = progress;
     this.opener = opener;
     callFindings = new CallFindings(sources, new Findings());
@@ -78,7 +83,8 @@ public final class HistoryChecker implements AuditObserver {
    * Like {@link #load}, but reads only the headers before it returns, so that the audit can check
    * the initial state meanwhile. {@link #onBlockEnd} then throws an {@link UncheckedIOException}.
    */
-  public static HistoryChecker startLoading(Path directory, List<Path> files, Consumer<String> progress) throws IOException {
+  public static HistoryChecker startLoading(
+      Path directory, List<Path> files, Consumer<String> progress) throws IOException {
     ByteString genesis = ByteString.copyFrom(Files.readAllBytes(directory.resolve("genesis.bin")));
     ByteString networkId = Digest.compute(Digest.NETWORK_ID, genesis);
     Set<Path> realPaths = new HashSet<>();
@@ -90,7 +96,8 @@ public final class HistoryChecker implements AuditObserver {
         historyBytes += Files.size(path);
       }
     }
-    var checker = new HistoryChecker(sources, historyBytes, new SecretOpener(networkId, directory), progress);
+    var checker =
+        new HistoryChecker(sources, historyBytes, new SecretOpener(networkId, directory), progress);
     checker.submitFiles();
     return checker;
   }

@@ -140,7 +140,8 @@ final class ReadChecker implements AutoCloseable {
     if (read.answerDigest.equals(AnswerDigest.NOT_JSON)) {
       return "the answer is not JSON";
     }
-    boolean isPublicPartEqual = AnswerDigest.digestAnswer(expected, model).publicHash() == read.answerDigest.publicHash();
+    boolean isPublicPartEqual =
+        AnswerDigest.digestAnswer(expected, model).publicHash() == read.answerDigest.publicHash();
     for (String field : model.listSecretFields()) {
       for (JsonNode parent : expected == null ? List.<JsonNode>of() : expected.findParents(field)) {
         if (isPublicPartEqual) {

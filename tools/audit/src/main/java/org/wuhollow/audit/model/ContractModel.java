@@ -1,9 +1,9 @@
 package org.wuhollow.audit.model;
 
-import org.wuhollow.audit.state.PaymentSums;
 import java.util.List;
 import java.util.ServiceLoader;
 import org.wuhollow.audit.secret.SecretOpener;
+import org.wuhollow.audit.state.PaymentSums;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.protocol.Configuration;
 
@@ -29,5 +29,6 @@ public interface ContractModel {
   List<String> listSecretFields();
 
   /** The result holds until the next configuration. */
-  CallModel createCallModel(StateView state, Configuration configuration, SecretOpener opener, PaymentSums sums);
+  CallModel createCallModel(
+      StateView state, Configuration configuration, SecretOpener opener, PaymentSums sums);
 }

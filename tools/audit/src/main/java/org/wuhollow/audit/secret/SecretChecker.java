@@ -1,6 +1,5 @@
 package org.wuhollow.audit.secret;
 
-import org.wuhollow.audit.state.PaymentSums;
 import com.google.protobuf.ByteString;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -29,6 +28,7 @@ import org.wuhollow.audit.format.Result;
 import org.wuhollow.audit.format.SecretValue;
 import org.wuhollow.audit.format.Secrets;
 import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.state.PaymentSums;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.RunStore;
 import org.wuhollow.audit.state.StateView;

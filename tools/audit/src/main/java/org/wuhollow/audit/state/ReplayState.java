@@ -191,7 +191,8 @@ public final class ReplayState implements StateView {
 
   /** Returns the rows of all contracts from a state key on, and deletions. */
   RowCursor createCursor(byte[] startKey) {
-    return RowCursor.merge(new ChangeCursor(startKey, shards.size() - 1), store.createCursor(startKey));
+    return RowCursor.merge(
+        new ChangeCursor(startKey, shards.size() - 1), store.createCursor(startKey));
   }
 
   /** Visits a contract's rows between two state keys, of which the second is excluded or null. */

@@ -1,12 +1,12 @@
 package org.wuhollow.audit.state;
 
-import java.util.List;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Decoder;
@@ -32,9 +32,10 @@ public final class SnapshotState extends StoredState {
   @Override
   RowCursor createCursor(byte[] startKey) {
     return RowCursor.concatenate(
-        IntStream.range(0, manifest.getStateChunkHashesCount())
-            .mapToObj(this::readChunk)
-            .iterator()).skipRowsBelow(startKey);
+            IntStream.range(0, manifest.getStateChunkHashesCount())
+                .mapToObj(this::readChunk)
+                .iterator())
+        .skipRowsBelow(startKey);
   }
 
   @Override

@@ -1,16 +1,16 @@
 package org.wuhollow.audit.state;
 
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
@@ -93,9 +93,13 @@ public abstract sealed class StoredState implements AutoCloseable
     int step = Math.ceilDiv(startKeys.size(), Runtime.getRuntime().availableProcessors());
     List<KeyRange> ranges = new ArrayList<>();
     for (int index = 0; index < startKeys.size(); index += step) {
-      ranges.add(new KeyRange(startKeys.get(index), index + step < startKeys.size() ? startKeys.get(index + step) : null));
+      ranges.add(
+          new KeyRange(
+              startKeys.get(index),
+              index + step < startKeys.size() ? startKeys.get(index + step) : null));
     }
-    List<BadDataException> failures = ranges.parallelStream().flatMap(range -> findFailure(check, range).stream()).toList();
+    List<BadDataException> failures =
+        ranges.parallelStream().flatMap(range -> findFailure(check, range).stream()).toList();
     if (!failures.isEmpty()) {
       throw failures.getFirst();
     }

@@ -1,10 +1,10 @@
 package org.wuhollow.audit.state;
 
-import java.util.Arrays;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Decoder;
@@ -21,7 +21,13 @@ final class TableCursor implements RowCursor {
 
   /** A table as the store's manifest describes it. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Table(TableFile keys, TableFile values, int rowCount, int indexOffset, int keyFileBytes, byte[] firstKey) {}
+  record Table(
+      TableFile keys,
+      TableFile values,
+      int rowCount,
+      int indexOffset,
+      int keyFileBytes,
+      byte[] firstKey) {}
 
   private final Table table;
   private final byte @Nullable [] endKey;
@@ -54,8 +60,12 @@ final class TableCursor implements RowCursor {
     int[] lengths = readRowHeader();
     byte[] key = compressedRows.readKey(block, lengths[0], lengths[1]);
     // A cursor that starts at a later table relies on these bounds, as the peer's look-ups do.
-    require(rowIndex > 1 || Arrays.equals(key, table.firstKey()), "a table does not start with the manifest's first_key");
-    require(endKey == null || Arrays.compareUnsigned(key, endKey) < 0, "the keys of two tables overlap");
+    require(
+        rowIndex > 1 || Arrays.equals(key, table.firstKey()),
+        "a table does not start with the manifest's first_key");
+    require(
+        endKey == null || Arrays.compareUnsigned(key, endKey) < 0,
+        "the keys of two tables overlap");
     byte[] metadata = block.readRaw(lengths[2]);
     return CompressedRows.createRow(
         key, metadata, lengths[3] == 0 ? null : readValue(lengths[3] - 1));

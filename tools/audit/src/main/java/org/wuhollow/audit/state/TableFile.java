@@ -1,7 +1,5 @@
 package org.wuhollow.audit.state;
 
-import static org.wuhollow.audit.format.BadDataException.require;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -21,7 +19,9 @@ record TableFile(Path path, FileChannel channel, long sizeBytes, long tableNumbe
   byte[] readSection(int startOffset, int endOffset) {
     ByteBuffer section;
     try {
-      if (startOffset < 0 || endOffset < (long) startOffset + Integer.BYTES || endOffset > sizeBytes) {
+      if (startOffset < 0
+          || endOffset < (long) startOffset + Integer.BYTES
+          || endOffset > sizeBytes) {
         throw new BadDataException(path + " is truncated");
       }
       section = ByteBuffer.allocate(endOffset - startOffset);

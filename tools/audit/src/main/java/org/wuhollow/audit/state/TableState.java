@@ -1,6 +1,5 @@
 package org.wuhollow.audit.state;
 
-import java.util.stream.IntStream;
 import static org.wuhollow.audit.format.BadDataException.require;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.wuhollow.audit.format.AtomicFiles;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Decoder;
@@ -87,8 +87,17 @@ public final class TableState extends StoredState {
       manifest.readUvarint(); // value_file_bytes
       manifest.readUvarint(); // max_height
       byte[] firstKey = manifest.readBytes();
-      require(tables.isEmpty() || Arrays.compareUnsigned(tables.getLast().firstKey(), firstKey) < 0, "the tables of a run are not in key order");
-      tables.add(new TableCursor.Table(openFile(directory, number, ".keys"), openFile(directory, number, ".values"), rowCount, indexOffset, keyFileBytes, firstKey));
+      require(
+          tables.isEmpty() || Arrays.compareUnsigned(tables.getLast().firstKey(), firstKey) < 0,
+          "the tables of a run are not in key order");
+      tables.add(
+          new TableCursor.Table(
+              openFile(directory, number, ".keys"),
+              openFile(directory, number, ".values"),
+              rowCount,
+              indexOffset,
+              keyFileBytes,
+              firstKey));
     }
     runs.add(tables);
   }
@@ -101,22 +110,31 @@ public final class TableState extends StoredState {
 
   @Override
   List<byte[]> listBoundaryKeys() {
-    return runs.isEmpty() ? List.of() : runs.getLast().stream().skip(1).map(TableCursor.Table::firstKey).toList();
+    return runs.isEmpty()
+        ? List.of()
+        : runs.getLast().stream().skip(1).map(TableCursor.Table::firstKey).toList();
   }
 
   @Override
   RowCursor createCursor(byte[] startKey) {
-    return runs.stream().map(tables -> createRunCursor(tables, startKey)).reduce(RowCursor.EMPTY, RowCursor::merge);
+    return runs.stream()
+        .map(tables -> createRunCursor(tables, startKey))
+        .reduce(RowCursor.EMPTY, RowCursor::merge);
   }
 
   private static RowCursor createRunCursor(List<TableCursor.Table> tables, byte[] startKey) {
     int firstIndex = 0;
-    while (firstIndex + 1 < tables.size() && Arrays.compareUnsigned(tables.get(firstIndex + 1).firstKey(), startKey) <= 0) {
+    while (firstIndex + 1 < tables.size()
+        && Arrays.compareUnsigned(tables.get(firstIndex + 1).firstKey(), startKey) <= 0) {
       firstIndex++;
     }
     return RowCursor.concatenate(
             IntStream.range(firstIndex, tables.size())
-                .mapToObj(index -> new TableCursor(tables.get(index), index + 1 < tables.size() ? tables.get(index + 1).firstKey() : null))
+                .mapToObj(
+                    index ->
+                        new TableCursor(
+                            tables.get(index),
+                            index + 1 < tables.size() ? tables.get(index + 1).firstKey() : null))
                 .iterator())
         .skipRowsBelow(startKey);
   }

@@ -1,11 +1,11 @@
 package org.wuhollow.bench.load;
 
-import org.wuhollow.bench.workload.Procedure;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.preload.ReceiptState;
+import org.wuhollow.bench.workload.Procedure;
 
 /**
  * An operation or a read, ready to send.
@@ -29,7 +29,13 @@ record Call(
   /** The state of a slot once the operation has committed. */
   record Effect(int slot, ReceiptState state) {}
 
-  Call(CallKind kind, int organization, Map<String, String> arguments, long minHeight, @Nullable Effect effect, List<Integer> guards) {
+  Call(
+      CallKind kind,
+      int organization,
+      Map<String, String> arguments,
+      long minHeight,
+      @Nullable Effect effect,
+      List<Integer> guards) {
     this(kind, organization, arguments, minHeight, effect, guards, null);
   }
 

@@ -63,7 +63,10 @@ enum CallKind {
   }
 
   boolean isRead() {
-    return this == GET_ACCOUNT || this == GET_RECEIPT || this == GET_BALANCE || this == LIST_RECEIPTS;
+    return this == GET_ACCOUNT
+        || this == GET_RECEIPT
+        || this == GET_BALANCE
+        || this == LIST_RECEIPTS;
   }
 
   /** Returns whether a chained operation or a race can replace its arrival. */
@@ -74,7 +77,13 @@ enum CallKind {
   /** Returns whether the contract rejects a second such operation once the first has committed. */
   boolean isExclusive() {
     return switch (this) {
-      case TRANSFER_RECEIPT, SETTLE_TRADE, CROSS_BANK_SETTLEMENT, SPLIT_RECEIPT, PLEDGE_RECEIPT, RELEASE_PLEDGE -> true;
+      case TRANSFER_RECEIPT,
+          SETTLE_TRADE,
+          CROSS_BANK_SETTLEMENT,
+          SPLIT_RECEIPT,
+          PLEDGE_RECEIPT,
+          RELEASE_PLEDGE ->
+          true;
       default -> false;
     };
   }

@@ -70,7 +70,14 @@ final class CallPlanner {
     factory = new CallFactory(workload, records, table, accounts, stocks, random);
     payments = new PaymentFactory(workload, population, accounts, random);
     WeightedSampler shippers = members.createShipperSampler(workload.organizationZipf());
-    procedures = new ProcedurePlanner(workload.mix(), new ProcedureFactory(records, table, accounts, stocks, shippers, random), payments, table, this::drawSellerSlot, random);
+    procedures =
+        new ProcedurePlanner(
+            workload.mix(),
+            new ProcedureFactory(records, table, accounts, stocks, shippers, random),
+            payments,
+            table,
+            this::drawSellerSlot,
+            random);
     procedureShare = workload.mix().sumProcedureWeights() / workload.mix().getTotalWeight();
     mixKinds = new WeightedSampler(IntStream.range(0, KINDS.length), i -> getWeight(KINDS[i]));
     holderKinds =
@@ -96,7 +103,9 @@ final class CallPlanner {
     if (random.nextDouble() < workload.hot().fraction()) {
       return planHotWrite(hotKeys.drawBalance(random, arrivalNanos));
     }
-    return drawChance(procedureShare) ? procedures.planStep() : planMixWrite(KINDS[mixKinds.drawValue(random)]);
+    return drawChance(procedureShare)
+        ? procedures.planStep()
+        : planMixWrite(KINDS[mixKinds.drawValue(random)]);
   }
 
   /** Lets a later arrival take the step that follows {@code committedCall}, if there is one. */

@@ -31,7 +31,8 @@ record LoadModel(
     Population population = records.getPopulation();
     int slotCount = population.getPlan().receiptCount();
     checkHeap(slotCount);
-    ProcedurePlanner.checkMix(workload.mix(), population.getMembers(), localOrganizations.cardinality());
+    ProcedurePlanner.checkMix(
+        workload.mix(), population.getMembers(), localOrganizations.cardinality());
     var ranking = new Permutation(slotCount, Seeds.createRandom(workload.seed(), RANKING_LABEL));
     var table = new ReceiptTable(population, localOrganizations, ranking, workload.receiptZipf());
     var stocks = new StockEstimates(population);

@@ -23,11 +23,15 @@ final class PaymentFactory {
   private final Accounts accounts;
   private final RandomGenerator random;
 
-  PaymentFactory(Workload workload, Population population, Accounts memberAccounts, RandomGenerator random) {
+  PaymentFactory(
+      Workload workload, Population population, Accounts memberAccounts, RandomGenerator random) {
     this.random = random;
     members = population.getMembers();
     hasCustomers = workload.customerCount() > 0;
-    accounts = hasCustomers ? population.createCustomerAccounts(workload.customerCount(), workload.accountZipf()) : memberAccounts;
+    accounts =
+        hasCustomers
+            ? population.createCustomerAccounts(workload.customerCount(), workload.accountZipf())
+            : memberAccounts;
   }
 
   /** The payee has another member, and the same bank. */
@@ -40,12 +44,14 @@ final class PaymentFactory {
     arguments.put("bank", formatId(bank));
     arguments.put("to", formatId(recipient));
     addAccount(arguments, "account", "customer", payer);
-    addAccount(arguments, "to_account", "to_customer", accounts.drawAccountAt(random, recipient, bank));
+    addAccount(
+        arguments, "to_account", "to_customer", accounts.drawAccountAt(random, recipient, bank));
     arguments.put(
         "amount",
         kind == CallKind.REJECTED_PAYMENT
             ? GrainRecords.UNCOVERED_AMOUNT
-            : new Money(Money.DEFAULT_CURRENCY, random.nextLong(1, MAX_MINOR_UNITS)).formatAmount());
+            : new Money(Money.DEFAULT_CURRENCY, random.nextLong(1, MAX_MINOR_UNITS))
+                .formatAmount());
     return new Call(kind, owner, arguments, 0, null, List.of(bank, recipient));
   }
 
@@ -59,7 +65,11 @@ final class PaymentFactory {
     return Call.createRead(CallKind.GET_ACCOUNT, accounts.getOwner(account), arguments, 0);
   }
 
-  private void addAccount(Map<String, String> arguments, String accountParameter, String customerParameter, int account) {
+  private void addAccount(
+      Map<String, String> arguments,
+      String accountParameter,
+      String customerParameter,
+      int account) {
     if (hasCustomers) {
       arguments.put(accountParameter, GrainRecords.MAIN_ACCOUNT);
       arguments.put(customerParameter, GrainRecords.getCustomerName(account));

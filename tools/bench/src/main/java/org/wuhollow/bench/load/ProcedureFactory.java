@@ -40,7 +40,13 @@ final class ProcedureFactory {
   private final WeightedSampler shippers;
   private final RandomGenerator random;
 
-  ProcedureFactory(GrainRecords records, ReceiptTable table, Accounts accounts, StockEstimates stocks, WeightedSampler shippers, RandomGenerator random) {
+  ProcedureFactory(
+      GrainRecords records,
+      ReceiptTable table,
+      Accounts accounts,
+      StockEstimates stocks,
+      WeightedSampler shippers,
+      RandomGenerator random) {
     this.records = records;
     this.table = table;
     this.accounts = accounts;
@@ -63,7 +69,17 @@ final class ProcedureFactory {
     draft.defineValue("maturity", DEADLINE);
     draft.defineValue("account", drawAccountName(borrower, bank));
     draft.defineValue("bank_account", GrainRecords.MAIN_ACCOUNT);
-    draft.addStep(REQUEST_LOAN, borrower, List.of(bank), "bank", "loan", "receipts", "principal", "interest", "maturity", "account");
+    draft.addStep(
+        REQUEST_LOAN,
+        borrower,
+        List.of(bank),
+        "bank",
+        "loan",
+        "receipts",
+        "principal",
+        "interest",
+        "maturity",
+        "account");
     List<Integer> guards = List.of(borrower, bank, draft.warehouse);
     draft.addStep(OPEN_LOAN, bank, guards, "borrower", "loan", "bank_account");
     draft.nextState = draft.state;
@@ -88,11 +104,36 @@ final class ProcedureFactory {
     draft.defineValue("decision", "honor");
     draft.defineValue("account", GrainRecords.getAccountName(account));
     List<Integer> parties = List.of(bank, applicant, beneficiary);
-    draft.addStep(REQUEST_CREDIT, applicant, parties, "bank", "credit", "beneficiary", "amount", "commodity", "quantity", "expires", "account");
+    draft.addStep(
+        REQUEST_CREDIT,
+        applicant,
+        parties,
+        "bank",
+        "credit",
+        "beneficiary",
+        "amount",
+        "commodity",
+        "quantity",
+        "expires",
+        "account");
     draft.addStep(OPEN_CREDIT, bank, parties, "applicant", "beneficiary", "credit");
     draft.defineValue("account", drawAccountName(beneficiary, bank));
-    draft.addStep(PRESENT_DOCUMENTS, beneficiary, List.of(bank, draft.warehouse), "bank", "credit", "account", "applicant", "warehouse", "serial");
-    draft.addStep(DECIDE_CREDIT, bank, List.of(applicant, beneficiary, draft.warehouse), "credit", "decision");
+    draft.addStep(
+        PRESENT_DOCUMENTS,
+        beneficiary,
+        List.of(bank, draft.warehouse),
+        "bank",
+        "credit",
+        "account",
+        "applicant",
+        "warehouse",
+        "serial");
+    draft.addStep(
+        DECIDE_CREDIT,
+        bank,
+        List.of(applicant, beneficiary, draft.warehouse),
+        "credit",
+        "decision");
     draft.nextState = draft.state.assignTo(applicant);
     draft.addStep(CLOSE_CREDIT, bank, List.of(), "credit");
     return draft.steps;
@@ -110,13 +151,30 @@ final class ProcedureFactory {
     draft.defineOrganization("destination", destination);
     draft.defineValue("destination_site", population.getSite(balance));
     draft.defineValue("shipment", drawName());
-    draft.addStep(SHIP_LOT, holder, List.of(shipper), "warehouse", "serial", "shipper", "shipment", "destination", "destination_site");
+    draft.addStep(
+        SHIP_LOT,
+        holder,
+        List.of(shipper),
+        "warehouse",
+        "serial",
+        "shipper",
+        "shipment",
+        "destination",
+        "destination_site");
     draft.addStep(ACCEPT_SHIPMENT, shipper, List.of(holder, draft.warehouse), "shipment");
     long serial = Serials.drawIssuedSerial(random);
     draft.defineValue("serial", Long.toString(serial));
     draft.defineValue("ticket", GrainRecords.getTicket(serial));
     draft.defineValue("gross", Weights.formatWeight(draft.state.quantity()));
-    draft.addStep(DELIVER_SHIPMENT, destination, List.of(holder, shipper), "shipper", "shipment", "ticket", "serial", "gross");
+    draft.addStep(
+        DELIVER_SHIPMENT,
+        destination,
+        List.of(holder, shipper),
+        "shipper",
+        "shipment",
+        "ticket",
+        "serial",
+        "gross");
     return draft.steps;
   }
 

@@ -34,22 +34,36 @@ final class ProcedurePlanner {
   /** Each procedure holds a receipt, so their number bounds the queues. */
   private final Map<Procedure, Queue<List<Call>>> readySteps = new EnumMap<>(Procedure.class);
 
-  /** {@code freeSlots} draws an idle free receipt whose holder owns accounts, or a negative number. */
-  ProcedurePlanner(Workload.Mix mix, ProcedureFactory factory, PaymentFactory payments, ReceiptTable table, IntSupplier freeSlots, RandomGenerator random) {
+  /**
+   * {@code freeSlots} draws an idle free receipt whose holder owns accounts, or a negative number.
+   */
+  ProcedurePlanner(
+      Workload.Mix mix,
+      ProcedureFactory factory,
+      PaymentFactory payments,
+      ReceiptTable table,
+      IntSupplier freeSlots,
+      RandomGenerator random) {
     this.factory = factory;
     this.payments = payments;
     this.table = table;
     this.freeSlots = freeSlots;
     this.random = random;
-    procedures = new WeightedSampler(IntStream.range(0, PROCEDURES.length), index -> mix.getWeight(PROCEDURES[index]));
+    procedures =
+        new WeightedSampler(
+            IntStream.range(0, PROCEDURES.length), index -> mix.getWeight(PROCEDURES[index]));
   }
 
   /** Refuses the procedures of {@code mix} that this load host cannot run. */
   static void checkMix(Workload.Mix mix, Members members, int localOrganizationCount) {
     for (Procedure procedure : PROCEDURES) {
-      if (mix.getWeight(procedure) > 0 && procedure.getStepCount() > 1 && localOrganizationCount < members.getCount()) {
+      if (mix.getWeight(procedure) > 0
+          && procedure.getStepCount() > 1
+          && localOrganizationCount < members.getCount()) {
         throw new BenchException(
-            "mix." + procedure.getFieldName() + " needs one process that acts for all organizations; set it to 0, or omit --as and --partition");
+            "mix."
+                + procedure.getFieldName()
+                + " needs one process that acts for all organizations; set it to 0, or omit --as and --partition");
       }
     }
     if (mix.getWeight(Procedure.SHIPMENT) > 0 && members.createShipperSampler(0).isEmpty()) {
@@ -66,8 +80,10 @@ final class ProcedurePlanner {
             ? takeFirstStep(procedure, steps)
             : switch (procedure) {
               case LOAN -> startProcedure(procedure, CallKind.REQUEST_LOAN, factory::createLoan);
-              case LETTER_OF_CREDIT -> startProcedure(procedure, CallKind.REQUEST_CREDIT, factory::createLetterOfCredit);
-              case SHIPMENT -> startProcedure(procedure, CallKind.SHIP_LOT, factory::createShipment);
+              case LETTER_OF_CREDIT ->
+                  startProcedure(procedure, CallKind.REQUEST_CREDIT, factory::createLetterOfCredit);
+              case SHIPMENT ->
+                  startProcedure(procedure, CallKind.SHIP_LOT, factory::createShipment);
               case TRANSFER_CASH -> payments.createPayment(CallKind.TRANSFER_CASH);
               case REJECTED_PAYMENT -> payments.createPayment(CallKind.REJECTED_PAYMENT);
             };
@@ -83,9 +99,12 @@ final class ProcedurePlanner {
     return readySteps.computeIfAbsent(procedure, _ -> new ArrayDeque<>());
   }
 
-  private Call startProcedure(Procedure procedure, CallKind firstKind, IntFunction<List<Call>> createSteps) {
+  private Call startProcedure(
+      Procedure procedure, CallKind firstKind, IntFunction<List<Call>> createSteps) {
     int slot = freeSlots.getAsInt();
-    return slot < 0 ? Call.createStarved(firstKind, 0) : takeFirstStep(procedure, createSteps.apply(slot));
+    return slot < 0
+        ? Call.createStarved(firstKind, 0)
+        : takeFirstStep(procedure, createSteps.apply(slot));
   }
 
   private Call takeFirstStep(Procedure procedure, List<Call> steps) {
@@ -97,6 +116,8 @@ final class ProcedurePlanner {
         table.getHeight(Objects.requireNonNull(step.effect()).slot()),
         step.effect(),
         step.guards(),
-        steps.size() == 1 ? null : new Call.Continuation(procedure, steps.subList(1, steps.size())));
+        steps.size() == 1
+            ? null
+            : new Call.Continuation(procedure, steps.subList(1, steps.size())));
   }
 }

@@ -20,7 +20,9 @@ final class ReceiptTable {
 
   private static final Status[] STATUSES = Status.values();
 
-  /** The pool of the preloaded offers, whose prices are public. It follows those of the statuses. */
+  /**
+   * The pool of the preloaded offers, whose prices are public. It follows those of the statuses.
+   */
   private static final int PUBLIC_OFFER_POOL = STATUSES.length;
 
   private static final int POOL_COUNT = STATUSES.length + 1;
@@ -94,7 +96,8 @@ final class ReceiptTable {
   }
 
   int getIdleCount(int actor, Status status) {
-    return idleCounts[actor][status.ordinal()] + (status == Status.OFFERED ? idleCounts[actor][PUBLIC_OFFER_POOL] : 0);
+    return idleCounts[actor][status.ordinal()]
+        + (status == Status.OFFERED ? idleCounts[actor][PUBLIC_OFFER_POOL] : 0);
   }
 
   long getRedrawCount() {
@@ -158,7 +161,9 @@ final class ReceiptTable {
 
   /** {@code height} is that of the slot's last change. */
   private static int findPool(ReceiptState state, long height) {
-    return state.status() == Status.OFFERED && height == 0 ? PUBLIC_OFFER_POOL : state.status().ordinal();
+    return state.status() == Status.OFFERED && height == 0
+        ? PUBLIC_OFFER_POOL
+        : state.status().ordinal();
   }
 
   private void listRank(int rank, int actor, int pool) {

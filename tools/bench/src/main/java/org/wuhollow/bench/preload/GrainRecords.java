@@ -1,9 +1,5 @@
 package org.wuhollow.bench.preload;
 
-import org.wuhollow.grain.model.Correspondent;
-import org.wuhollow.grain.model.Account;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
@@ -13,6 +9,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.wuhollow.bench.BenchException;
 import org.wuhollow.bench.preload.ReceiptState.Status;
 import org.wuhollow.bench.workload.Workload;
@@ -21,6 +19,8 @@ import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.grain.GrainContract;
+import org.wuhollow.grain.model.Account;
+import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
@@ -120,31 +120,66 @@ public final class GrainRecords {
     Accounts accounts = population.getAccounts();
     Stream<StateRecord> records =
         IntStream.range(0, plan.accountCount())
-            .mapToObj(number -> createAccountRecord(accounts.getBank(number), accounts.getOwner(number), "", getAccountName(number), plan.accountCount()));
+            .mapToObj(
+                number ->
+                    createAccountRecord(
+                        accounts.getBank(number),
+                        accounts.getOwner(number),
+                        "",
+                        getAccountName(number),
+                        plan.accountCount()));
     if (plan.customerCount() > 0) {
       Accounts customers = population.createCustomerAccounts(1, 0);
-      records = Stream.concat(records, IntStream.range(0, plan.customerCount())
-            .mapToObj(number -> createAccountRecord(customers.getBank(number), customers.getOwner(number), getCustomerName(number), MAIN_ACCOUNT, plan.customerCount())));
+      records =
+          Stream.concat(
+              records,
+              IntStream.range(0, plan.customerCount())
+                  .mapToObj(
+                      number ->
+                          createAccountRecord(
+                              customers.getBank(number),
+                              customers.getOwner(number),
+                              getCustomerName(number),
+                              MAIN_ACCOUNT,
+                              plan.customerCount())));
     }
-    return Stream.concat(records, listBankPairs().map(pair -> createAccountRecord(pair.bank, pair.otherBank, "", MAIN_ACCOUNT, members.banks.length)));
+    return Stream.concat(
+        records,
+        listBankPairs()
+            .map(
+                pair ->
+                    createAccountRecord(
+                        pair.bank, pair.otherBank, "", MAIN_ACCOUNT, members.banks.length)));
   }
 
   Stream<StateRecord> createCorrespondentRecords() {
-    ByteString value = ByteString.copyFrom(new Correspondent(CORRESPONDENT_LIMIT, MAIN_ACCOUNT, MAIN_ACCOUNT).encode());
+    ByteString value =
+        ByteString.copyFrom(
+            new Correspondent(CORRESPONDENT_LIMIT, MAIN_ACCOUNT, MAIN_ACCOUNT).encode());
     return listBankPairs()
         .filter(pair -> pair.bank != pair.otherBank)
-        .map(pair -> GrainKeys.buildCorrespondentKey(members.getId(pair.bank), members.getId(pair.otherBank), Money.DEFAULT_CURRENCY))
+        .map(
+            pair ->
+                GrainKeys.buildCorrespondentKey(
+                    members.getId(pair.bank),
+                    members.getId(pair.otherBank),
+                    Money.DEFAULT_CURRENCY))
         .map(key -> createRecord(key, OrganizationSet.EMPTY, value));
   }
 
   private Stream<BankPair> listBankPairs() {
     int count = population.getPlan().hasBankAccounts() ? members.banks.length : 0;
-    return IntStream.range(0, count * count).mapToObj(index -> new BankPair(members.banks[index / count], members.banks[index % count]));
+    return IntStream.range(0, count * count)
+        .mapToObj(
+            index -> new BankPair(members.banks[index / count], members.banks[index % count]));
   }
 
   /** The account is one of {@code accountCount} that share at most {@link #TOTAL_CASH}. */
-  private StateRecord createAccountRecord(int bank, int owner, String customer, String name, int accountCount) {
-    var account = new Account(members.getId(bank), members.getId(owner), customer, Money.DEFAULT_CURRENCY, name);
+  private StateRecord createAccountRecord(
+      int bank, int owner, String customer, String name, int accountCount) {
+    var account =
+        new Account(
+            members.getId(bank), members.getId(owner), customer, Money.DEFAULT_CURRENCY, name);
     long cash = TOTAL_CASH / Math.max(1000, accountCount);
     return createRecord(account.buildKey(), OrganizationSet.EMPTY, IntegerValues.encode(cash));
   }

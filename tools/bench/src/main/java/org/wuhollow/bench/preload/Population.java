@@ -50,7 +50,13 @@ public final class Population {
     int balanceCount = Math.max(workload.hot().keyCount(), minBalanceCount);
     int accountCount = Math.max(2, workload.accountCount());
     int clientCount = Math.max(members.getCount(), workload.clientCount());
-    int otherCount = countSites(balanceCount, members) + balanceCount + accountCount + clientCount + workload.customerCount() + countBankKeys(workload.needsBankAccounts(), members);
+    int otherCount =
+        countSites(balanceCount, members)
+            + balanceCount
+            + accountCount
+            + clientCount
+            + workload.customerCount()
+            + countBankKeys(workload.needsBankAccounts(), members);
     int receiptCount = Math.max(keyCount - otherCount, Math.max(keyCount / 2, balanceCount));
     var plan =
         new PreloadPlan(
@@ -61,7 +67,9 @@ public final class Population {
             accountCount,
             clientCount,
             workload.accountZipf(),
-            workload.organizationZipf(), workload.customerCount(), workload.needsBankAccounts());
+            workload.organizationZipf(),
+            workload.customerCount(),
+            workload.needsBankAccounts());
     return new Population(plan, members);
   }
 
@@ -99,7 +107,9 @@ public final class Population {
         + countSites(plan.balanceCount(), members)
         + plan.balanceCount()
         + plan.accountCount()
-        + plan.clientCount() + plan.customerCount() + countBankKeys(plan.hasBankAccounts(), members);
+        + plan.clientCount()
+        + plan.customerCount()
+        + countBankKeys(plan.hasBankAccounts(), members);
   }
 
   public int getBalance(int slot) {

@@ -1,11 +1,11 @@
 package org.wuhollow.bench.preload;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +49,8 @@ public record PreloadPlan(
               + " directory with: wuhollow cluster up --dir D --workload F [--keys N]");
     }
     try {
-      ObjectNode fields = MAPPER.createObjectNode().put("customer_count", 0).put("has_bank_accounts", false);
+      ObjectNode fields =
+          MAPPER.createObjectNode().put("customer_count", 0).put("has_bank_accounts", false);
       fields.setAll(MAPPER.readValue(file.toFile(), ObjectNode.class));
       PreloadPlan plan = MAPPER.treeToValue(fields, PreloadPlan.class);
       if (plan.formatVersion != FORMAT_VERSION) {

@@ -145,7 +145,8 @@ public final class Preloader implements InitialStateWriter {
         // The common pool would leave one core idle.
         ExecutorService executor =
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      // The sections are in the order of their keys: client, account, balance, correspondent, receipt, site.
+      // The sections are in the order of their keys: client, account, balance, correspondent,
+      // receipt, site.
       identities.readRecords(writer::add);
       writeSorted(writer, records.createAccountRecords());
       writeSorted(writer, IntStream.range(0, plan.balanceCount()), records::createBalanceRecord);

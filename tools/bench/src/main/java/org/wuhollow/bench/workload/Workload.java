@@ -1,8 +1,8 @@
 package org.wuhollow.bench.workload;
 
-import java.util.SortedMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.SortedMap;
 import org.wuhollow.bench.BenchException;
 
 /** A validated workload file. docs/benchmark.md describes each field. */
@@ -38,7 +38,13 @@ public record Workload(
    *
    * @param procedures the weight of each step of each procedure
    */
-  public record Mix(double transfer, double settle, double split, double pledge, double release, SortedMap<Procedure, Double> procedures) {
+  public record Mix(
+      double transfer,
+      double settle,
+      double split,
+      double pledge,
+      double release,
+      SortedMap<Procedure, Double> procedures) {
     public double getTotalWeight() {
       return transfer + 2 * settle + split + pledge + release + sumProcedureWeights();
     }

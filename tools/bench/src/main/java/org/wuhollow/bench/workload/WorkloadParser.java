@@ -1,17 +1,17 @@
 package org.wuhollow.bench.workload;
 
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.wuhollow.bench.BenchException;
 import org.wuhollow.node.YamlDocuments;
 
@@ -103,7 +103,8 @@ public final class WorkloadParser {
         new Workload.MemoBytes(memoP50, memo.readInt("p99", memoP50, memoP50, MAX_MEMO_BYTES)),
         new Workload.Reads(
             reads.readNumber("point_rate", 0, 0, Workload.MAX_RATE),
-            reads.readNumber("range_rate", 0, 0, Workload.MAX_RATE), reads.readFraction("account_fraction", 0)));
+            reads.readNumber("range_rate", 0, 0, Workload.MAX_RATE),
+            reads.readFraction("account_fraction", 0)));
   }
 
   private static List<Workload.Phase> readPhases(JsonNode list) {
@@ -128,9 +129,15 @@ public final class WorkloadParser {
   }
 
   private static Workload.Mix readMix(FieldReader parent) {
-    Stream<String> names = Stream.concat(
-        Stream.of("transfer_receipt", "settle_trade", "split_receipt", "pledge_receipt", "release_pledge"),
-        Arrays.stream(Procedure.values()).map(Procedure::getFieldName));
+    Stream<String> names =
+        Stream.concat(
+            Stream.of(
+                "transfer_receipt",
+                "settle_trade",
+                "split_receipt",
+                "pledge_receipt",
+                "release_pledge"),
+            Arrays.stream(Procedure.values()).map(Procedure::getFieldName));
     FieldReader fields = parent.readMapping("mix", names.toArray(String[]::new));
     SortedMap<Procedure, Double> procedures = new TreeMap<>();
     for (Procedure procedure : Procedure.values()) {
@@ -141,7 +148,8 @@ public final class WorkloadParser {
         fields.readNumber("settle_trade", 30, 0, MAX_WEIGHT),
         fields.readNumber("split_receipt", 10, 0, MAX_WEIGHT),
         fields.readNumber("pledge_receipt", 10, 0, MAX_WEIGHT),
-        fields.readNumber("release_pledge", 10, 0, MAX_WEIGHT), Collections.unmodifiableSortedMap(procedures));
+        fields.readNumber("release_pledge", 10, 0, MAX_WEIGHT),
+        Collections.unmodifiableSortedMap(procedures));
   }
 
   private static Workload.Hot readHot(FieldReader parent) {
@@ -158,7 +166,8 @@ public final class WorkloadParser {
 
   private static void checkConsistency(Workload workload) {
     if (workload.customerCount() == 1) {
-      throw new BenchException("customer_count is 1, but a payment needs 2; raise it, or set it to 0");
+      throw new BenchException(
+          "customer_count is 1, but a payment needs 2; raise it, or set it to 0");
     }
     if (workload.hot().fraction() == 1) {
       return;

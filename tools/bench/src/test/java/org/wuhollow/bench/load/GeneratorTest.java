@@ -1,11 +1,11 @@
 package org.wuhollow.bench.load;
 
-import static org.assertj.core.api.Assertions.withinPercentage;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -164,22 +164,44 @@ class GeneratorTest {
 
   @ParameterizedTest
   @CsvSource({"3, 0", "4, 2", "14, 0", "14, 500"})
-  void runsEveryStepOfEveryProcedureAtItsWeight(int organizationCount, int customerCount) throws IOException {
-    Workload workload = parseWorkload("""
+  void runsEveryStepOfEveryProcedureAtItsWeight(int organizationCount, int customerCount)
+      throws IOException {
+    Workload workload =
+        parseWorkload(
+            """
         mix: {loan: 10, letter_of_credit: 10, shipment: 5, transfer_cash: 25}
         cross_bank_fraction: 0.5
         account_count: 100
         chain_fraction: 0.01
         race_fraction: 0.01
         reads: {point_rate: 100, account_fraction: 0.5}
-        customer_count:\s""" + customerCount);
+        customer_count:\s"""
+                + customerCount);
     var run = new SimulatedRun(workload, organizationCount, directory);
     assertAllSucceeded(run.runWorkload(workload, 1));
 
     assertThat(run.preloadedKeyCount).isEqualTo(4000);
     Map<CallKind, Long> counts = run.calls.stream().collect(groupingBy(Call::kind, counting()));
-    Map.of(CallKind.REQUEST_LOAN, 10, CallKind.REPAY_LOAN, 10, CallKind.CLOSE_CREDIT, 10, CallKind.DELIVER_SHIPMENT, 5, CallKind.TRANSFER_CASH, 25, CallKind.CROSS_BANK_SETTLEMENT, 15, CallKind.SETTLE_TRADE, 15)
-        .forEach((kind, weight) -> assertThat(getShare(counts.get(kind))).as(kind.name()).isCloseTo(0.97 * weight / 250, withinPercentage(20)));
+    Map.of(
+            CallKind.REQUEST_LOAN,
+            10,
+            CallKind.REPAY_LOAN,
+            10,
+            CallKind.CLOSE_CREDIT,
+            10,
+            CallKind.DELIVER_SHIPMENT,
+            5,
+            CallKind.TRANSFER_CASH,
+            25,
+            CallKind.CROSS_BANK_SETTLEMENT,
+            15,
+            CallKind.SETTLE_TRADE,
+            15)
+        .forEach(
+            (kind, weight) ->
+                assertThat(getShare(counts.get(kind)))
+                    .as(kind.name())
+                    .isCloseTo(0.97 * weight / 250, withinPercentage(20)));
     // A later run knows the receipts of the procedures that this one has left unfinished.
     assertAllSucceeded(run.runWorkload(parseWorkload("account_count: 100"), 2));
   }
@@ -190,7 +212,8 @@ class GeneratorTest {
     var run = new SimulatedRun(workload, 14, directory);
     RunStatistics statistics = run.runWorkload(workload, 3);
 
-    assertThat(statistics.getFunctionTally("rejected_payment").getCount(Outcome.COMMITTED)).isZero();
+    assertThat(statistics.getFunctionTally("rejected_payment").getCount(Outcome.COMMITTED))
+        .isZero();
     assertThat(statistics.getTally(Series.WRITES).getCount(Outcome.REJECTED))
         .isEqualTo(statistics.getFunctionTally("rejected_payment").getOfferedCount())
         .isBetween(500L, 800L);
@@ -201,13 +224,20 @@ class GeneratorTest {
     var run = new SimulatedRun(parseWorkload(""), 4, directory);
     assertThatThrownBy(() -> run.runWorkload(parseWorkload("mix: {shipment: 1}"), 2))
         .hasMessageContaining("mix.shipment needs one process that acts for all organizations");
-    assertThatThrownBy(() -> run.records.getPopulation().getPlan().checkSupports(parseWorkload("mix: {loan: 1}")))
+    assertThatThrownBy(
+            () ->
+                run.records
+                    .getPopulation()
+                    .getPlan()
+                    .checkSupports(parseWorkload("mix: {loan: 1}")))
         .hasMessageContaining("need the banks' own accounts");
   }
 
   @Test
   void prefersTheConfidentialOffersOfTheRunToPreloadedOnes() throws IOException {
-    Workload workload = WorkloadParser.parseText("""
+    Workload workload =
+        WorkloadParser.parseText(
+            """
         key_count: 200000
         client_count: 20
         account_count: 2
@@ -217,7 +247,11 @@ class GeneratorTest {
     var run = new SimulatedRun(workload, 4, directory);
     run.runWorkload(workload, 1);
 
-    List<Call> lateSettlements = run.calls.stream().skip(15_000).filter(call -> call.kind() == CallKind.SETTLE_TRADE).toList();
+    List<Call> lateSettlements =
+        run.calls.stream()
+            .skip(15_000)
+            .filter(call -> call.kind() == CallKind.SETTLE_TRADE)
+            .toList();
     long publicCount = lateSettlements.stream().filter(call -> call.minHeight() == 0).count();
     assertThat(publicCount).isLessThan(lateSettlements.size() / 10);
   }

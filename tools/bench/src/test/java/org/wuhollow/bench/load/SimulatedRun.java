@@ -1,6 +1,5 @@
 package org.wuhollow.bench.load;
 
-import org.wuhollow.contract.GuardRule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -29,6 +28,7 @@ import org.wuhollow.bench.sampling.Seeds;
 import org.wuhollow.bench.workload.Workload;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.testing.ContractHarness;
 import org.wuhollow.core.config.ConfigurationDefaults;
@@ -202,7 +202,11 @@ final class SimulatedRun {
       guardIds.set(Integer.parseInt(parts[2]));
     }
     storedGuards.getOrDefault(key, List.of()).forEach(guardIds::set);
-    storedGuards.put(key, harness.findEntry(key).map(StateEntry::guards).orElse(List.of()).stream().filter(id -> id != GuardRule.MAJORITY_ID).toList());
+    storedGuards.put(
+        key,
+        harness.findEntry(key).map(StateEntry::guards).orElse(List.of()).stream()
+            .filter(id -> id != GuardRule.MAJORITY_ID)
+            .toList());
     storedGuards.get(key).forEach(guardIds::set);
   }
 
