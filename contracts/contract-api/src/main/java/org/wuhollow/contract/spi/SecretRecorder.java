@@ -206,7 +206,7 @@ final class SecretRecorder implements Secrets {
   private List<Integer> addCaller(Collection<Integer> readerIds) {
     List<Integer> ids = new ArrayList<>(readerIds.size() + 1);
     ids.add(invocation.caller().organization().id());
-    for (Integer id : readerIds) {
+    for (int id : readerIds) {
       int index = Collections.binarySearch(ids, id);
       if (index < 0) {
         ids.add(-index - 1, id);
