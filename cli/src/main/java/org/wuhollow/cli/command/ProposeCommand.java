@@ -2,6 +2,7 @@ package org.wuhollow.cli.command;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -247,6 +248,31 @@ final class ProposeCommand {
       @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
     options.proposeChange((draft, _) -> limits.forEach(draft::setLimit));
+  }
+
+  @Command(name = "commodity", description = "Adds a commodity, or changes or retires one.")
+  void putCommodity(
+      @Parameters(paramLabel = "NAME", description = "In lower case, such as sunflowers.")
+          String name,
+      @Option(
+              names = "--pounds-per-bushel",
+              paramLabel = "N",
+              description = "Required for a new commodity. It can never change.")
+          @Nullable Integer poundsPerBushel,
+      @Option(
+              names = "--base-moisture",
+              paramLabel = "PERCENT",
+              description = "Required for a new commodity: the default above which lots shrink.")
+          @Nullable BigDecimal baseMoisturePercent,
+      @Option(
+              names = "--retired",
+              description =
+                  "Refuse new receipts and credits for it. A proposal without this option lifts that.")
+          boolean isRetired,
+      @Mixin ProposalOptions options)
+      throws IOException, InterruptedException {
+    options.proposeChange(
+        (draft, _) -> draft.putCommodity(name, poundsPerBushel, baseMoisturePercent, isRetired));
   }
 
   @Command(name = "governance-policy", description = "Sets who must approve later updates.")

@@ -2,18 +2,22 @@ package org.wuhollow.governance;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.core.config.EncryptionRules;
 import org.wuhollow.core.config.PolicyText;
 import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.peer.contract.ContractDefinitions;
+import org.wuhollow.peer.contract.OrganizationDirectories;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Limits;
@@ -175,6 +179,44 @@ public final class ConfigurationDraft {
           "limit %s is '%s', not an integer of up to 9 digits".formatted(name, value));
     }
     builder.getLimitsBuilder().setField(field, Integer.parseInt(value));
+  }
+
+  /** Adds or changes a commodity. A null argument keeps the value of an existing one. */
+  public void putCommodity(
+      String name,
+      @Nullable Integer poundsPerBushel,
+      @Nullable BigDecimal baseMoisturePercent,
+      boolean isRetired) {
+    requireFeature(RulesFeature.COMMODITIES);
+    Optional<CommodityDefinition> current =
+        OrganizationDirectories.listCommodities(builder.build()).stream()
+            .filter(row -> row.name().equals(name))
+            .findFirst();
+    if (current.isEmpty() && (poundsPerBushel == null || baseMoisturePercent == null)) {
+      throw new IllegalArgumentException(
+          "commodity " + name + " is new, so it needs its pounds per bushel and its base moisture");
+    }
+    builder.getCommoditiesBuilderList().stream()
+        .filter(entry -> entry.getName().equals(name))
+        .findFirst()
+        .orElseGet(builder::addCommoditiesBuilder)
+        .setName(name)
+        .setPoundsPerBushel(
+            poundsPerBushel == null ? current.orElseThrow().poundsPerBushel() : poundsPerBushel)
+        .setBaseMoistureBasisPoints(
+            baseMoisturePercent == null
+                ? current.orElseThrow().baseMoistureBasisPoints()
+                : convertToBasisPoints(baseMoisturePercent))
+        .setIsRetired(isRetired);
+  }
+
+  private static int convertToBasisPoints(BigDecimal percent) {
+    try {
+      return percent.movePointRight(2).intValueExact();
+    } catch (ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "the base moisture is " + percent + ", not a percentage with up to 2 decimals", e);
+    }
   }
 
   public void setGovernancePolicy(String policy) {

@@ -2,6 +2,7 @@ package org.wuhollow.governance;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import org.wuhollow.core.config.Policies;
 import org.wuhollow.core.config.PolicyText;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.protocol.CommodityEntry;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.FunctionDefinition;
@@ -59,6 +61,7 @@ public final class ConfigurationText {
     configuration.getOrderersList().forEach(node -> putNode("orderer", node));
     configuration.getPeersList().forEach(node -> putNode("peer", node));
     configuration.getContractsList().forEach(this::putContract);
+    configuration.getCommoditiesList().forEach(this::putCommodity);
     putValue("next_organization_id", configuration.getNextOrganizationId());
     putValue("next_node_id", configuration.getNextNodeId());
   }
@@ -107,6 +110,12 @@ public final class ConfigurationText {
             current.getContractsList(),
             next.getContractsList(),
             ContractDefinition::getName));
+    lines.addAll(
+        formatOrderChange(
+            "commodities",
+            current.getCommoditiesList(),
+            next.getCommoditiesList(),
+            CommodityEntry::getName));
     for (ContractDefinition oldContract : current.getContractsList()) {
       for (ContractDefinition newContract : next.getContractsList()) {
         if (oldContract.getId() == newContract.getId()) {
@@ -163,6 +172,16 @@ public final class ConfigurationText {
         organization.getTlsRootsList().stream()
             .map(root -> Hash.compute(HashDomain.CONFIGURATION, root).toHex())
             .toList());
+  }
+
+  private void putCommodity(CommodityEntry entry) {
+    putValue(
+        "commodity " + entry.getName(),
+        entry.getPoundsPerBushel()
+            + " pounds per bushel, base moisture "
+            + BigDecimal.valueOf(entry.getBaseMoistureBasisPoints(), 2)
+            + "%"
+            + (entry.getIsRetired() ? ", retired" : ""));
   }
 
   private void putNode(String role, NodeDefinition node) {

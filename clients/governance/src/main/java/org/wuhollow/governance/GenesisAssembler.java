@@ -2,6 +2,7 @@ package org.wuhollow.governance;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,11 @@ public final class GenesisAssembler {
       @Nullable String ordering,
       @Nullable String governancePolicy,
       @Nullable Map<String, String> limits,
-      @Nullable Map<String, String> contractPolicies) {}
+      @Nullable Map<String, String> contractPolicies,
+      @Nullable Map<String, CommoditySettings> commodities) {}
+
+  private record CommoditySettings(
+      @Nullable Integer poundsPerBushel, @Nullable BigDecimal baseMoisture) {}
 
   private final Path directory;
   private final List<ContractDefinition> contracts;
@@ -80,6 +85,12 @@ public final class GenesisAssembler {
         .forEach(draft::setLimit);
     Objects.requireNonNullElse(settings.contractPolicies(), Map.<String, String>of())
         .forEach(draft::setContractPolicy);
+    Objects.requireNonNullElse(settings.commodities(), Map.<String, CommoditySettings>of())
+        .forEach(
+            (name, values) -> {
+              var given = Objects.requireNonNullElse(values, new CommoditySettings(null, null));
+              draft.putCommodity(name, given.poundsPerBushel(), given.baseMoisture(), false);
+            });
     Configuration configuration = draft.build();
     ConfigurationValidator.validate(configuration);
     ByteString genesis =

@@ -28,6 +28,7 @@ import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.peer.contract.OrganizationDirectories;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Organization;
@@ -69,6 +70,7 @@ public final class OpeningState {
     this.configuration = configuration;
     for (Contract contract : ServiceLoader.load(Contract.class)) {
       var harness = ContractHarness.createForOpeningState(contract);
+      harness.setCommodities(OrganizationDirectories.listCommodities(configuration));
       // The harness numbers organizations from 1 in this order, as a genesis does.
       for (Organization organization : configuration.getOrganizationsList()) {
         admins.put(

@@ -1,5 +1,6 @@
 package org.wuhollow.governance;
 
+import java.util.Locale;
 import com.google.protobuf.ByteString;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
@@ -7,8 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.core.config.EncryptionRules;
 import org.wuhollow.core.config.RulesFeature;
+import org.wuhollow.peer.contract.OrganizationDirectories;
+import org.wuhollow.protocol.CommodityEntry;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.NodeDefinition;
@@ -29,6 +33,7 @@ final class ValueChecks {
   static void checkNewValues(Configuration current, Configuration next) {
     checkIgnoredEncryption(current, next);
     checkIgnoredDisputeFields(current, next);
+    checkIgnoredCommodities(current, next);
     List<NodeDefinition> nodes = new ArrayList<>(next.getOrderersList());
     nodes.addAll(next.getPeersList());
     nodes.removeAll(Set.copyOf(current.getOrderersList()));
@@ -99,6 +104,29 @@ final class ValueChecks {
           "minimum periods and functions for suspended members need rules version "
               + RulesFeature.OVERRIDABLE_GUARDS.getRulesVersion()
               + "; first approve 'wuhollow config propose upgrade'");
+    }
+  }
+
+  /** Signers must not approve a value that contracts would not see. */
+  private static void checkIgnoredCommodities(Configuration current, Configuration next) {
+    List<CommodityDefinition> table = OrganizationDirectories.listCommodities(next);
+    for (CommodityEntry entry : next.getCommoditiesList()) {
+      if (current.getCommoditiesList().contains(entry)) {
+        continue;
+      }
+      if (!RulesFeature.COMMODITIES.isActiveUnder(next.getRulesVersion())) {
+        throw new IllegalArgumentException(
+            "commodities need rules version "
+                + RulesFeature.COMMODITIES.getRulesVersion()
+                + "; first approve 'wuhollow config propose upgrade'");
+      }
+      for (CommodityDefinition row : table) {
+        if (row.name().equals(entry.getName())
+            && row.poundsPerBushel() != entry.getPoundsPerBushel()) {
+          throw new IllegalArgumentException(
+              String.format(Locale.ROOT, "commodity %s must keep its %d pounds per bushel; retire it, and add one of another name", row.name(), row.poundsPerBushel()));
+        }
+      }
     }
   }
 

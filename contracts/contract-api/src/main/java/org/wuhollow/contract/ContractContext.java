@@ -38,6 +38,9 @@ public interface ContractContext {
   /** Returns the limits that the members have set for agreements. */
   MinimumPeriods getMinimumPeriods();
 
+  /** Returns the table of commodities that the members govern, retired ones included. */
+  List<CommodityDefinition> listCommodities();
+
   /** Returns the time that the caller states. Endorsers accept a skew of five minutes. */
   long getTimestampMs();
 

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.wuhollow.contract.ContractRejection;
-import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.ConsentStatus;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Goods;
@@ -106,7 +105,7 @@ final class CorrectionOperations {
               List.of(title.serial())),
           "");
       if (replacement.goods().site().equals(receipt.goods().site())
-          && replacement.goods().commodity() == receipt.goods().commodity()) {
+          && replacement.goods().commodity().equals(receipt.goods().commodity())) {
         state.addStock(warehouseId, receipt.goods(), replacement.quantity() - receipt.quantity());
         return;
       }
@@ -186,9 +185,7 @@ final class CorrectionOperations {
     var goods =
         new Goods(
             site,
-            arguments.isPresent("commodity")
-                ? arguments.getConstant("commodity", Commodity.class)
-                : old.commodity(),
+            arguments.isPresent("commodity") ? arguments.getCommodity() : old.commodity(),
             arguments.getGradeOrDefault(old.grade()),
             state.getSite(warehouseId, site).unit());
     boolean keepsQuantity = !arguments.isPresent("quantity") && goods.unit() == old.unit();

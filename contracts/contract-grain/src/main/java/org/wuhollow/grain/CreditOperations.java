@@ -31,7 +31,7 @@ final class CreditOperations {
             applicant.memberId(),
             beneficiary.memberId(),
             arguments.getIdentifier("credit"));
-    Commodity commodity = arguments.getConstant("commodity", Commodity.class);
+    Commodity commodity = arguments.getActiveCommodity();
     WeightUnit unit = arguments.getUnit();
     Optional<CreditTerms> unconfirmed =
         state

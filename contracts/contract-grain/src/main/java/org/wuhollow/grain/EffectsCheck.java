@@ -6,7 +6,6 @@ import java.util.function.Predicate;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.grain.model.Account;
-import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Party;
 
@@ -115,7 +114,7 @@ record EffectsCheck(Request request, CommittedEffects effects) {
               GrainKeys.buildBalanceKey(
                   getPartyId("warehouse"),
                   arguments.getIdentifier("site"),
-                  arguments.getConstant("commodity", Commodity.class)));
+                  arguments.getCommodity()));
       case "open_account", "deposit_cash" ->
           List.of(arguments.getAccount(getCallerId()).buildKey());
       case "freeze_account", "unfreeze_account" ->

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.wuhollow.contract.Arguments;
+import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
@@ -156,6 +157,37 @@ final class GrainArguments {
     }
     throw rejectValue(
         name, "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT));
+  }
+
+  Commodity getCommodity() {
+    String text = arguments.getText("commodity", MAX_TEXT_BYTES);
+    for (CommodityDefinition definition : context.listCommodities()) {
+      if (definition.name().equalsIgnoreCase(text)) {
+        return Commodity.of(definition);
+      }
+    }
+    throw rejectValue(
+        "commodity",
+        "one of " + context.listCommodities().stream().map(CommodityDefinition::name).toList());
+  }
+
+  /** Returns a commodity of which more may enter the ledger. */
+  Commodity getActiveCommodity() {
+    Commodity commodity = getCommodity();
+    if (getDefinition(commodity).isRetired()) {
+      throw new ContractRejection("the members have retired the commodity " + commodity.name());
+    }
+    return commodity;
+  }
+
+  /** Rejects a commodity that a record's guards have made up. */
+  CommodityDefinition getDefinition(Commodity commodity) {
+    for (CommodityDefinition definition : context.listCommodities()) {
+      if (Commodity.of(definition).equals(commodity)) {
+        return definition;
+      }
+    }
+    throw new ContractRejection("the network has no such commodity as " + commodity.name());
   }
 
   WeightUnit getUnit() {

@@ -450,6 +450,7 @@ public final class GrainContract implements Contract, KeyPredictor {
                   "reason",
                   "customer")
               .withSuspendedCallers(),
+          defineQuery("list_commodities", RecordQueries::listCommodities),
           defineTransaction(
               "decide_dispute",
               DisputeOperations::decideDispute,

@@ -1,11 +1,13 @@
 package org.wuhollow.grain;
 
 import java.math.BigInteger;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
@@ -69,7 +71,7 @@ final class HoldingReports {
         source.reduceEntries(
             query.prefix(),
             query.filter(),
-            new EnumMap<Commodity, CommodityTotal>(Commodity.class),
+            new TreeMap<Commodity, CommodityTotal>(Comparator.comparing(Commodity::name)),
             (sums, entry) -> {
               Load load = Load.decode(entry);
               if (load.isInForce()) {
@@ -146,7 +148,7 @@ final class HoldingReports {
       filter = filter.and(term -> term.isShipment() == isShipment);
     }
     if (arguments.isPresent("commodity")) {
-      String commodity = arguments.getConstant("commodity", Commodity.class).getName();
+      String commodity = arguments.getCommodity().getName();
       filter = filter.and(term -> term.commodity().equals(commodity));
     }
     if (arguments.isPresent("holder")) {

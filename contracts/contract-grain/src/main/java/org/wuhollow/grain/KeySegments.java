@@ -1,8 +1,6 @@
 package org.wuhollow.grain;
 
 import java.util.List;
-import java.util.Locale;
-import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Title;
 
 /** A key, split at '/'. Accessors throw {@link IllegalArgumentException} for a malformed one. */
@@ -29,10 +27,6 @@ record KeySegments(List<String> segments) {
 
   int getOrganizationId(int index) {
     return Integer.parseInt(getText(index));
-  }
-
-  Commodity getCommodity() {
-    return Commodity.valueOf(getName().toUpperCase(Locale.ROOT));
   }
 
   Title.OfReceipt toReceiptTitle() {

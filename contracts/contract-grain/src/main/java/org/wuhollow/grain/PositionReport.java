@@ -65,9 +65,7 @@ final class PositionReport {
           row.putWeight("closing", closing);
           BigInteger excess =
               shortfalls
-                  .computeExcess(
-                      new Shortfalls.Stock(
-                          warehouseId, parts[2], KeySegments.parse(balance.key()).getCommodity()))
+                  .computeExcess(new Shortfalls.Stock(warehouseId, parts[2], parts[3]))
                   .add(getTotal(laterTotals, balance.key(), GrainIndexer.Movement.ADJUSTED));
           row.putWeight("receipted", closing.add(excess));
           row.putWeight("shortfall", excess.max(BigInteger.ZERO));

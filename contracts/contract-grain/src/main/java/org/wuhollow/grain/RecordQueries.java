@@ -15,6 +15,7 @@ import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Site;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.WeightUnit;
+import org.wuhollow.grain.model.Weights;
 
 /** Queries for sites, stock, titles and accounts. */
 final class RecordQueries {
@@ -52,7 +53,7 @@ final class RecordQueries {
   static void getBalance(Request request, JsonObject json) {
     int warehouseId = request.arguments().getOrganizationId("warehouse");
     String site = request.arguments().getIdentifier("site");
-    Commodity commodity = request.arguments().getConstant("commodity", Commodity.class);
+    Commodity commodity = request.arguments().getCommodity();
     WeightUnit unit = request.state().getSite(warehouseId, site).unit();
     long stock =
         request
@@ -62,6 +63,19 @@ final class RecordQueries {
             .orElse(0L);
     json.putText("warehouse", request.state().getName(warehouseId));
     new RecordJson(request.state(), json).writeGoods(new Goods(site, commodity, "", unit), stock);
+  }
+
+  static void listCommodities(Request request, JsonObject json) {
+    json.putObjects(
+        "commodities",
+        request.context().listCommodities(),
+        (definition, row) -> {
+          row.putText("commodity", definition.name());
+          row.putNumber("pounds_per_bushel", definition.poundsPerBushel(), 0);
+          row.putNumber(
+              "base_moisture", definition.baseMoistureBasisPoints(), Weights.PERCENT_SCALE);
+          row.putFlag("retired", definition.isRetired());
+        });
   }
 
   static void getSite(Request request, JsonObject json) {

@@ -8,9 +8,7 @@ import java.util.function.ObjLongConsumer;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
-import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
-import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Receipt;
 
 /**
@@ -20,16 +18,17 @@ import org.wuhollow.grain.model.Receipt;
  */
 final class Shortfalls {
   /** One commodity at one site. */
-  record Stock(int warehouseId, String site, Commodity commodity) {
+  record Stock(int warehouseId, String site, String commodity) {
     /** Returns the part of its balance and adjustment keys that follows their type. */
     String buildName() {
-      return warehouseId + "/" + site + "/" + commodity.getName();
+      return warehouseId + "/" + site + "/" + commodity;
     }
   }
 
+  private static final String ADJUSTMENT_PREFIX = "adjustment/";
   private static final String BALANCE_PREFIX = "balance/";
   static final List<String> KEY_PREFIXES =
-      List.of("adjustment/", BALANCE_PREFIX, GrainIndexer.RECEIPT_PREFIX);
+      List.of(ADJUSTMENT_PREFIX, BALANCE_PREFIX, GrainIndexer.RECEIPT_PREFIX);
 
   private final ReportSource source;
   private final Map<Stock, BigInteger> excessByStock = new HashMap<>();
@@ -52,7 +51,9 @@ final class Shortfalls {
     Goods goods = Receipt.decode(title.value()).goods();
     return computeExcess(
         new Stock(
-            KeySegments.parse(title.key()).getOrganizationId(1), goods.site(), goods.commodity()));
+            KeySegments.parse(title.key()).getOrganizationId(1),
+            goods.site(),
+            goods.commodity().name()));
   }
 
   /** Adds an entry's part of its stock's receipts, less its balance, plus its adjustments. */
@@ -65,7 +66,7 @@ final class Shortfalls {
             new Stock(
                 GrainIndexer.parseIssuerId(key),
                 receipt.goods().site(),
-                receipt.goods().commodity());
+                receipt.goods().commodity().name());
         sums.accept(stock.buildName(), receipt.quantity());
       }
     } else if (entry.value().length == Long.BYTES) {
@@ -79,8 +80,7 @@ final class Shortfalls {
   private BigInteger readAdjustments(Stock stock) {
     return BigInteger.valueOf(
         source
-            .findEntry(
-                GrainKeys.buildAdjustmentKey(stock.warehouseId(), stock.site(), stock.commodity()))
+            .findEntry(ADJUSTMENT_PREFIX + stock.buildName())
             .map(StateEntry::value)
             .filter(value -> value.length == Long.BYTES)
             .map(IntegerValues::decode)

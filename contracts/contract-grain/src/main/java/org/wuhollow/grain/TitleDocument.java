@@ -46,7 +46,7 @@ record TitleDocument(Goods goods, long quantity, Holding holding, Consumer<Holdi
 
   List<String> findDiscrepancies(CreditTerms terms) {
     List<String> discrepancies = new ArrayList<>();
-    if (goods.commodity() != terms.commodity()) {
+    if (!goods.commodity().equals(terms.commodity())) {
       discrepancies.add(
           "commodity is " + goods.commodity().getName() + ", not " + terms.commodity().getName());
     }

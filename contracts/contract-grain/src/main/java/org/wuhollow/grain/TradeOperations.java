@@ -9,7 +9,6 @@ import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.Secrets;
 import org.wuhollow.grain.model.Account;
-import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Money;
@@ -176,7 +175,7 @@ final class TradeOperations {
     Goods accepted =
         new Goods(
             arguments.getIdentifier("site"),
-            arguments.getConstant("commodity", Commodity.class),
+            arguments.getCommodity(),
             arguments.getGradeOrDefault(""),
             arguments.getUnit());
     if (!accepted.equals(goods)) {

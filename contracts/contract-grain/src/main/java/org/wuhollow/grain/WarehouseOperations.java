@@ -48,7 +48,7 @@ final class WarehouseOperations {
     Goods goods =
         new Goods(
             site,
-            arguments.getConstant("commodity", Commodity.class),
+            arguments.getActiveCommodity(),
             arguments.getGrade(),
             request.state().getSite(warehouseId, site).unit());
     receiveLot(
@@ -85,7 +85,7 @@ final class WarehouseOperations {
     GrainArguments arguments = request.arguments();
     int warehouseId = request.requireRole(Roles.WAREHOUSE);
     String site = arguments.getIdentifier("site");
-    Commodity commodity = arguments.getConstant("commodity", Commodity.class);
+    Commodity commodity = arguments.getCommodity();
     String reason = arguments.getText("reason", GrainArguments.MAX_TEXT_BYTES);
     long measured =
         arguments.getWeight(
@@ -123,7 +123,8 @@ final class WarehouseOperations {
             Math.max(0, gross - tare),
             moisture,
             arguments.getDryingPercentage(
-                "base_moisture", goods.commodity().getBaseMoistureBasisPoints()),
+                "base_moisture",
+                arguments.getDefinition(goods.commodity()).baseMoistureBasisPoints()),
             arguments.getDryingPercentage("shrink", DEFAULT_SHRINK_BASIS_POINTS));
     if (net <= 0) {
       throw new ContractRejection(

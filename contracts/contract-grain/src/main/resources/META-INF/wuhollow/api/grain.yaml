@@ -11,7 +11,7 @@ parameters:
   borrower: {x-member: any}
   applicant: {x-member: any}
   beneficiary: {x-member: any}
-  commodity: {enum: [corn, soybeans, wheat, sorghum, barley, oats, rye, canola, rice]}
+  commodity: {description: "A name from list_commodities, such as corn."}
   unit: {enum: [lb, kg], description: "Default: lb."}
   currency: {description: "Default: USD."}
   ticket: {description: Number of the scale ticket.}
@@ -341,6 +341,9 @@ functions:
     summary: A site's stock
     required: [warehouse, site, commodity]
     result: {$ref: "#/components/schemas/Goods"}
+  list_commodities:
+    summary: The commodities that the members have agreed on
+    result: {$ref: "#/components/schemas/CommodityList"}
   get_site:
     summary: A site
     required: [warehouse, site]
@@ -475,6 +478,19 @@ reports:
     optional: [party]
     row: {$ref: "#/components/schemas/Correspondent"}
 schemas:
+  Commodity:
+    type: object
+    required: [commodity, pounds_per_bushel, base_moisture]
+    properties:
+      commodity: {type: string}
+      pounds_per_bushel: {type: string}
+      base_moisture: {type: string}
+      retired: {type: boolean, description: No new receipts or credits can have it.}
+  CommodityList:
+    type: object
+    required: [commodities]
+    properties:
+      commodities: {type: array, items: {$ref: "#/components/schemas/Commodity"}}
   Goods:
     type: object
     required: [warehouse, site, commodity, quantity, unit, bushels]

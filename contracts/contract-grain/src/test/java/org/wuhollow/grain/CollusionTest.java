@@ -222,7 +222,7 @@ class CollusionTest extends GrainTestBase {
     return Receipt.ofLot(
             new Goods(
                 field.equals("site") ? "boone" : goods.site(),
-                field.equals("commodity") ? Commodity.OATS : goods.commodity(),
+                field.equals("commodity") ? Commodity.WHEAT : goods.commodity(),
                 field.equals("grade") ? "5" : goods.grade(),
                 field.equals("unit") ? WeightUnit.KG : goods.unit()),
             field.equals("quantity") ? 1 : receipt.quantity(),

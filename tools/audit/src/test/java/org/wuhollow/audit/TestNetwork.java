@@ -29,6 +29,7 @@ import org.wuhollow.audit.validate.BlockVerdict;
 import org.wuhollow.audit.validate.SequentialValidator;
 import org.wuhollow.audit.validate.StatefulValidator;
 import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.MinimumPeriods;
@@ -118,6 +119,9 @@ final class TestNetwork {
   /** The organizations that the contract sees as members, all of which endorse. */
   List<Integer> memberIds = ALL_IDS;
 
+  /** The table that the contract sees, whatever the configuration has. */
+  List<CommodityDefinition> commodities = CommodityDefinition.DEFAULTS;
+
   private final List<KeyPair> keyPairs =
       Stream.generate(() -> generateKeyPair("Ed25519")).limit(NAMES.size()).toList();
   private final boolean isConfidential;
@@ -199,7 +203,8 @@ final class TestNetwork {
                 memberIds.stream().map(id -> organizations.get(id - 1)).toList(),
                 List.of(),
                 List.of(),
-                new MinimumPeriods(1, 10)),
+                new MinimumPeriods(1, 10),
+                commodities),
             0,
             evaluator);
     SimulationResult result =

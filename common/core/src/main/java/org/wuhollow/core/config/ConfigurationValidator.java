@@ -49,6 +49,7 @@ public final class ConfigurationValidator {
     Policies.validate("governance_policy", configuration.getGovernancePolicy(), organizations, 1);
     validateSuspensions(configuration, organizations);
     EncryptionRules.validate(configuration);
+    CommodityRules.validate(configuration);
   }
 
   private static void validateSuspensions(

@@ -29,6 +29,9 @@ public enum RulesFeature {
   /** Also guards that only a majority satisfies, and functions that suspended members can call. */
   OVERRIDABLE_GUARDS(4),
 
+  /** The table of commodities in the configuration. */
+  COMMODITIES(4),
+
   /** A header is valid only with the signatures of a quorum, not with f + 1. */
   QUORUM_HEADERS(3),
 

@@ -130,6 +130,7 @@ public final class UpdateRules {
     checkSuccessors(current, next);
     current.getContractsList().forEach(contract -> checkContract(contract, next));
     EncryptionRules.checkTransition(current, next);
+    CommodityRules.checkTransition(current, next);
   }
 
   public static ConfigurationUpdate parseUpdate(ByteString updateBytes) {

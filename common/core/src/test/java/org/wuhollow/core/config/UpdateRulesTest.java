@@ -28,6 +28,24 @@ class UpdateRulesTest {
   }
 
   @Test
+  void keepsTheBushelWeightOfACommodity() {
+    next.addCommoditiesBuilder().setName("Sun/flowers").setPoundsPerBushel(28);
+    assertRefused("the name of a commodity", 101, 102, 103);
+    next.getCommoditiesBuilder(0).setName("sunflowers").setPoundsPerBushel(0);
+    assertRefused("pounds_per_bushel of sunflowers", 101, 102, 103);
+    next.getCommoditiesBuilder(0).setPoundsPerBushel(28);
+    network = network.applyUpdate(signUpdate(101, 102, 103));
+    next.getCommoditiesBuilder(0).setBaseMoistureBasisPoints(900).setIsRetired(true);
+    network = network.applyUpdate(signUpdate(101, 102, 103));
+    next.addCommodities(next.getCommodities(0));
+    assertRefused("listed twice", 101, 102, 103);
+    next.removeCommodities(1).getCommoditiesBuilder(0).setPoundsPerBushel(30);
+    assertRefused("must keep its 28 pounds", 101, 102, 103);
+    next.clearCommodities();
+    assertRefused("must keep its 28 pounds", 101, 102, 103);
+  }
+
+  @Test
   void countsOneOrganizationOnce() {
     assertRefused("do not satisfy", 101, 102);
     assertRefused("two approvals of member2", 101, 102, 202);

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.GuardRule;
@@ -176,7 +177,9 @@ public final class MessageReader {
         readList(this::readOrganization),
         readList(this::readOrganization),
         readList(this::readInt),
-        new MinimumPeriods(input.readLong(), input.readLong()));
+        new MinimumPeriods(input.readLong(), input.readLong()),
+        readList(
+            () -> new CommodityDefinition(readText(), readInt(), readInt(), input.readBoolean())));
   }
 
   private Organization readOrganization() throws IOException {

@@ -69,6 +69,14 @@ public final class MessageWriter {
     writeList(organizations.listSuspendedIds(), output::writeInt);
     output.writeLong(organizations.getMinimumPeriods().graceMs());
     output.writeLong(organizations.getMinimumPeriods().disputeMs());
+    writeList(
+        organizations.listCommodities(),
+        commodity -> {
+          writeText(commodity.name());
+          output.writeInt(commodity.poundsPerBushel());
+          output.writeInt(commodity.baseMoistureBasisPoints());
+          output.writeBoolean(commodity.isRetired());
+        });
   }
 
   private void writeOrganization(Organization organization) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.contract.Organization;
 
@@ -18,6 +19,7 @@ public final class OrganizationDirectory {
   private final List<Organization> formerOrganizations;
   private final List<Integer> suspendedIds;
   private final MinimumPeriods minimumPeriods;
+  private final List<CommodityDefinition> commodities;
 
   public OrganizationDirectory(Collection<Organization> organizations) {
     this(organizations, List.of());
@@ -25,14 +27,21 @@ public final class OrganizationDirectory {
 
   public OrganizationDirectory(
       Collection<Organization> organizations, Collection<Organization> formerOrganizations) {
-    this(organizations, formerOrganizations, List.of(), MinimumPeriods.UNSET);
+    this(
+        organizations,
+        formerOrganizations,
+        List.of(),
+        MinimumPeriods.UNSET,
+        CommodityDefinition.DEFAULTS);
   }
 
   public OrganizationDirectory(
       Collection<Organization> organizations,
       Collection<Organization> formerOrganizations,
       Collection<Integer> suspendedIds,
-      MinimumPeriods minimumPeriods) {
+      MinimumPeriods minimumPeriods,
+      List<CommodityDefinition> commodities) {
+    this.commodities = List.copyOf(commodities);
     this.suspendedIds = List.copyOf(suspendedIds);
     this.minimumPeriods = minimumPeriods;
     Comparator<Organization> order = Comparator.comparingInt(Organization::id);
@@ -62,6 +71,10 @@ public final class OrganizationDirectory {
 
   public List<Integer> listSuspendedIds() {
     return suspendedIds;
+  }
+
+  public List<CommodityDefinition> listCommodities() {
+    return commodities;
   }
 
   public MinimumPeriods getMinimumPeriods() {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.CallResult;
 import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
@@ -146,6 +147,11 @@ public final class Simulation implements ContractContext {
   @Override
   public boolean isSuspended(int organizationId) {
     return invocation.organizations().listSuspendedIds().contains(organizationId);
+  }
+
+  @Override
+  public List<CommodityDefinition> listCommodities() {
+    return invocation.organizations().listCommodities();
   }
 
   @Override

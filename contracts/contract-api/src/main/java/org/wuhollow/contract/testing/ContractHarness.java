@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
@@ -95,6 +96,11 @@ public final class ContractHarness {
   /** Suspends the caller's organization, but still lets it transact. */
   public void suspendOrganization(Caller caller) {
     network.suspendedIds.add(caller.organization().id());
+  }
+
+  /** Makes the table of commodities the default one with {@code changes}. */
+  public void setCommodities(List<CommodityDefinition> changes) {
+    network.commodities = CommodityDefinition.buildTable(changes);
   }
 
   public void setMinimumPeriods(MinimumPeriods minimumPeriods) {

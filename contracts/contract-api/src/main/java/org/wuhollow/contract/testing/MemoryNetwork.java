@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.spi.FunctionTarget;
@@ -22,6 +23,7 @@ final class MemoryNetwork {
   final List<Organization> formerOrganizations = new ArrayList<>();
   final List<Integer> suspendedIds = new ArrayList<>();
   MinimumPeriods minimumPeriods = MinimumPeriods.UNSET;
+  List<CommodityDefinition> commodities = CommodityDefinition.DEFAULTS;
   Instant time = Instant.parse("2030-01-01T00:00:00Z");
   long invocationCount;
 
@@ -48,6 +50,7 @@ final class MemoryNetwork {
             .toList(),
         formerOrganizations,
         suspendedIds,
-        minimumPeriods);
+        minimumPeriods,
+        commodities);
   }
 }

@@ -37,7 +37,7 @@ public record CreditTerms(
     ValueWriter writer = new ValueWriter();
     writer.writeEnum(status);
     amount.write(writer);
-    writer.writeEnum(commodity);
+    commodity.write(writer);
     writer.writeEnum(unit);
     writer.writeNumber(quantity);
     writer.writeNumber(toleranceBasisPoints);
@@ -55,7 +55,7 @@ public record CreditTerms(
     return new CreditTerms(
         reader.readEnum(TermsStatus.VALUES),
         SecretMoney.read(reader),
-        reader.readEnum(Commodity.VALUES),
+        Commodity.read(reader),
         reader.readEnum(WeightUnit.VALUES),
         reader.readNumber(),
         reader.readInt(),

@@ -4,7 +4,7 @@ package org.wuhollow.grain.model;
 public record Goods(String site, Commodity commodity, String grade, WeightUnit unit) {
   void write(ValueWriter writer) {
     writer.writeText(site);
-    writer.writeEnum(commodity);
+    commodity.write(writer);
     writer.writeText(grade);
     writer.writeEnum(unit);
   }
@@ -12,7 +12,7 @@ public record Goods(String site, Commodity commodity, String grade, WeightUnit u
   static Goods read(ValueReader reader) {
     return new Goods(
         reader.readText(),
-        reader.readEnum(Commodity.VALUES),
+        Commodity.read(reader),
         reader.readText(),
         reader.readEnum(WeightUnit.VALUES));
   }

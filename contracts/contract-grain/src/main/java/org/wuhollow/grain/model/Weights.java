@@ -92,7 +92,7 @@ public final class Weights {
   }
 
   private static BigDecimal getBushelWeight(Commodity commodity, WeightUnit unit) {
-    return BigDecimal.valueOf(commodity.getPoundsPerBushel())
+    return BigDecimal.valueOf(commodity.poundsPerBushel())
         .multiply(getUnitsPerPound(unit))
         .movePointRight(SCALE);
   }

@@ -4,9 +4,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.contract.MinimumPeriods;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.spi.OrganizationDirectory;
+import org.wuhollow.core.config.CommodityRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.protocol.Configuration;
@@ -39,7 +41,21 @@ public final class OrganizationDirectories {
         configuration.getSuspensionsList().stream().map(Suspension::getOrganizationId).toList(),
         new MinimumPeriods(
             1_000 * Integer.toUnsignedLong(limits.getMinGracePeriodSeconds()),
-            1_000 * Integer.toUnsignedLong(limits.getMinDisputePeriodSeconds())));
+            1_000 * Integer.toUnsignedLong(limits.getMinDisputePeriodSeconds())),
+        listCommodities(configuration));
+  }
+
+  public static List<CommodityDefinition> listCommodities(Configuration configuration) {
+    return CommodityDefinition.buildTable(
+        CommodityRules.listEntriesInForce(configuration).stream()
+            .map(
+                entry ->
+                    new CommodityDefinition(
+                        entry.getName(),
+                        entry.getPoundsPerBushel(),
+                        entry.getBaseMoistureBasisPoints(),
+                        entry.getIsRetired()))
+            .toList());
   }
 
   private static List<Organization> listMembers(Configuration configuration) {

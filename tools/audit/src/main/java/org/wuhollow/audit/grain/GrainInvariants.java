@@ -56,6 +56,7 @@ final class GrainInvariants implements ContractInvariants {
   private Findings findings = new Findings();
   private @Nullable ContractDefinition contract;
   private List<Organization> members = List.of();
+  private CommodityInvariant commodities = new CommodityInvariant(Set.of());
   private boolean isOpeningChecked;
   private boolean isVersionOne;
   private boolean hasDisputes;
@@ -97,6 +98,9 @@ final class GrainInvariants implements ContractInvariants {
 
   @Override
   public void onConfiguration(Configuration configuration) {
+    // Queued checks must use the table of their own height.
+    checks.awaitChecks();
+    commodities = CommodityInvariant.of(configuration);
     members = configuration.getOrganizationsList();
     configuration
         .getOrganizationsList()
@@ -252,6 +256,7 @@ final class GrainInvariants implements ContractInvariants {
     LoanInvariant.check(effects);
     CreditInvariant.check(effects);
     AccountControlInvariant.check(effects);
+    commodities.check(effects);
   }
 
   private void checkOpeningRecord(byte[] encodedKey, StateValue value) {
@@ -261,6 +266,7 @@ final class GrainInvariants implements ContractInvariants {
               if (key.startsWith("receipt/")) {
                 GrainRecords.Title receipt = GrainRecords.decodeTitle(value, true);
                 TitleInvariant.checkRecord(receipt, value);
+                commodities.requireListed(receipt.goods().commodity());
                 addShortfall(
                     receipt.goods().buildStockName(parseWarehouseId(key)),
                     receipt.getLiveQuantity());

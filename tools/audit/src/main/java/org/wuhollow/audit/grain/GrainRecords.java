@@ -91,10 +91,13 @@ final class GrainRecords {
     CLOSED
   }
 
-  record Goods(String site, String commodity, String grade, int unit) {
+  /** {@code poundsPerBushel} is 0 for a default commodity, which is stored as its index. */
+  record Commodity(String name, int poundsPerBushel) {}
+
+  record Goods(String site, Commodity commodity, String grade, int unit) {
     /** Returns the balance key of these goods without its key type. */
     String buildStockName(String warehouseId) {
-      return warehouseId + "/" + site + "/" + commodity;
+      return warehouseId + "/" + site + "/" + commodity.name();
     }
   }
 
@@ -229,6 +232,7 @@ final class GrainRecords {
   record CreditTerms(
       TermsStatus status,
       SecretMoney amount,
+      Commodity commodity,
       long expiryMs,
       String customer,
       String beneficiaryCustomer) {}
@@ -491,14 +495,14 @@ final class GrainRecords {
     Decoder decoder = openValue(value);
     TermsStatus status = readConstant(decoder, List.of(TermsStatus.values()));
     SecretMoney amount = readSecretMoney(decoder);
-    decoder.readInt(); // commodity
+    Commodity commodity = readCommodity(decoder);
     decoder.readInt(); // unit
     decoder.readUvarint(); // quantity
     decoder.readInt(); // tolerance
     long expiryMs = decoder.readUvarint();
     decoder.skipBytes(); // account
     return new CreditTerms(
-        status, amount, expiryMs, readTrailingText(decoder), readTrailingText(decoder));
+        status, amount, commodity, expiryMs, readTrailingText(decoder), readTrailingText(decoder));
   }
 
   /** Returns the ID of the warehouse or shipper whose title is presented under {@code credit}. */
@@ -529,9 +533,21 @@ final class GrainRecords {
   private static Goods readGoods(Decoder decoder) {
     return new Goods(
         decoder.readText(),
-        readConstant(decoder, COMMODITIES),
+        readCommodity(decoder),
         decoder.readText(),
         readAtMost(decoder, MAX_UNIT));
+  }
+
+  private static Commodity readCommodity(Decoder decoder) {
+    int index = readAtMost(decoder, COMMODITIES.size());
+    if (index < COMMODITIES.size()) {
+      return new Commodity(COMMODITIES.get(index), 0);
+    }
+    var added = new Commodity(decoder.readText(), decoder.readInt());
+    require(
+        added.poundsPerBushel() > 0 && !COMMODITIES.contains(added.name()),
+        "its commodity is malformed");
+    return added;
   }
 
   private static Amount readAmount(Decoder decoder) {

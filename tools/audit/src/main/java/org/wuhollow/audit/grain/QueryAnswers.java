@@ -238,7 +238,12 @@ public final class QueryAnswers {
     }
     StateValue stock =
         state.get(contractId, ("balance/" + sitePath + "/" + commodity).getBytes(UTF_8));
-    var goods = new GrainRecords.Goods(site, commodity, "", GrainRecords.decodeSiteUnit(siteValue));
+    var goods =
+        new GrainRecords.Goods(
+            site,
+            new GrainRecords.Commodity(commodity, 0),
+            "",
+            GrainRecords.decodeSiteUnit(siteValue));
     return new Answer(
         2,
         () ->
@@ -317,7 +322,7 @@ public final class QueryAnswers {
             .objectNode()
             .put("warehouse", getName(warehouseId))
             .put("site", goods.site())
-            .put("commodity", goods.commodity())
+            .put("commodity", goods.commodity().name())
             .put("quantity", BigDecimal.valueOf(quantity, WEIGHT_SCALE).toPlainString())
             .put("unit", UNITS.get(goods.unit()));
     putNonEmpty(json, "grade", goods.grade());

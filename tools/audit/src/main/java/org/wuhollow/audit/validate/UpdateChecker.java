@@ -96,6 +96,7 @@ public final class UpdateChecker {
                     peer.getOrganizationId(), "removes or changes peer " + peer.getName()));
     before.getContractsList().forEach(checker::checkContract);
     EncryptionRules.checkUpdate(current, checker.next);
+    CommodityRules.checkUpdate(before, after);
     return checker.next;
   }
 

@@ -145,7 +145,7 @@ public final class Population {
   /** Returns the first balance of each site. */
   IntStream listSiteBalances() {
     return IntStream.range(0, plan.balanceCount())
-        .filter(balance -> getCommodity(balance) == COMMODITIES.getFirst());
+        .filter(balance -> getCommodity(balance).equals(COMMODITIES.getFirst()));
   }
 
   IntStream listBalancesOfSite(int warehouse, int siteNumber) {
