@@ -1,11 +1,11 @@
 package org.wuhollow.governance;
 
-import java.util.Locale;
 import com.google.protobuf.ByteString;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.wuhollow.contract.CommodityDefinition;
@@ -124,7 +124,11 @@ final class ValueChecks {
         if (row.name().equals(entry.getName())
             && row.poundsPerBushel() != entry.getPoundsPerBushel()) {
           throw new IllegalArgumentException(
-              String.format(Locale.ROOT, "commodity %s must keep its %d pounds per bushel; retire it, and add one of another name", row.name(), row.poundsPerBushel()));
+              String.format(
+                  Locale.ROOT,
+                  "commodity %s must keep its %d pounds per bushel; retire it, and add one of another name",
+                  row.name(),
+                  row.poundsPerBushel()));
         }
       }
     }

@@ -8,6 +8,7 @@ import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.SignedPresentation;
+import org.wuhollow.grain.model.TermsStatus;
 
 /**
  * Queries for loans and letters of credit. The parties may be omitted once the bank has opened one.
@@ -34,6 +35,19 @@ final class FinanceQueries {
             id.isReleased(request.state()) ? terms.withCollateral(List.of(), List.of()) : terms,
             statuses.getFirst());
     json.putFlag("overdue", statuses.contains("overdue"));
+    if (statuses.contains("requested")) {
+      json.putTime("lapses", terms.computeOpeningDeadlineMs());
+      json.putFlag("lapsed", request.hasPassed(terms.computeOpeningDeadlineMs()));
+    } else if (statuses.contains("enforced")) {
+      new RecordJson(request.state(), json)
+          .writeAmount(
+              "unpaid",
+              terms.principal().currency(),
+              request
+                  .state()
+                  .getSecretReader(id.getBorrower(terms))
+                  .findAmount(terms.computeOutstanding()));
+    }
     new LoanDispute(request, id, terms)
         .findStatus()
         .ifPresent(
@@ -94,7 +108,14 @@ final class FinanceQueries {
     List<String> statuses = listStatuses(request, id);
     writer.writeCreditTerms(id, id.getTerms(state), statuses.getFirst());
     json.putFlag("expired", statuses.contains("expired"));
+    json.putFlag("lapsed", statuses.containsAll(List.of("requested", "expired")));
     Optional<Credit> credit = id.findCredit(state);
+    // A credit that is closed without a payment has no presentation.
+    json.putFlag(
+        "paid",
+        id.getTerms(state).status() == TermsStatus.PAID
+            || statuses.contains("honored")
+            || (statuses.contains("closed") && credit.map(Credit::presentation).isPresent()));
     credit
         .map(Credit::presentation)
         .ifPresent(

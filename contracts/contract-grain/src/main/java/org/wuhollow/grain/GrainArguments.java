@@ -20,6 +20,7 @@ import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Commodity;
+import org.wuhollow.grain.model.Document;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Money;
@@ -127,6 +128,33 @@ final class GrainArguments {
       throw rejectValue(name, "64 hexadecimal digits");
     }
     return text;
+  }
+
+  /** Returns the optional argument documents, whose author is the caller. */
+  List<Document> getDocuments() {
+    if (!isPresent("documents")) {
+      return List.of();
+    }
+    List<Document> documents = getList("documents", ",", GrainArguments::getDocument);
+    if (documents.size() > Document.MAX_COUNT) {
+      throw new ContractRejection(
+          "argument documents has more than " + Document.MAX_COUNT + " items");
+    }
+    if (documents.stream().map(Document::name).distinct().count() < documents.size()) {
+      throw new ContractRejection("argument documents has a name twice");
+    }
+    return documents;
+  }
+
+  private Document getDocument() {
+    String[] parts = arguments.getText("documents", MAX_TEXT_BYTES).split(":", -1);
+    if (parts.length != 2 || !isIdentifier(parts[0]) || !SHA256_HEX.matcher(parts[1]).matches()) {
+      throw rejectValue(
+          "documents",
+          "a name of 1 to 32 letters, digits, '.', '_' or '-', a colon, and a SHA-256 in 64 hexadecimal digits");
+    }
+    return new Document(
+        parts[0], parts[1].toLowerCase(Locale.ROOT), context.getCaller().organization().id());
   }
 
   /** Returns the ID of an organization that is given by name or by ID. */

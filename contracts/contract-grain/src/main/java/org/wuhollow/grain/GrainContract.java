@@ -107,7 +107,8 @@ public final class GrainContract implements Contract, KeyPredictor {
               "memo",
               "base_moisture",
               "shrink",
-              "customer"),
+              "customer",
+              "documents"),
           defineOwnerTransaction(
               "redeem_receipt",
               WarehouseOperations::redeemReceipt,
@@ -206,7 +207,8 @@ public final class GrainContract implements Contract, KeyPredictor {
               "destination",
               "destination_site",
               "tolerance",
-              "customer"),
+              "customer",
+              "documents"),
           defineTransaction(
               "deliver_shipment",
               ShippingOperations::deliverShipment,
@@ -221,7 +223,8 @@ public final class GrainContract implements Contract, KeyPredictor {
               "crop_year",
               "memo",
               "base_moisture",
-              "shrink"),
+              "shrink",
+              "documents"),
           defineOwnerTransaction(
                   "request_loan",
                   LoanOperations::requestLoan,
@@ -291,7 +294,8 @@ public final class GrainContract implements Contract, KeyPredictor {
               "shipper",
               "shipment",
               "applicant",
-              "customer"),
+              "customer",
+              "documents"),
           defineTransaction(
               "decide_credit",
               PresentationOperations::decideCredit,
@@ -338,7 +342,8 @@ public final class GrainContract implements Contract, KeyPredictor {
           defineQuery("list_loans", AgreementLists::listLoans, "bank", "borrower", "from", "limit"),
           defineQuery(
               "list_credits", AgreementLists::listCredits, "bank", "applicant", "from", "limit"),
-          defineTransaction("accept_shipment", ShippingOperations::acceptShipment, "shipment"),
+          defineTransaction(
+              "accept_shipment", ShippingOperations::acceptShipment, "shipment", "documents"),
           defineOwnerTransaction(
               "cancel_shipment",
               ShippingOperations::cancelShipment,

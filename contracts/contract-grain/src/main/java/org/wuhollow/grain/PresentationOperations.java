@@ -69,7 +69,11 @@ final class PresentationOperations {
         .put(
             id.buildPresentationKey(),
             new SignedPresentation(
-                    Math.incrementExact(previousNumber), id.applicantId(), presentation)
+                    Math.incrementExact(previousNumber),
+                    id.applicantId(),
+                    presentation,
+                    false,
+                    request.arguments().getDocuments())
                 .encode());
     opened.putCredit(
         request,

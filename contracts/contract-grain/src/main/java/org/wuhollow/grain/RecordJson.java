@@ -1,6 +1,7 @@
 package org.wuhollow.grain;
 
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Correspondent;
 import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.Deposit;
+import org.wuhollow.grain.model.Document;
 import org.wuhollow.grain.model.Freeze;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
@@ -68,6 +70,7 @@ record RecordJson(MemberView names, JsonObject json) {
     }
     json.putNonEmptyText(isFromWarehouse ? "memo" : "legacy_memo", memo);
     json.putNonEmptyText("note", receipt.memos().note());
+    writeDocuments(receipt.documents());
   }
 
   void writeShipment(Title.OfShipment title, Shipment shipment) {
@@ -84,7 +87,9 @@ record RecordJson(MemberView names, JsonObject json) {
       json.putText("ticket", outturn.ticket());
       json.putWeight("outturn", outturn.weight());
       json.putWeight("loss", shipment.quantity() - outturn.weight());
+      json.putConstant("outturn_unit", shipment.goods().unit());
     }
+    writeDocuments(shipment.documents());
   }
 
   void writeLot(String key, Lot lot) {
@@ -163,6 +168,7 @@ record RecordJson(MemberView names, JsonObject json) {
     writeTitle(signed.presentation().title());
     json.putText("account", signed.presentation().account());
     json.putNumber("number", signed.number(), 0);
+    writeDocuments(signed.documents());
   }
 
   void writeCorrection(KeySegments key, Correction correction) {
@@ -255,6 +261,19 @@ record RecordJson(MemberView names, JsonObject json) {
     minorUnits.ifPresentOrElse(
         units -> json.putText(amountField, Money.formatAmount(currency, units)),
         () -> json.putNull(amountField));
+  }
+
+  private void writeDocuments(List<Document> documents) {
+    if (!documents.isEmpty()) {
+      json.putObjects(
+          "documents",
+          documents,
+          (document, item) -> {
+            item.putText("name", document.name());
+            item.putText("sha256", document.sha256());
+            item.putText("author", names.getName(document.authorId()));
+          });
+    }
   }
 
   private void writeHolding(Holding holding) {

@@ -48,7 +48,8 @@ final class ShippingOperations {
             destinationSite,
             null,
             tolerance,
-            null));
+            null,
+            arguments.getDocuments()));
   }
 
   static void acceptShipment(Request request) {
@@ -70,7 +71,11 @@ final class ShippingOperations {
     state.requireLiveHolder(origin, receipt.holding(), shipment.holding().getHolder());
     state.requireQuantity(origin, receipt, shipment.quantity());
     state.requireGoods(origin, receipt, shipment.goods());
-    state.putShipment(title, shipment.withStatus(TitleStatus.LIVE));
+    state.putShipment(
+        title,
+        shipment
+            .withStatus(TitleStatus.LIVE)
+            .withAddedDocuments(request.arguments().getDocuments()));
     state.putReceipt(origin, receipt.withStatus(TitleStatus.SHIPPED));
     state.addStock(origin.warehouseId(), receipt.goods(), -receipt.quantity());
   }

@@ -156,7 +156,8 @@ final class WarehouseOperations {
     Lots.createLot(request, warehouseId, ticket, lot);
     Receipt receipt =
         Receipt.ofLot(lot.goods(), lot.net(), lot.getOwner(), ticket)
-            .withMemos(new Receipt.Memos(false, false, request.arguments().getMemo(), ""));
+            .withMemos(new Receipt.Memos(false, false, request.arguments().getMemo(), ""))
+            .withDocuments(request.arguments().getDocuments());
     state.createReceipt(new Title.OfReceipt(warehouseId, lot.serial()), receipt, "");
     state.addStock(warehouseId, lot.goods(), lot.net());
   }

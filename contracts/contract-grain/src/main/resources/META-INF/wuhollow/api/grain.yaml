@@ -47,6 +47,7 @@ parameters:
   decision: {enum: [honor, refuse]}
   discrepancies: {description: Separated by semicolons. Required for a refusal.}
   pledged: {enum: ["true", "false"]}
+  documents: {description: "Up to 8 of NAME:SHA256, separated by commas, such as invoice.pdf:9f86...0a08. They can never change."}
   terms_hash: {description: Salted hash of private terms in 64 hexadecimal digits.}
   memo: {description: Every member can read it.}
   limit: {description: "Rows per page. Default: 100."}
@@ -502,6 +503,13 @@ schemas:
       unit: {type: string}
       bushels: {type: string}
       grade: {type: string}
+  Document:
+    type: object
+    required: [name, sha256, author]
+    properties:
+      name: {type: string}
+      sha256: {type: string}
+      author: {type: string, description: The member that attached it.}
   Holding:
     type: object
     required: [holder, status]
@@ -531,6 +539,7 @@ schemas:
       - $ref: "#/components/schemas/Holding"
     required: [serial]
     properties:
+      documents: {type: array, items: {$ref: "#/components/schemas/Document"}}
       serial: {type: string}
       partly_redeemed: {type: boolean}
       offer: {$ref: "#/components/schemas/Offer"}
@@ -548,6 +557,8 @@ schemas:
       - $ref: "#/components/schemas/Holding"
     required: [shipper, shipment, serial, destination, destination_site]
     properties:
+      documents: {type: array, items: {$ref: "#/components/schemas/Document"}}
+      outturn_unit: {type: string, description: Of outturn and loss.}
       shipper: {type: string}
       shipment: {type: string}
       serial: {type: string}
@@ -650,6 +661,9 @@ schemas:
     type: object
     required: [bank, loan, borrower, status, principal, repayment, currency, maturity, account, receipts]
     properties:
+      lapses: {type: string, description: From then on a request cannot be opened.}
+      lapsed: {type: boolean}
+      unpaid: {type: [string, "null"], description: What was outstanding at the enforcement.}
       bank: {type: string}
       loan: {type: string}
       borrower: {type: string}
@@ -674,6 +688,7 @@ schemas:
     type: object
     required: [account]
     properties:
+      documents: {type: array, items: {$ref: "#/components/schemas/Document"}}
       account: {type: string}
       warehouse: {type: string}
       serial: {type: string}
@@ -684,6 +699,8 @@ schemas:
     type: object
     required: [bank, credit, applicant, beneficiary, status, amount, currency, commodity, quantity, unit, tolerance, expires, account, discrepancies]
     properties:
+      lapsed: {type: boolean, description: The request can no longer be opened.}
+      paid: {type: boolean}
       bank: {type: string}
       credit: {type: string}
       applicant: {type: string}

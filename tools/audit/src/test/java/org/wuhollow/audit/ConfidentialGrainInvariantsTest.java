@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,8 +21,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.SecretEvaluator.Payment;
+import org.wuhollow.grain.model.Document;
 import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Ruling;
 
 /** The current contract. A test has no key unless it stores one. */
@@ -34,6 +38,52 @@ class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
 
   ConfidentialGrainInvariantsTest() {
     super(TestNetwork.createConfidential());
+  }
+
+  @Test
+  void passesAttachedDocuments() throws IOException {
+    String documents = " documents=a:" + "AB".repeat(32) + ",b.pdf:" + "12".repeat(32);
+    network.commit(
+        SELLER,
+        "ship_lot shipper=barge shipment=B1 destination=elevator destination_site=ames"
+            + RECEIPT
+            + documents);
+    network.commit(BARGE, "accept_shipment shipment=B1" + documents);
+    network.commit(
+        BUYER,
+        "request_credit bank=bank credit=C1 beneficiary=seller amount=200 commodity=corn quantity=1000 expires=9000 account=main");
+    network.commit(BANK, "open_credit applicant=buyer beneficiary=seller credit=C1");
+    String presentation =
+        "present_documents bank=bank credit=C1 account=main shipper=barge shipment=B1";
+    network.commit(SELLER, presentation + documents);
+    network.commit(BANK, "decide_credit credit=C1 decision=refuse discrepancies=unsigned");
+    network.commit(SELLER, presentation + " documents=c:" + "34".repeat(32));
+    network.commit(BANK, "decide_credit credit=C1 decision=honor presentation=2");
+    network.commit(
+        ELEVATOR,
+        "deliver_shipment shipper=barge shipment=B1 ticket=T2 serial=2 gross=1000" + documents);
+    network.commit(BUYER, "transfer_receipt warehouse=elevator serial=2 to=seller");
+    storePeer("only");
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void detectsARemovedOrReplacedDocument(int forgedCount) throws IOException {
+    network.commit(
+        ELEVATOR,
+        "issue_receipt site=ames ticket=T2 serial=2 owner=seller commodity=corn grade=2 gross=1 documents=a:"
+            + "ab".repeat(32));
+    String key = GrainKeys.buildReceiptKey(ELEVATOR, 2);
+    Receipt forged =
+        Receipt.decode(network.state.get(TestNetwork.CONTRACT_ID, key.getBytes(UTF_8)).value())
+            .withHolding(Holding.ofHolder(BUYER))
+            .withDocuments(
+                Collections.nCopies(forgedCount, new Document("a", "cd".repeat(32), ELEVATOR)));
+    TestNetwork.Draft draft =
+        network.simulate(SELLER, "transfer_receipt warehouse=elevator serial=2 to=buyer");
+    draft.writeValue(key, forged.encode(), List.of(BUYER));
+    assertViolation(draft, "documents are not those that were attached");
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param parentSerials the receipts that it replaces
  * @param correction the name of a correction that the warehouse has requested and not withdrawn, or
  *     empty
+ * @param documents what the warehouse attached at the issue
  */
 public record Receipt(
     Goods goods,
@@ -21,12 +22,14 @@ public record Receipt(
     String ticket,
     List<Long> parentSerials,
     Memos memos,
-    String correction) {
+    String correction,
+    List<Document> documents) {
   private static final int PARTLY_REDEEMED = 1;
   private static final int HAS_MEMO_KEY = 2;
   private static final int TEXT_IS_NOTE = 4;
   private static final int MOVED_ORIGINAL = 8;
   private static final int HAS_CORRECTION = 16;
+  private static final int HAS_DOCUMENTS = 32;
 
   /**
    * The free text of a receipt. At most one of the two strings is not empty.
@@ -45,6 +48,7 @@ public record Receipt(
 
   public Receipt {
     parentSerials = List.copyOf(parentSerials);
+    documents = List.copyOf(documents);
   }
 
   public static Receipt ofLot(Goods goods, long quantity, int holderId, String ticket) {
@@ -53,13 +57,31 @@ public record Receipt(
 
   public static Receipt ofLot(Goods goods, long quantity, Party holder, String ticket) {
     return new Receipt(
-        goods, quantity, Holding.ofHolder(holder), null, false, ticket, List.of(), Memos.NONE, "");
+        goods,
+        quantity,
+        Holding.ofHolder(holder),
+        null,
+        false,
+        ticket,
+        List.of(),
+        Memos.NONE,
+        "",
+        List.of());
   }
 
   public static Receipt ofParents(
       Goods goods, long quantity, Party holder, List<Long> parentSerials) {
     return new Receipt(
-        goods, quantity, Holding.ofHolder(holder), null, false, "", parentSerials, Memos.NONE, "");
+        goods,
+        quantity,
+        Holding.ofHolder(holder),
+        null,
+        false,
+        "",
+        parentSerials,
+        Memos.NONE,
+        "",
+        List.of());
   }
 
   /** Returns a copy with {@code newHolding} and no offer. */
@@ -73,7 +95,8 @@ public record Receipt(
         ticket,
         parentSerials,
         memos,
-        correction);
+        correction,
+        documents);
   }
 
   /** Returns a copy that no bank controls, and that has no offer. */
@@ -84,7 +107,7 @@ public record Receipt(
   /** Returns a partly redeemed copy with no offer. */
   public Receipt withRemainder(long remainder) {
     return new Receipt(
-        goods, remainder, holding, null, true, ticket, parentSerials, memos, correction);
+        goods, remainder, holding, null, true, ticket, parentSerials, memos, correction, documents);
   }
 
   public Receipt withOffer(@Nullable Offer newOffer) {
@@ -97,7 +120,8 @@ public record Receipt(
         ticket,
         parentSerials,
         memos,
-        correction);
+        correction,
+        documents);
   }
 
   public Receipt withMemos(Memos newMemos) {
@@ -110,12 +134,36 @@ public record Receipt(
         ticket,
         parentSerials,
         newMemos,
-        correction);
+        correction,
+        documents);
   }
 
   public Receipt withCorrection(String name) {
     return new Receipt(
-        goods, quantity, holding, offer, isPartlyRedeemed, ticket, parentSerials, memos, name);
+        goods,
+        quantity,
+        holding,
+        offer,
+        isPartlyRedeemed,
+        ticket,
+        parentSerials,
+        memos,
+        name,
+        documents);
+  }
+
+  public Receipt withDocuments(List<Document> newDocuments) {
+    return new Receipt(
+        goods,
+        quantity,
+        holding,
+        offer,
+        isPartlyRedeemed,
+        ticket,
+        parentSerials,
+        memos,
+        correction,
+        newDocuments);
   }
 
   public byte[] encode() {
@@ -130,13 +178,15 @@ public record Receipt(
             | (memos.hasMemoKey() ? HAS_MEMO_KEY : 0)
             | (hasNote ? TEXT_IS_NOTE : 0)
             | (memos.isMovedOriginal() ? MOVED_ORIGINAL : 0)
-            | (correction.isEmpty() ? 0 : HAS_CORRECTION));
+            | (correction.isEmpty() ? 0 : HAS_CORRECTION)
+            | (documents.isEmpty() ? 0 : HAS_DOCUMENTS));
     writer.writeText(ticket);
     writer.writeList(parentSerials, writer::writeNumber);
     writer.writeText(hasNote ? memos.note() : memos.inlineMemo());
     if (!correction.isEmpty()) {
       writer.writeText(correction);
     }
+    Document.writeTrailingList(documents, writer);
     return writer.toBytes();
   }
 
@@ -148,7 +198,12 @@ public record Receipt(
     Offer offer = Offer.readOptional(reader);
     int flags =
         reader.readAtMost(
-            PARTLY_REDEEMED | HAS_MEMO_KEY | TEXT_IS_NOTE | MOVED_ORIGINAL | HAS_CORRECTION);
+            PARTLY_REDEEMED
+                | HAS_MEMO_KEY
+                | TEXT_IS_NOTE
+                | MOVED_ORIGINAL
+                | HAS_CORRECTION
+                | HAS_DOCUMENTS);
     String ticket = reader.readText();
     List<Long> parentSerials = reader.readList(reader::readNumber);
     String text = reader.readText();
@@ -169,6 +224,7 @@ public record Receipt(
         ticket,
         parentSerials,
         memos,
-        correction);
+        correction,
+        (flags & HAS_DOCUMENTS) == 0 ? List.of() : Document.readTrailingList(reader));
   }
 }

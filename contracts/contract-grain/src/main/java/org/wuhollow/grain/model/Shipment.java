@@ -1,5 +1,7 @@
 package org.wuhollow.grain.model;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin the receipt that is shipped
  * @param outturn null until delivery
  * @param toleranceBasisPoints the difference from {@code quantity} that needs no acceptance
+ * @param documents those of the request, then those of the acceptance
  */
 public record Shipment(
     Goods goods,
@@ -19,7 +22,8 @@ public record Shipment(
     String destinationSite,
     @Nullable Outturn outturn,
     int toleranceBasisPoints,
-    @Nullable AcceptedOutturn acceptedOutturn) {
+    @Nullable AcceptedOutturn acceptedOutturn,
+    List<Document> documents) {
   public static final int DEFAULT_TOLERANCE_BASIS_POINTS = 50;
   public static final int MAX_TOLERANCE_BASIS_POINTS = 500;
 
@@ -41,7 +45,16 @@ public record Shipment(
   /** Returns a copy that goes to another site, and has no accepted outturn. */
   public Shipment withDestination(int warehouseId, String site) {
     return new Shipment(
-        goods, quantity, holding, origin, warehouseId, site, outturn, toleranceBasisPoints, null);
+        goods,
+        quantity,
+        holding,
+        origin,
+        warehouseId,
+        site,
+        outturn,
+        toleranceBasisPoints,
+        null,
+        documents);
   }
 
   public Shipment withAcceptedOutturn(AcceptedOutturn accepted) {
@@ -63,7 +76,22 @@ public record Shipment(
         destinationSite,
         newOutturn,
         toleranceBasisPoints,
-        accepted);
+        accepted,
+        documents);
+  }
+
+  public Shipment withAddedDocuments(List<Document> added) {
+    return new Shipment(
+        goods,
+        quantity,
+        holding,
+        origin,
+        destinationId,
+        destinationSite,
+        outturn,
+        toleranceBasisPoints,
+        acceptedOutturn,
+        Stream.concat(documents.stream(), added.stream()).toList());
   }
 
   public byte[] encode() {
@@ -88,6 +116,7 @@ public record Shipment(
           writer.writeEnum(present.unit());
           writer.writeText(present.grade());
         });
+    Document.writeTrailingList(documents, writer);
     return writer.toBytes();
   }
 
@@ -107,6 +136,7 @@ public record Shipment(
         reader.hasMoreFields() && reader.readBoolean()
             ? new AcceptedOutturn(
                 reader.readNumber(), reader.readEnum(WeightUnit.VALUES), reader.readText())
-            : null);
+            : null,
+        Document.readTrailingList(reader));
   }
 }

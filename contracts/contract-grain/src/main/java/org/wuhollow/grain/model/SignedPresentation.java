@@ -1,18 +1,24 @@
 package org.wuhollow.grain.model;
 
+import java.util.List;
+
 /**
  * The latest presentation under a credit, in a record that the beneficiary guards too.
  *
  * @param number 1 for the first presentation
  */
 public record SignedPresentation(
-    int number, int applicantId, Credit.Presentation presentation, boolean isReclaimed) {
+    int number,
+    int applicantId,
+    Credit.Presentation presentation,
+    boolean isReclaimed,
+    List<Document> documents) {
   public SignedPresentation(int number, int applicantId, Credit.Presentation presentation) {
-    this(number, applicantId, presentation, false);
+    this(number, applicantId, presentation, false, List.of());
   }
 
   public SignedPresentation toReclaimed() {
-    return new SignedPresentation(number, applicantId, presentation, true);
+    return new SignedPresentation(number, applicantId, presentation, true, documents);
   }
 
   public byte[] encode() {
@@ -21,6 +27,7 @@ public record SignedPresentation(
     writer.writeNumber(applicantId);
     presentation.write(writer);
     writer.writeBoolean(isReclaimed);
+    Document.writeTrailingList(documents, writer);
     return writer.toBytes();
   }
 
@@ -30,6 +37,7 @@ public record SignedPresentation(
         reader.readInt(),
         reader.readInt(),
         Credit.Presentation.read(reader),
-        reader.hasMoreFields() && reader.readBoolean());
+        reader.hasMoreFields() && reader.readBoolean(),
+        Document.readTrailingList(reader));
   }
 }

@@ -257,6 +257,7 @@ final class GrainInvariants implements ContractInvariants {
     CreditInvariant.check(effects);
     AccountControlInvariant.check(effects);
     commodities.check(effects);
+    DocumentInvariant.check(effects);
   }
 
   private void checkOpeningRecord(byte[] encodedKey, StateValue value) {

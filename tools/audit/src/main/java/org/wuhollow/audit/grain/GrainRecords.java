@@ -5,6 +5,7 @@ import static org.wuhollow.audit.format.BadDataException.require;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,8 @@ import org.wuhollow.audit.state.StateValue;
 final class GrainRecords {
   private static final int DEFAULT_TOLERANCE_BASIS_POINTS = 50;
   private static final int MAX_TOLERANCE_BASIS_POINTS = 500;
-  private static final int MAX_RECEIPT_FLAGS = 31;
+  private static final int MAX_RECEIPT_FLAGS = 63;
+  private static final int DOCUMENTS_FLAG = 32;
   private static final int CORRECTION_FLAG = 16;
   private static final int CUSTOMER_FLAG = 64;
   private static final int OFFER_TO_CUSTOMER = 2;
@@ -147,7 +149,8 @@ final class GrainRecords {
       String ticket,
       List<Long> parentSerials,
       String text,
-      String correction) {
+      String correction,
+      List<Document> documents) {
     boolean isPartlyRedeemed() {
       return (flags & 1) != 0;
     }
@@ -172,7 +175,10 @@ final class GrainRecords {
       String site,
       long outturn,
       int toleranceBasisPoints,
-      @Nullable AcceptedOutturn accepted) {}
+      @Nullable AcceptedOutturn accepted,
+      List<Document> documents) {}
+
+  record Document(String name, String sha256, int authorId) {}
 
   record AcceptedOutturn(long net, int unit, String grade) {}
 
@@ -225,7 +231,12 @@ final class GrainRecords {
       List<Long> proposedShares) {}
 
   record Presentation(
-      int number, int applicantId, int issuerId, String titleKey, boolean isReclaimed) {}
+      int number,
+      int applicantId,
+      int issuerId,
+      String titleKey,
+      boolean isReclaimed,
+      List<Document> documents) {}
 
   record Loan(LoanStatus status, int borrowerId) {}
 
@@ -263,7 +274,8 @@ final class GrainRecords {
         decoder.readText(),
         decoder.readList(Decoder::readUvarint),
         decoder.readText(),
-        (flags & CORRECTION_FLAG) == 0 ? "" : decoder.readText());
+        (flags & CORRECTION_FLAG) == 0 ? "" : decoder.readText(),
+        (flags & DOCUMENTS_FLAG) == 0 ? List.of() : readDocuments(decoder));
   }
 
   static Title decodeTitle(StateValue value, boolean isReceipt) {
@@ -387,7 +399,8 @@ final class GrainRecords {
         decoder.hasRemaining() && readAtMost(decoder, 1) == 1
             ? new AcceptedOutturn(
                 decoder.readUvarint(), readAtMost(decoder, MAX_UNIT), decoder.readText())
-            : null);
+            : null,
+        readDocuments(decoder));
   }
 
   private static long readOutturn(Decoder decoder) {
@@ -483,7 +496,8 @@ final class GrainRecords {
         applicantId,
         issuerId,
         titleKey,
-        decoder.hasRemaining() && readAtMost(decoder, 1) == 1);
+        decoder.hasRemaining() && readAtMost(decoder, 1) == 1,
+        readDocuments(decoder));
   }
 
   static Loan decodeLoan(StateValue value) {
@@ -536,6 +550,15 @@ final class GrainRecords {
         readCommodity(decoder),
         decoder.readText(),
         readAtMost(decoder, MAX_UNIT));
+  }
+
+  private static List<Document> readDocuments(Decoder decoder) {
+    return decoder.hasRemaining()
+        ? decoder.readList(
+            item ->
+                new Document(
+                    item.readText(), HexFormat.of().formatHex(item.readBytes()), item.readInt()))
+        : List.of();
   }
 
   private static Commodity readCommodity(Decoder decoder) {

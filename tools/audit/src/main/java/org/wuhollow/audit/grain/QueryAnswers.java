@@ -274,6 +274,13 @@ public final class QueryAnswers {
     }
     putNonEmpty(json, "customer", title.customer());
     putNonEmpty(json, "correction", receipt.correction());
+    for (GrainRecords.Document document : receipt.documents()) {
+      json.withArrayProperty("documents")
+          .addObject()
+          .put("name", document.name())
+          .put("sha256", document.sha256())
+          .put("author", getName(document.authorId()));
+    }
     putNonEmpty(json, "ticket", receipt.ticket());
     putNonEmpty(json, receipt.isTextANote() ? "note" : stored.memoField(), receipt.text());
     if (stored.memo() != null) {
