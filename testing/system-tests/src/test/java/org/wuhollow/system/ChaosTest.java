@@ -39,6 +39,7 @@ final class ChaosTest {
     assertThat(report.path("violations")).isEmpty();
     assertThat(report.path("recovery_times_ms")).hasSize(ROUND_COUNT);
     assertThat(report.path("probe_answer_count").asLong()).isPositive();
+    assertThat(report.path("debit_count").asLong()).isPositive();
     assertThat(report.at("/audit/flag_counts/VALID").asLong())
         .isGreaterThan(report.path("marker_count").asLong());
   }

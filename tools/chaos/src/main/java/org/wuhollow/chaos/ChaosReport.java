@@ -10,12 +10,15 @@ import org.wuhollow.audit.AuditReport;
  *
  * @param recoveryTimesMs per completed round, from the end of its faults until all nodes were ready
  *     and a new transaction had committed
+ * @param debitCount the confirmed withdrawals from the account that is kept nearly empty
  * @param violations the broken promises, the audit's failures included
  */
 public record ChaosReport(
     List<Long> recoveryTimesMs,
     long markerCount,
     long probeAnswerCount,
+    long debitCount,
+    long rejectedDebitCount,
     AuditReport audit,
     List<String> violations) {
   public boolean isPassed() {
@@ -29,9 +32,9 @@ public record ChaosReport(
     lines.add(
         String.format(
             Locale.ROOT,
-            "Checked %d markers and %d direct answers",
+            "Checked %d markers and %d direct answers; a nearly empty account took %d debits and rejected %d",
             markerCount,
-            probeAnswerCount));
+            probeAnswerCount, debitCount, rejectedDebitCount));
     violations.forEach(violation -> lines.add("VIOLATION " + violation));
     return lines.add(isPassed() ? "Chaos run passed." : "Chaos run failed.").toString();
   }

@@ -41,6 +41,8 @@ public final class ChaosRun {
   private final AnswerChecker answers;
   private final List<PeerProbe> probes = new ArrayList<>();
   private final List<Long> recoveryTimesMs = new ArrayList<>();
+  private long debitCount;
+  private long rejectedDebitCount;
 
   /** {@code timeout} limits each wait for the nodes to be ready, and for a commit. */
   public ChaosRun(
@@ -77,7 +79,7 @@ public final class ChaosRun {
     }
     AuditReport audit = auditLedgers();
     return new ChaosReport(
-        recoveryTimesMs, markerCount, answers.getAnswerCount(), audit, violations.listMessages());
+        recoveryTimesMs, markerCount, answers.getAnswerCount(), debitCount, rejectedDebitCount, audit, violations.listMessages());
   }
 
   private void startProbes(MarkerWriter writer) throws IOException {
@@ -94,8 +96,10 @@ public final class ChaosRun {
       Schedule schedule, ChaosCluster cluster, FaultInjector injector, MarkerWriter writer)
       throws IOException, InterruptedException {
     try (var gateways = new ChaosGateways(directory, schedule.gateways(), violations);
-        var load = new ChaosLoad(directory, workloadFile, gateways.startGateways())) {
+        var load = new ChaosLoad(directory, workloadFile, gateways.startGateways());
+        var debits = new DebitLoad(directory)) {
       load.start();
+      debits.start(timeout);
       cluster.waitForGrowth(writer.getMarkers(), 10, "nothing commits before the first fault");
       for (List<Fault> round : schedule.rounds()) {
         injectFaults(round, cluster.resolveTargets(), injector, gateways);
@@ -106,6 +110,8 @@ public final class ChaosRun {
         long height = cluster.waitUntilCaughtUp();
         gateways.waitUntilReady();
         supervisor.endRound();
+        debitCount = debits.getCommitCount();
+        rejectedDebitCount = debits.getRejectionCount();
         recoveryTimesMs.add(Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
         progress.accept(
             String.format(
@@ -246,6 +252,10 @@ public final class ChaosRun {
                 .withObservers(
                     List.of(HistoryChecker.load(directory.path(), histories, progress))));
     audit.failures().forEach(failure -> violations.add("audit: " + failure));
+    if (!audit.decryptedMembers().containsAll(directory.listOrganizationNames())) {
+      violations.add(
+          "the audit could check for overdrafts only the accounts of " + audit.decryptedMembers());
+    }
     return audit;
   }
 }
