@@ -295,7 +295,7 @@ functions:
     parameters:
       bank: {description: The other bank.}
       account: {description: "This bank's account at the other bank."}
-      limit: {description: "Largest payment, or 0 to stop paying."}
+      limit: {description: "Largest payment, and the most that one member can have in flight, or 0 to stop paying."}
   request_correction:
     summary: Request a correction of a receipt
     role: warehouse

@@ -43,7 +43,7 @@ final class DebitLoad implements AutoCloseable {
   }
 
   /** Opens the account, and starts the deposits and withdrawals. */
-  void start(Duration timeout) {
+  void start(Duration timeout) throws RecoveryException {
     Outcome opening =
         bankClient
             .submit(

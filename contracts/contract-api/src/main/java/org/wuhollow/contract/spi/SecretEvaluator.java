@@ -1,5 +1,6 @@
 package org.wuhollow.contract.spi;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,8 +36,13 @@ public final class SecretEvaluator implements SecretVault {
    *
    * @param balance the account's balance before the transaction
    * @param units the largest net outflow after any step
+   * @param foreignLimit the most that the caller's member may have reserved at the account, or null
+   *     if that member guards it
    */
-  public record Outflow(BigInteger balance, BigInteger units) {}
+  public record Outflow(BigInteger balance, BigInteger units, @Nullable BigInteger foreignLimit) {}
+
+  /** Exceeds every balance. */
+  private static final BigInteger NO_LIMIT = BigInteger.ONE.shiftLeft(128);
 
   /** What a function gets instead of an encryption that failed. It never reaches a result. */
   private static final SecretAmount.Public PLACEHOLDER = new SecretAmount.Public(0);
@@ -50,6 +56,13 @@ public final class SecretEvaluator implements SecretVault {
   private final Map<String, BigInteger> changesByAccountKey;
 
   private final Map<String, Outflow> outflowsByAccountKey;
+
+  /** The readable debits so far of the accounts that the caller's member does not guard. */
+  private final Map<String, BigInteger> foreignDebitsByAccountKey;
+
+  /** The least public maximum that each amount has passed, by the negation of that amount. */
+  private final Map<SecretAmount, BigInteger> limitsByNegatedAmount = new HashMap<>();
+
   private @Nullable RuntimeException failure;
   private boolean hasEncodedOutOfRange;
   private boolean hasFailedStep;
@@ -68,6 +81,7 @@ public final class SecretEvaluator implements SecretVault {
       @Nullable SecretEvaluator previous) {
     changesByAccountKey = previous == null ? new HashMap<>() : previous.changesByAccountKey;
     outflowsByAccountKey = previous == null ? new HashMap<>() : previous.outflowsByAccountKey;
+    foreignDebitsByAccountKey = previous == null ? new HashMap<>() : previous.foreignDebitsByAccountKey;
     this.callerId = callerId;
     this.cipher = cipher;
     amounts = new AmountResolver(callerId, parameterNames, cipher);
@@ -179,6 +193,10 @@ public final class SecretEvaluator implements SecretVault {
       case SecretStep.Comparison(SecretAmount difference, boolean allowsExcess) -> {
         BigInteger units =
             amounts.evaluateAmount(difference, amounts.findReaderIds(difference, true));
+        if (allowsExcess
+            && difference instanceof SecretAmount.Sum(SecretAmount.Public limit, SecretAmount rest)) {
+          limitsByNegatedAmount.merge(rest, BigInteger.valueOf(limit.units()), BigInteger::min);
+        }
         yield units == null || units.signum() == 0 || (allowsExcess && units.signum() > 0);
       }
       case SecretStep.Transfer transfer -> evaluateTransfer(transfer);
@@ -194,6 +212,10 @@ public final class SecretEvaluator implements SecretVault {
     String debitedKey = transfer.debitedKey();
     if (debitedKey != null) {
       List<Integer> guardIds = getReadingGuardIds(debitedKey, true, readerIds);
+      BigInteger limit = guardIds.contains(callerId) ? null : getLimit(transfer.amount());
+      if (units != null && limit != null) {
+        checkForeignTotal(debitedKey, units, limit);
+      }
       if (units != null && amounts.hasKeysOfAny(guardIds)) {
         if (computeBalance(debitedKey).compareTo(units) < 0) {
           if (!guardIds.contains(callerId) && !cipher.hasKeysOf(callerId)) {
@@ -204,7 +226,7 @@ public final class SecretEvaluator implements SecretVault {
         BigInteger change = changesByAccountKey.merge(debitedKey, units.negate(), BigInteger::add);
         Outflow outflow = loadOutflow(debitedKey);
         outflowsByAccountKey.put(
-            debitedKey, new Outflow(outflow.balance(), outflow.units().max(change.negate())));
+            debitedKey, new Outflow(outflow.balance(), outflow.units().max(change.negate()), limit));
       }
     }
     if (transfer.creditedKey() != null) {
@@ -220,6 +242,19 @@ public final class SecretEvaluator implements SecretVault {
             debitedKey,
             transfer.creditedKey()));
     return true;
+  }
+
+  private BigInteger getLimit(SecretAmount amount) {
+    return limitsByNegatedAmount.getOrDefault(
+        amount.multiply(BigDecimal.ONE.negate(), BigDecimal.ONE), NO_LIMIT);
+  }
+
+  /** Otherwise many debits in one transaction could test a balance above their limit. */
+  private void checkForeignTotal(String accountKey, BigInteger units, BigInteger limit) {
+    if (foreignDebitsByAccountKey.merge(accountKey, units, BigInteger::add).compareTo(limit) > 0) {
+      throw new ContractRejection(
+          "the transaction's debits of " + accountKey + " together exceed their limit");
+    }
   }
 
   /** A guard that could not read a payment would lose track of its account's balance. */
@@ -241,7 +276,7 @@ public final class SecretEvaluator implements SecretVault {
 
   private Outflow loadOutflow(String accountKey) {
     return outflowsByAccountKey.computeIfAbsent(
-        accountKey, key -> new Outflow(cipher.getBalance(key), BigInteger.ZERO));
+        accountKey, key -> new Outflow(cipher.getBalance(key), BigInteger.ZERO, null));
   }
 
   private static boolean isOutOfRange(@Nullable BigInteger units) {

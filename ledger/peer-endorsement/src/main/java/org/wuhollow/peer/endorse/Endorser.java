@@ -236,10 +236,12 @@ public final class Endorser {
         List<Reservations.Outflow> outflows = finished.run().listOutflows(encoded.result());
         if (!outflows.isEmpty()) {
           debits.reserveOutflows(
-              id,
+              new Reservations.Attempt(
+                  id,
+                  proposal.expiryHeight(),
+                  KeyClaims.identifyOperation(proposal, signed.getOperationNumber()),
+                  requester),
               leafHashes.size(),
-              proposal.expiryHeight(),
-              KeyClaims.identifyOperation(proposal, signed.getOperationNumber()),
               outflows);
         }
         leafHashes.add(leafHash);

@@ -1,5 +1,9 @@
 package org.wuhollow.peer.endorse;
 
+import org.wuhollow.peer.endorse.KeyQueue.OperationId;
+import java.util.SequencedCollection;
+import java.util.HashMap;
+import java.util.Map;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,8 +19,13 @@ import org.wuhollow.core.crypto.Hash;
  * ones, and the one that was endorsed last has counted all the others. Not thread-safe.
  */
 final class ReservationTable {
-  /** An endorsed debit without a verdict. */
-  record Debit(BigInteger units, long expiryHeight, Object operation, long startNanos) {}
+  /**
+   * An endorsed debit without a verdict.
+   *
+   * @param isForeign whether its caller's member is no guard of the account
+   */
+  record Debit(
+      BigInteger units, long expiryHeight, OperationId operation, boolean isForeign, long startNanos) {}
 
   private record ValidDebit(long height, BigInteger units) {}
 
@@ -26,6 +35,8 @@ final class ReservationTable {
   /** Those above {@code balanceHeight}, in block order. The balance does not reflect them yet. */
   private final Deque<ValidDebit> validDebits = new ArrayDeque<>(2);
 
+  private final Map<Integer, BigInteger> foreignUnitsByMemberId = new HashMap<>();
+  private BigInteger pendingUnits = BigInteger.ZERO;
   private BigInteger balance = BigInteger.ZERO;
 
   /**
@@ -43,9 +54,37 @@ final class ReservationTable {
     return generation;
   }
 
-  void updateBalance(long height, BigInteger newBalance) {
+  BigInteger getBalance() {
+    return balance;
+  }
+
+  BigInteger getUnreservedUnits() {
+    return balance.subtract(reservedUnits);
+  }
+
+  /** Returns the balance less the valid debits above its height. It lacks their blocks' credits. */
+  BigInteger getSettledBalance() {
+    return getUnreservedUnits().add(pendingUnits);
+  }
+
+  /** Returns the sum of the pending debits of a member that is no guard. */
+  BigInteger getForeignUnits(int memberId) {
+    return foreignUnitsByMemberId.getOrDefault(memberId, BigInteger.ZERO);
+  }
+
+  /** Returns a view, the oldest first. */
+  SequencedCollection<Debit> getPendingDebits() {
+    return pendingById.sequencedValues();
+  }
+
+  boolean isPending(Hash id) {
+    return pendingById.containsKey(id);
+  }
+
+  /** Returns false if the table already has a balance at or above {@code height}. */
+  boolean updateBalance(long height, BigInteger newBalance) {
     if (height <= balanceHeight) {
-      return;
+      return false;
     }
     balanceHeight = height;
     balance = newBalance;
@@ -53,6 +92,7 @@ final class ReservationTable {
     while (!validDebits.isEmpty() && validDebits.getFirst().height() <= height) {
       reservedUnits = reservedUnits.subtract(validDebits.removeFirst().units());
     }
+    return true;
   }
 
   /** Ignores an earlier reservation of {@code id}, because at most one copy becomes valid. */
@@ -62,15 +102,6 @@ final class ReservationTable {
     return others.add(units).compareTo(balance) <= 0;
   }
 
-  /** Returns whether a pending debit has probably been abandoned by its client. */
-  boolean hasAbandonedDebit(Object operation, long abandonedBeforeNanos) {
-    if (pendingById.isEmpty()) {
-      return false;
-    }
-    Debit oldest = pendingById.firstEntry().getValue();
-    return oldest.startNanos() - abandonedBeforeNanos < 0 || oldest.operation().equals(operation);
-  }
-
   /** Forgets the pending debits, and takes a new ID so that they conflict with the later ones. */
   void discardDebits() {
     for (Debit debit : pendingById.values()) {
@@ -78,6 +109,8 @@ final class ReservationTable {
       reservedUnits = reservedUnits.subtract(debit.units());
     }
     pendingById.clear();
+    pendingUnits = BigInteger.ZERO;
+    foreignUnitsByMemberId.clear();
     generation = Math.incrementExact(generation);
   }
 
@@ -85,9 +118,10 @@ final class ReservationTable {
     Debit earlier = pendingById.get(id);
     if (earlier == null || earlier.units().compareTo(debit.units()) < 0) {
       pendingById.put(id, debit);
-      reservedUnits =
-          reservedUnits.add(
-              earlier == null ? debit.units() : debit.units().subtract(earlier.units()));
+      BigInteger increase =
+          earlier == null ? debit.units() : debit.units().subtract(earlier.units());
+      reservedUnits = reservedUnits.add(increase);
+      addPendingUnits(debit, increase);
     }
   }
 
@@ -97,6 +131,7 @@ final class ReservationTable {
     if (debit == null) {
       return;
     }
+    addPendingUnits(debit, debit.units().negate());
     retentionHeight = Math.max(retentionHeight, height);
     if (isValid && height > balanceHeight) {
       validDebits.addLast(new ValidDebit(height, debit.units()));
@@ -108,5 +143,12 @@ final class ReservationTable {
   /** Returns whether a new table with a balance from {@code minHeight} on can replace this one. */
   boolean isObsolete(long minHeight) {
     return pendingById.isEmpty() && retentionHeight <= minHeight;
+  }
+
+  private void addPendingUnits(Debit debit, BigInteger units) {
+    pendingUnits = pendingUnits.add(units);
+    if (debit.isForeign()) {
+      foreignUnitsByMemberId.merge(debit.operation().organizationId(), units, BigInteger::add);
+    }
   }
 }

@@ -1,5 +1,9 @@
 package org.wuhollow.peer.endorse;
 
+import org.wuhollow.transport.TimeBudget;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import org.wuhollow.peer.endorse.KeyQueue.OperationId;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -22,22 +26,36 @@ import org.wuhollow.protocol.ValidityFlag;
  * in memory: the tables of a restarted peer have other IDs. Thread-safe.
  */
 public final class Reservations {
-  /** The SDK repeats an operation a second after {@code KEY_BUSY}, and then must find room. */
-  private static final long ABANDONMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
-
   /** A request's snapshot can be this far behind, although its accounts' tables are dropped. */
   private static final int MAX_SNAPSHOT_LAG_BLOCKS = 128;
 
   private static final int SWEEP_INTERVAL_BLOCKS = 64;
   private static final int MAX_PENDING_COUNT = 1 << 16;
 
+  /** Bounds the life of expired waiters while no blocks arrive. */
+  private static final long MAX_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Together, these let a member hold up others three times at once, and then one in 20 s. */
+  private static final long LAPSE_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  private static final double LAPSE_SHARE = 0.15 / 20;
+
+  /**
+   * One transaction that asks for reservations.
+   *
+   * @param operation equal for all attempts of one operation
+   */
+  record Attempt(Hash id, long expiryHeight, OperationId operation, Requester requester) {}
+
   /**
    * What one transaction takes from one account.
    *
    * @param balance the account's balance at the height of the request's snapshot
    * @param units the largest net outflow after any step of the transaction
+   * @param foreignLimit the most that the caller's member may have reserved at the account, or null
+   *     if that member guards it
    */
-  record Outflow(ByteString debitKey, int keyIndex, BigInteger balance, BigInteger units) {}
+  record Outflow(ByteString debitKey, int keyIndex, BigInteger balance, BigInteger units, @Nullable BigInteger foreignLimit) {}
 
   private record PendingTransaction(long expiryHeight, List<ReservationTable> tables) {}
 
@@ -46,6 +64,7 @@ public final class Reservations {
     final long baseId;
     final Map<ByteString, ReservationTable> tablesByDebitKey = new HashMap<>();
     final Map<Hash, PendingTransaction> pendingById = new HashMap<>();
+    final Map<ReservationTable, DebitQueue> queues = new HashMap<>();
 
     TableSet(long baseId) {
       this.baseId = baseId;
@@ -54,7 +73,12 @@ public final class Reservations {
 
   private final LongSupplier randomIds;
   private final LongSupplier nanoTime;
+  private final DebitQueue.Listener queueListener = new QueueListener();
+  private final Queue<Attempt> dueTurns = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, TimeBudget> lapsesByMemberId = new HashMap<>();
   private TableSet current;
+  private long lastBlockNanos;
+  private long scanNanos;
   private long minSnapshotHeight;
 
   /** No other peer, and no earlier run of this one, may draw the same {@code randomIds}. */
@@ -62,6 +86,8 @@ public final class Reservations {
     this.randomIds = randomIds;
     this.nanoTime = nanoTime;
     current = new TableSet(randomIds.getAsLong());
+    lastBlockNanos = nanoTime.getAsLong();
+    scanNanos = lastBlockNanos;
   }
 
   /** Starts the reservations of one request, whose snapshot is at {@code height}. */
@@ -69,8 +95,14 @@ public final class Reservations {
     return new Batch(height);
   }
 
-  /** Settles the debits that the block has decided. */
-  public synchronized void recordBlock(long height, List<CommittedTransaction> transactions) {
+  /** Settles the debits that the block has decided, and announces the turns that follow. */
+  public void recordBlock(long height, List<CommittedTransaction> transactions) {
+    settleDebits(height, transactions);
+    announceTurns();
+  }
+
+  private synchronized void settleDebits(long height, List<CommittedTransaction> transactions) {
+    lastBlockNanos = nanoTime.getAsLong();
     for (int i = 0; i < transactions.size() && !current.pendingById.isEmpty(); i++) {
       CommittedTransaction transaction = transactions.get(i);
       // The first copy of a duplicate has the verdict, and can be above a table's height.
@@ -91,6 +123,51 @@ public final class Reservations {
       minSnapshotHeight = height - MAX_SNAPSHOT_LAG_BLOCKS;
       dropObsoleteTables();
     }
+    scanQueues(lastBlockNanos);
+  }
+
+  private void scanQueues(long nowNanos) {
+    scanNanos = nowNanos;
+    current.queues.values().forEach(queue -> queue.scanWaiters(nowNanos));
+    current.queues.values().removeIf(DebitQueue::isEmpty);
+  }
+
+  /** Must run outside the lock, since a requester writes to its connection. */
+  private void announceTurns() {
+    if (dueTurns.isEmpty()) {
+      return;
+    }
+    Map<Requester, List<Hash>> idsByRequester = new HashMap<>();
+    for (Attempt turn = dueTurns.poll(); turn != null; turn = dueTurns.poll()) {
+      idsByRequester.computeIfAbsent(turn.requester(), _ -> new ArrayList<>()).add(turn.id());
+    }
+    idsByRequester.forEach(Requester::sendKeyTurns);
+  }
+
+  private static void addDebit(
+      TableSet set, ReservationTable table, Attempt attempt, Outflow outflow, long nowNanos) {
+    table.addDebit(
+        attempt.id(),
+        new ReservationTable.Debit(
+            outflow.units(), attempt.expiryHeight(), attempt.operation(), outflow.foreignLimit() != null, nowNanos));
+    List<ReservationTable> tables =
+        set.pendingById
+            .computeIfAbsent(
+                attempt.id(), _ -> new PendingTransaction(attempt.expiryHeight(), new ArrayList<>(1)))
+            .tables();
+    if (!tables.contains(table)) {
+      tables.add(table);
+    }
+    DebitQueue queue = set.queues.get(table);
+    if (queue != null) {
+      queue.removeWaiter(attempt.operation());
+    }
+  }
+
+  private static RequestFailure createBusyFailure(String prefix, Outflow outflow) {
+    return new RequestFailure(
+        Failure.Code.KEY_BUSY,
+        prefix + StateKeys.getContractKey(AccountKeys.getAccountKey(outflow.debitKey())).toStringUtf8());
   }
 
   private void dropObsoleteTables() {
@@ -106,7 +183,7 @@ public final class Reservations {
         entries.remove();
       }
     }
-    current.tablesByDebitKey.values().removeIf(table -> table.isObsolete(minSnapshotHeight));
+    current.tablesByDebitKey.values().removeIf(table -> table.isObsolete(minSnapshotHeight) && !current.queues.containsKey(table));
   }
 
   /** The reservations of one request. Not thread-safe. */
@@ -125,54 +202,66 @@ public final class Reservations {
     }
 
     /**
-     * Reserves all outflows, which ascend by key index, or throws {@link RequestFailure}.
+     * Reserves all outflows, which ascend by key index, or throws {@link RequestFailure}. After
+     * {@code KEY_BUSY}, the requester is told when to repeat the operation.
      *
      * @param position the index that the transaction gets in the endorsed subset
-     * @param operation equal for all attempts of one operation
      */
-    void reserveOutflows(
-        Hash id, int position, long expiryHeight, Object operation, List<Outflow> outflows) {
-      synchronized (Reservations.this) {
-        TableSet set = selectTableSet();
-        long nowNanos = nanoTime.getAsLong();
-        List<ReservationTable> tables = new ArrayList<>(outflows.size());
-        for (Outflow outflow : outflows) {
-          ReservationTable table =
-              set.tablesByDebitKey.computeIfAbsent(outflow.debitKey(), _ -> new ReservationTable());
-          table.updateBalance(height, outflow.balance());
-          if (!table.isCovered(id, outflow.units())
-              && table.hasAbandonedDebit(operation, nowNanos - ABANDONMENT_NANOS)) {
-            table.discardDebits();
+    void reserveOutflows(Attempt attempt, int position, List<Outflow> outflows) {
+      try {
+        synchronized (Reservations.this) {
+          TableSet set = selectTableSet();
+          long nowNanos = nanoTime.getAsLong();
+          if (nowNanos - scanNanos > MAX_SCAN_INTERVAL_NANOS) {
+            scanQueues(nowNanos);
           }
-          if (!table.isCovered(id, outflow.units())) {
-            throw new RequestFailure(
-                Failure.Code.KEY_BUSY,
-                "other transactions have reserved the funds of "
-                    + StateKeys.getContractKey(AccountKeys.getAccountKey(outflow.debitKey()))
-                        .toStringUtf8());
+          List<ReservationTable> tables = new ArrayList<>(outflows.size());
+          for (Outflow outflow : outflows) {
+            tables.add(admitOutflow(set, attempt, outflow, nowNanos));
           }
-          tables.add(table);
+          for (int i = 0; i < tables.size(); i++) {
+            ReservationTable table = tables.get(i);
+            addDebit(set, table, attempt, outflows.get(i), nowNanos);
+            if (table.getGeneration() > 0) {
+              generations.add(
+                  new Reservation.Generation(
+                      position, outflows.get(i).keyIndex(), table.getGeneration()));
+            }
+          }
+          tableSet = set;
         }
-        PendingTransaction pending =
-            set.pendingById.computeIfAbsent(
-                id, _ -> new PendingTransaction(expiryHeight, new ArrayList<>(1)));
-        for (int i = 0; i < tables.size(); i++) {
-          ReservationTable table = tables.get(i);
-          table.addDebit(
-              id,
-              new ReservationTable.Debit(
-                  outflows.get(i).units(), expiryHeight, operation, nowNanos));
-          if (!pending.tables().contains(table)) {
-            pending.tables().add(table);
-          }
-          if (table.getGeneration() > 0) {
-            generations.add(
-                new Reservation.Generation(
-                    position, outflows.get(i).keyIndex(), table.getGeneration()));
-          }
-        }
-        tableSet = set;
+      } finally {
+        announceTurns();
       }
+    }
+
+    /** Returns the account's table, or throws {@code KEY_BUSY}. */
+    private ReservationTable admitOutflow(
+        TableSet set, Attempt attempt, Outflow outflow, long nowNanos) {
+      int memberId = attempt.operation().organizationId();
+      BigInteger limit = outflow.foreignLimit();
+      TimeBudget lapses = limit == null ? null : lapsesByMemberId.get(memberId);
+      if (lapses != null && lapses.getDelayNanos(nowNanos) > 0) {
+        throw createBusyFailure("the caller's member has abandoned too many reservations to debit ", outflow);
+      }
+      ReservationTable table =
+          set.tablesByDebitKey.computeIfAbsent(outflow.debitKey(), _ -> new ReservationTable());
+      boolean hasNewBalance = table.updateBalance(height, outflow.balance());
+      boolean needsTurn =
+          set.queues.containsKey(table)
+              || !table.isCovered(attempt.id(), outflow.units())
+              || (limit != null
+                  && table.getForeignUnits(memberId).add(outflow.units()).compareTo(limit) > 0);
+      boolean hasTurn =
+          !needsTurn
+              || table.isPending(attempt.id())
+              || set.queues
+                  .computeIfAbsent(table, _ -> new DebitQueue(table, queueListener, nowNanos))
+                  .requestTurn(attempt, outflow, hasNewBalance, nowNanos);
+      if (!hasTurn || !table.isCovered(attempt.id(), outflow.units())) {
+        throw createBusyFailure("other transactions have reserved the funds of ", outflow);
+      }
+      return table;
     }
 
     private TableSet selectTableSet() {
@@ -185,6 +274,35 @@ public final class Reservations {
             Failure.Code.BEHIND, "the reservations at height " + height + " have been dropped");
       }
       return current;
+    }
+  }
+
+  private final class QueueListener implements DebitQueue.Listener {
+    @Override
+    public void onTurn(Attempt attempt) {
+      dueTurns.add(attempt);
+    }
+
+    /** A debit is not its client's fault if no block has arrived since it could have committed. */
+    @Override
+    public void onAbandonedDebit(ReservationTable.Debit debit) {
+      if (lastBlockNanos - debit.startNanos() > DebitQueue.ABANDONMENT_NANOS / 2) {
+        chargeLapse(debit.operation().organizationId());
+      }
+    }
+
+    @Override
+    public void onUnusedTurn(int memberId) {
+      chargeLapse(memberId);
+    }
+
+    /** A member that is already refused gets no further debt, which bounds its wait. */
+    private void chargeLapse(int memberId) {
+      long nowNanos = nanoTime.getAsLong();
+      TimeBudget lapses = lapsesByMemberId.computeIfAbsent(memberId, _ -> new TimeBudget(LAPSE_SHARE, nowNanos));
+      if (lapses.getDelayNanos(nowNanos) == 0) {
+        lapses.chargeWork(LAPSE_COST_NANOS, nowNanos);
+      }
     }
   }
 }

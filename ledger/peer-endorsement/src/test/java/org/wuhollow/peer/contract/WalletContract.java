@@ -34,7 +34,9 @@ public final class WalletContract implements Contract {
                 .withSecretParameters("amount"),
             ContractFunction.ofTransaction(
                 "peek_quote", context -> context.getSecrets().findAmount(getQuote(context))),
-            ContractFunction.ofQuery("describe_state", WalletContract::describeState, "account")));
+            ContractFunction.ofQuery("describe_state", WalletContract::describeState, "account"),
+            ContractFunction.ofTransaction("pay_up_to_ten", WalletContract::payUpToTen, "amount", "readers", "from", "to")
+                .withSecretParameters("amount")));
   }
 
   private static void payAmount(ContractContext context) {
@@ -51,6 +53,11 @@ public final class WalletContract implements Contract {
                     + reader.findBalance(from).orElse(null)
                     + ", needs "
                     + reader.findAmount(amount).orElse(null));
+  }
+
+  private static void payUpToTen(ContractContext context) {
+    context.getSecrets().requireAtLeast(SecretAmount.ofPublic(1_000), getAmount(context), _ -> "above ten");
+    payAmount(context);
   }
 
   private static void quoteHalf(ContractContext context) {

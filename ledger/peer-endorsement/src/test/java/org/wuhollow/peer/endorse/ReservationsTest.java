@@ -1,5 +1,7 @@
 package org.wuhollow.peer.endorse;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,6 +61,79 @@ class ReservationsTest {
   }
 
   @Test
+  void largeDebitKeepsItsPositionAndIsNotified() {
+    var client = new Client(1, null);
+    reserve(reservations, 1, 5, 1_000, 20);
+    assertThat(tryReserve(client, 2, 5, 1_000, 985)).isFalse();
+    assertThat(tryReserve(client, 3, 5, 1_000, 1)).isFalse();
+    assertThat(client.turns).isEmpty();
+
+    reservations.recordBlock(6, List.of(createVerdict(1, ValidityFlag.READ_CONFLICT)));
+
+    assertThat(client.turns).containsExactly(2L, 3L);
+    assertThat(tryReserve(client, 4, 6, 1_000, 15)).isFalse();
+    assertThat(tryReserve(client, 3, 6, 1_000, 1)).isTrue();
+    assertThat(tryReserve(client, 2, 6, 1_000, 985)).isTrue();
+  }
+
+  @Test
+  void waiterIsNotifiedOnceTheAccountCannotCoverIt() {
+    var client = new Client(1, null);
+    reserve(reservations, 1, 5, 100, 100);
+    assertThat(tryReserve(client, 2, 5, 100, 1)).isFalse();
+
+    reservations.recordBlock(6, List.of(createVerdict(1, ValidityFlag.VALID)));
+
+    assertThat(client.turns).containsExactly(2L);
+  }
+
+  @Test
+  void unusedTurnExpires() {
+    var client = new Client(1, null);
+    reserve(reservations, 1, 5, 100, 100);
+    assertThat(tryReserve(client, 2, 5, 100, 100)).isFalse();
+    assertThat(tryReserve(client, 3, 5, 100, 100)).isFalse();
+    reservations.recordBlock(6, List.of(createVerdict(1, ValidityFlag.READ_CONFLICT)));
+    assertThat(client.turns).containsExactly(2L);
+
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(600);
+    reservations.recordBlock(7, List.of());
+
+    assertThat(client.turns).containsExactly(2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {150, 1_000, 1_000_000})
+  void foreignMemberNeitherMeasuresNorHoldsTheBalanceAboveItsLimit(long balance) {
+    var rival = new Client(2, BigInteger.valueOf(100));
+    assertThat(IntStream.range(1, 100).filter(number -> tryReserve(rival, number, 5, balance, 40)))
+        .containsExactly(1, 2);
+
+    assertThat(tryReserve(new Client(3, BigInteger.valueOf(100)), 100, 5, balance, 70)).isTrue();
+    reservations.recordBlock(6, List.of(createVerdict(1, ValidityFlag.READ_CONFLICT)));
+    assertThat(rival.turns).containsExactly(3L);
+  }
+
+  @Test
+  void foreignMemberThatKeepsAbandoningDebitsBlocksOthersOnlyBriefly() {
+    var rival = new Client(2, BigInteger.valueOf(100));
+    var payer = new Client(3, BigInteger.valueOf(100));
+    int paymentCount = 0;
+    int stepCount = 1_200;
+    for (int step = 1; step <= stepCount; step++) {
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
+      var _ = tryReserve(rival, 10_000 + step, step, 100, 100);
+      int number = 1_000_000 + paymentCount;
+      boolean isReserved = tryReserve(payer, number, step, 100, 1);
+      // A credit in the same block restores the balance.
+      reservations.recordBlock(
+          step + 1, isReserved ? List.of(createVerdict(number, ValidityFlag.VALID)) : List.of());
+      paymentCount += isReserved ? 1 : 0;
+    }
+    assertThat(paymentCount).isGreaterThan(stepCount * 85 / 100);
+  }
+
+  @Test
   void noScheduleOverdrawsTheAccount() {
     long validCount = 0;
     for (int seed = 0; seed < RUN_COUNT; seed++) {
@@ -76,14 +151,35 @@ class ReservationsTest {
         .isTrue();
   }
 
+  private boolean tryReserve(Client client, int number, long height, long balance, long units) {
+    try {
+      reserve(reservations, client, number, height, balance, units);
+      return true;
+    } catch (RequestFailure e) {
+      assertThat(e.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY);
+      return false;
+    }
+  }
+
   private static Reservation reserve(
       Reservations peer, int number, long height, long balance, long units) {
+    return reserve(peer, new Client(1, null), number, height, balance, units);
+  }
+
+  private static Reservation reserve(
+      Reservations peer, Client client, int number, long height, long balance, long units) {
     Reservations.Batch batch = peer.startBatch(height);
     var outflow =
         new Reservations.Outflow(
-            DEBIT_KEY, 0, BigInteger.valueOf(balance), BigInteger.valueOf(units));
+            DEBIT_KEY, 0, BigInteger.valueOf(balance), BigInteger.valueOf(units), client.limit);
     batch.reserveOutflows(
-        new Hash(number, 0, 0, 0), 0, getExpiryHeight(number), number, List.of(outflow));
+        new Reservations.Attempt(
+            new Hash(number, 0, 0, 0),
+            getExpiryHeight(number),
+            new KeyQueue.OperationId(client.memberId, number),
+            client),
+        0,
+        List.of(outflow));
     return batch.buildReservation();
   }
 
@@ -94,6 +190,27 @@ class ReservationsTest {
 
   private static CommittedTransaction createVerdict(int number, ValidityFlag flag) {
     return new CommittedTransaction(new Hash(number, 0, 0, 0), 0, flag, 0, null, null);
+  }
+
+  private static final class Client implements Requester {
+    final int memberId;
+    final @Nullable BigInteger limit;
+    final List<Long> turns = new ArrayList<>();
+
+    Client(int memberId, @Nullable BigInteger limit) {
+      this.memberId = memberId;
+      this.limit = limit;
+    }
+
+    @Override
+    public int getOrganizationId() {
+      return memberId;
+    }
+
+    @Override
+    public void sendKeyTurns(List<Hash> transactionIds) {
+      transactionIds.forEach(id -> turns.add(id.word0()));
+    }
   }
 
   enum Rule {
@@ -150,7 +267,7 @@ class ReservationsTest {
             new Debit(
                 number,
                 units,
-                reserve(peers[peerIndex], number, height, balancesByHeight.get(height), units)));
+                reserve(peers[peerIndex], new Client(1 + number % 2, number % 2 == 0 ? null : BigInteger.valueOf(60)), number, height, balancesByHeight.get(height), units)));
       } catch (RequestFailure e) {
         assertThat(e.getFailure().getCode()).isIn(Failure.Code.KEY_BUSY, Failure.Code.BEHIND);
       }

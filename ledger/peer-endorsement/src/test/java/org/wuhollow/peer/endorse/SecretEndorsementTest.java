@@ -1,5 +1,8 @@
 package org.wuhollow.peer.endorse;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -301,6 +304,25 @@ class SecretEndorsementTest {
     assertThat(own.result().secrets().values())
         .extracting(value -> value.secret().header().listReaderIds())
         .containsExactly(List.of(1), List.of(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cash/3/1, cash/3/2,", "cash/3/2, cash/3/1, 1000"})
+  void publicMaximumLimitsOnlyTheReservationsOfANonGuard(String from, String to, BigInteger expectedLimit) {
+    Request request = createRequest(1, "pay_up_to_ten", "6", "23", from, to);
+    ProposalRun bankRun = createRun(3, request, runAtCreator(request).forwardedValues(), true);
+
+    assertThat(bankRun.listOutflows(bankRun.computeResult().result()))
+        .extracting(Reservations.Outflow::foreignLimit)
+        .containsExactly(expectedLimit);
+  }
+
+  @Test
+  void atomicDebitsOfANonGuardShareTheirLimit() {
+    Supplier<Request> payment = () -> createRequest(1, "pay_up_to_ten", "6", "23", "cash/3/2", "cash/3/1");
+
+    assertThat(runAtCreator(joinRequests(payment.get(), payment.get())).rejectionMessage())
+        .contains("debits of cash/3/2 together exceed their limit");
   }
 
   private Request createPayment(String amount) {
