@@ -5,7 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.reader.LedgerReader;
@@ -28,6 +30,13 @@ final class ProofExportCommand implements Callable<Integer> {
 
   @Option(names = "--transaction", paramLabel = "ID", description = "The transaction to prove.")
   private @Nullable String transactionId;
+
+  @Option(
+      names = "--disclose",
+      paramLabel = "NAME",
+      description =
+          "With --transaction: reveal this secret argument, or the secrets of this changed key. Repeatable.")
+  private Set<String> disclosedNames = new HashSet<>();
 
   @Option(
       names = "--receipt",
@@ -69,10 +78,13 @@ final class ProofExportCommand implements Callable<Integer> {
     Duration timeout = SignerOptions.checkTimeout(timeoutSeconds);
     if (transactionId != null && receipt == null && height == null) {
       return reader.exportTransactionProof(
-          UsageException.parseArgument("--transaction", transactionId, Hash::fromHex), timeout);
+          UsageException.parseArgument("--transaction", transactionId, Hash::fromHex),
+          disclosedNames,
+          timeout);
     }
-    if (transactionId != null || receipt == null) {
-      throw new UsageException("give either --transaction, or --receipt with an optional --height");
+    if (transactionId != null || receipt == null || !disclosedNames.isEmpty()) {
+      throw new UsageException(
+          "give either --transaction with an optional --disclose, or --receipt with an optional --height");
     }
     String[] parts = receipt.split("/", -1);
     if (parts.length != 2) {

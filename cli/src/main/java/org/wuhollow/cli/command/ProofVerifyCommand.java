@@ -46,6 +46,19 @@ final class ProofVerifyCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
+  private static String formatDisclosures(VerifiedProof.ValidTransaction transaction) {
+    var text = new StringBuilder();
+    transaction
+        .disclosures()
+        .forEach(
+            (name, plaintexts) ->
+                text.append(System.lineSeparator())
+                    .append(
+                        ControlCharacters.escapeLine(
+                            "Disclosed " + name + ": " + Output.JSON.valueToTree(plaintexts))));
+    return text.toString();
+  }
+
   private static String formatUnprovenFacts(VerifiedProof.ValidTransaction transaction) {
     var text = new StringBuilder();
     if (!transaction.isResultChecked()) {
@@ -90,14 +103,16 @@ final class ProofVerifyCommand implements Callable<Integer> {
             document
                 .put("is_result_checked", transaction.isResultChecked())
                 .put("is_signature_checked", transaction.isSignatureChecked());
+            document.putPOJO("disclosures", transaction.disclosures());
             transaction.endorsers().forEach(document.putArray("endorsers")::add);
             yield String.format(
                 Locale.ROOT,
-                "Transaction %s is valid at %s, index %d:%n%s%s",
+                "Transaction %s is valid at %s, index %d:%n%s%s%s",
                 content.id().toHex(),
                 position,
                 transaction.index(),
                 TransactionText.formatCall(content),
+                formatDisclosures(transaction),
                 formatUnprovenFacts(transaction));
           }
           case VerifiedProof.ReportAnswer answer -> {

@@ -1,14 +1,17 @@
 package org.wuhollow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -17,6 +20,8 @@ import org.wuhollow.cli.cluster.LocalCluster;
 import org.wuhollow.cli.cluster.NodeReport;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.reader.ProofVerifier;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.EncryptionKeyFiles;
@@ -56,6 +61,7 @@ class BalanceRecoveryTest {
     createLedger();
     assertBankKnowsEverything();
     assertProofsRevealNothing();
+    assertProofDisclosesOnlyWhatItNames();
     assertAuditorReadsOnlyUpToTheRotation();
 
     recoverFromKeyBackup();
@@ -264,6 +270,68 @@ class BalanceRecoveryTest {
       assertThat(proof).content(StandardCharsets.ISO_8859_1).doesNotContain("642.77", "1000.07");
       Files.delete(proof);
     }
+  }
+
+  private void assertProofDisclosesOnlyWhatItNames() throws IOException {
+    String id =
+        commit(
+                "trader1",
+                "request_loan bank=bank1 loan=L1 account=main receipts=warehouse1/1 principal=912.34 interest=56.78 maturity=2100-01-01T00:00:00Z")
+            .required("transaction_id")
+            .asText();
+    Path file = directory.resolve("loan.proof");
+    String export =
+        "proof export --json --transaction " + id + " --output " + file + " --disclose ";
+    cluster.runCommand(export + "principal --as warehouse1").assertFailure("it can disclose []");
+    JsonNode exported =
+        cluster.runCommand(export + "principal --as bank1").assertSuccess().parseJson();
+
+    CommandResult verified =
+        CommandResult.runCommand(
+                List.of(
+                    "proof",
+                    "verify",
+                    "--json",
+                    file.toString(),
+                    "--genesis-hash",
+                    exported.required("genesis_hash").asText()))
+            .assertSuccess();
+    assertThat(verified.parseJson().at("/transaction/arguments/principal").asText())
+        .isEqualTo("912.34");
+    assertThat(verified.parseJson().at("/transaction/arguments/interest").isNull()).isTrue();
+    assertThat(verified.parseJson().required("disclosures").toString())
+        .contains("912.34")
+        .doesNotContain("56.78");
+
+    byte[] bytes = Files.readAllBytes(file);
+    int checksumOffset = bytes.length - Integer.BYTES;
+    // The last bytes are the value key's, and before those the secret's.
+    for (int offset : List.of(checksumOffset - 1, checksumOffset - 17)) {
+      byte[] forged = bytes.clone();
+      forged[offset] ^= 1;
+      var checksum = new CRC32C();
+      checksum.update(forged, 0, checksumOffset);
+      ByteBuffer.wrap(forged).putInt(checksumOffset, (int) checksum.getValue());
+      assertThatThrownBy(
+              () ->
+                  ProofVerifier.verifyProof(
+                      forged, Hash.fromHex(exported.required("genesis_hash").asText())))
+          .hasMessageContaining(
+              offset == checksumOffset - 1
+                  ? "does not open its commitment"
+                  : "not in its transaction");
+    }
+
+    Files.delete(file);
+    String terms = exported.at("/transaction/changes/0/key").asText();
+    assertThat(
+            cluster
+                .runCommand(export + terms + " --as trader1")
+                .assertSuccess()
+                .parseJson()
+                .required("disclosures")
+                .toString())
+        .contains(terms, "912.34", "56.78");
   }
 
   private List<String> listBalances(String call) throws IOException {

@@ -34,7 +34,9 @@ public record ChaosReport(
             Locale.ROOT,
             "Checked %d markers and %d direct answers; a nearly empty account took %d debits and rejected %d",
             markerCount,
-            probeAnswerCount, debitCount, rejectedDebitCount));
+            probeAnswerCount,
+            debitCount,
+            rejectedDebitCount));
     violations.forEach(violation -> lines.add("VIOLATION " + violation));
     return lines.add(isPassed() ? "Chaos run passed." : "Chaos run failed.").toString();
   }

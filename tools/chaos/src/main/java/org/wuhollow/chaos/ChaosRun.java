@@ -79,7 +79,13 @@ public final class ChaosRun {
     }
     AuditReport audit = auditLedgers();
     return new ChaosReport(
-        recoveryTimesMs, markerCount, answers.getAnswerCount(), debitCount, rejectedDebitCount, audit, violations.listMessages());
+        recoveryTimesMs,
+        markerCount,
+        answers.getAnswerCount(),
+        debitCount,
+        rejectedDebitCount,
+        audit,
+        violations.listMessages());
   }
 
   private void startProbes(MarkerWriter writer) throws IOException {

@@ -47,14 +47,22 @@ final class DebitLoad implements AutoCloseable {
     Outcome opening =
         bankClient
             .submit(
-                Operation.of(bankAdmin, "grain", "open_account", Map.of("owner", OWNER, "account", ACCOUNT))
+                Operation.of(
+                        bankAdmin,
+                        "grain",
+                        "open_account",
+                        Map.of("owner", OWNER, "account", ACCOUNT))
                     .withTimeout(timeout))
             .join();
     if (!(opening instanceof Outcome.Committed commit)) {
       throw new RecoveryException("account " + ACCOUNT + " is not opened: " + opening);
     }
     Operation deposit =
-        Operation.of(bankAdmin, "grain", "deposit_cash", Map.of("owner", OWNER, "account", ACCOUNT, "amount", "1"))
+        Operation.of(
+                bankAdmin,
+                "grain",
+                "deposit_cash",
+                Map.of("owner", OWNER, "account", ACCOUNT, "amount", "1"))
             .withTimeout(OPERATION_TIMEOUT);
     startLoop(() -> bankClient.submit(deposit).join());
     for (int index = 0; index < WITHDRAWER_COUNT; index++) {

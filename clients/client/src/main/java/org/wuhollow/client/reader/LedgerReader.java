@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -392,6 +393,18 @@ public final class LedgerReader implements AutoCloseable {
 
   /** Returns a proof file that shows that the transaction is valid. See {@link ProofVerifier}. */
   public byte[] exportTransactionProof(Hash transactionId, Duration timeout) {
+    return exportTransactionProof(transactionId, Set.of(), timeout);
+  }
+
+  /**
+   * Like {@link #exportTransactionProof(Hash, Duration)}, but discloses some secrets to whoever
+   * gets the file.
+   *
+   * @param disclosedNames secret arguments, such as {@code price}, or {@code 2:price} for the third
+   *     operation; and changed keys, for the secrets of a record or the payments of an account
+   */
+  public byte[] exportTransactionProof(
+      Hash transactionId, Set<String> disclosedNames, Duration timeout) {
     TransactionStatus status =
         findVerdict(transactionId, timeout).orElse(TransactionStatus.getDefaultInstance());
     if (status.getFlag() != ValidityFlag.VALID) {
@@ -404,11 +417,22 @@ public final class LedgerReader implements AutoCloseable {
                       ? status.getFlag()
                       : status.getState()));
     }
+    RevealedSecrets readable =
+        disclosedNames.isEmpty()
+            ? RevealedSecrets.NONE
+            : fetchBlock(status.getHeight(), index -> index == status.getIndex())
+                .transactions()
+                .get(status.getIndex())
+                .content()
+                .orElseThrow()
+                .secrets();
     return new ProofExporter(caller, genesis, timeout)
         .exportProof(
             AttestationRequest.newBuilder()
                 .setHeight(status.getHeight())
-                .setTransactionIndex(status.getIndex()));
+                .setTransactionIndex(status.getIndex()),
+            readable,
+            disclosedNames);
   }
 
   /**

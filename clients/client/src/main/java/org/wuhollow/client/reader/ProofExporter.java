@@ -1,12 +1,14 @@
 package org.wuhollow.client.reader;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -21,6 +23,7 @@ import org.wuhollow.protocol.Attestation;
 import org.wuhollow.protocol.AttestationRequest;
 import org.wuhollow.protocol.ConfigurationRequest;
 import org.wuhollow.protocol.NodeSignature;
+import org.wuhollow.protocol.Statement;
 
 /** Collects the attestations of one statement from several organizations. */
 final class ProofExporter {
@@ -42,14 +45,39 @@ final class ProofExporter {
   }
 
   byte[] exportProof(AttestationRequest.Builder subject) {
+    return exportProof(subject, RevealedSecrets.NONE, Set.of());
+  }
+
+  /** Discloses those of a transaction's {@code readable} secrets that {@code names} select. */
+  byte[] exportProof(
+      AttestationRequest.Builder subject, RevealedSecrets readable, Set<String> names) {
     AttestationRequest request = subject.setConfigurationNumber(configuration.getNumber()).build();
     // The own organization's statement is the one to prove, and its refusal is final.
     SignedStatement own = requestAttestation(caller.getOrganizationId(), request);
+    RevealedSecrets disclosed =
+        names.isEmpty()
+            ? RevealedSecrets.NONE
+            : new Disclosures(configuration, parseTransaction(own.statement()), readable)
+                .selectSecrets(names);
     byte[] file =
-        new ProofFile(genesis, fetchUpdates(), own.statement(), collectSignatures(request, own))
+        new ProofFile(
+                genesis,
+                fetchUpdates(),
+                own.statement(),
+                collectSignatures(request, own),
+                disclosed)
             .encode();
     ProofVerifier.verifyProof(file, configuration.getNetworkId());
     return file;
+  }
+
+  private static Statement.ValidTransaction parseTransaction(ByteString statement) {
+    try {
+      return Statement.parseFrom(statement).getTransaction();
+    } catch (InvalidProtocolBufferException e) {
+      throw new LedgerException(
+          ErrorCode.UNAVAILABLE, "the peer's statement is malformed: " + e.getMessage());
+    }
   }
 
   private List<NodeSignature> collectSignatures(AttestationRequest request, SignedStatement own) {

@@ -3,11 +3,14 @@ package org.wuhollow.client.reader;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.Checksums;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.core.secret.Opening;
 import org.wuhollow.protocol.NodeSignature;
 
 /** The content of a proof file. docs/proofs.md gives the format. */
@@ -15,16 +18,32 @@ record ProofFile(
     ByteString genesis,
     List<ByteString> configurationUpdates,
     ByteString statement,
-    List<NodeSignature> signatures) {
+    List<NodeSignature> signatures,
+    RevealedSecrets disclosedSecrets) {
   private static final ByteString MAGIC = ByteString.copyFromUtf8("WHPF");
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** A proof that discloses nothing keeps this version, which earlier releases can verify. */
+  private static final int PUBLIC_FORMAT_VERSION = 1;
+
   private static final int HEADER_BYTES = 8;
 
+  ProofFile(
+      ByteString genesis,
+      List<ByteString> configurationUpdates,
+      ByteString statement,
+      List<NodeSignature> signatures) {
+    this(genesis, configurationUpdates, statement, signatures, RevealedSecrets.NONE);
+  }
+
   byte[] encode() {
+    List<Map.Entry<ByteString, ByteString>> valueKeys =
+        List.copyOf(disclosedSecrets.getValueKeys().entrySet());
+    int version = valueKeys.isEmpty() ? PUBLIC_FORMAT_VERSION : FORMAT_VERSION;
     ByteWriter writer =
         new ByteWriter()
             .writeRaw(MAGIC)
-            .writeRaw(ByteBuffer.allocate(Integer.BYTES).putInt(FORMAT_VERSION).array())
+            .writeRaw(ByteBuffer.allocate(Integer.BYTES).putInt(version).array())
             .writeBytes(genesis)
             .writeList(configurationUpdates, (update, output) -> output.writeBytes(update))
             .writeBytes(statement)
@@ -32,6 +51,11 @@ record ProofFile(
                 signatures,
                 (signature, output) ->
                     output.writeUvarint(signature.getNodeId()).writeRaw(signature.getSignature()));
+    if (!valueKeys.isEmpty()) {
+      writer.writeList(
+          valueKeys,
+          (entry, output) -> output.writeBytes(entry.getKey()).writeRaw(entry.getValue()));
+    }
     return writer
         .writeRaw(
             ByteBuffer.allocate(Integer.BYTES)
@@ -48,9 +72,9 @@ record ProofFile(
       throw new MalformedDataException("the file is not a proof: it does not start with WHPF");
     }
     int version = ByteBuffer.wrap(bytes).getInt(MAGIC.size());
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != PUBLIC_FORMAT_VERSION) {
       throw new MalformedDataException(
-          "the format version is " + version + ", but this release reads " + FORMAT_VERSION);
+          "the format version is " + version + ", but this release reads 1 to " + FORMAT_VERSION);
     }
     if (ByteBuffer.wrap(bytes).getInt(checksumOffset)
         != Checksums.computeCrc32c(ByteBuffer.wrap(bytes, 0, checksumOffset))) {
@@ -68,8 +92,18 @@ record ProofFile(
                     NodeSignature.newBuilder()
                         .setNodeId(item.readInt())
                         .setSignature(item.readRaw(VerifyingKey.SIGNATURE_BYTES))
-                        .build()));
+                        .build()),
+            version == PUBLIC_FORMAT_VERSION ? RevealedSecrets.NONE : readValueKeys(reader));
     reader.requireEnd();
     return file;
+  }
+
+  private static RevealedSecrets readValueKeys(ByteReader reader) {
+    Map<ByteString, ByteString> valueKeys =
+        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    reader
+        .readList(item -> Map.entry(item.readBytes(), item.readRaw(Opening.VALUE_KEY_BYTES)))
+        .forEach(entry -> valueKeys.put(entry.getKey(), entry.getValue()));
+    return new RevealedSecrets(valueKeys);
   }
 }

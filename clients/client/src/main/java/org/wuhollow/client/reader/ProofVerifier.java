@@ -104,7 +104,7 @@ public final class ProofVerifier {
         statement.getHeight(),
         Hash.fromBytes(statement.getBlockHash()),
         statement.getBlockTimeMs(),
-        decodeClaim(statement, configurationsAtHeight));
+        decodeClaim(statement, configurationsAtHeight, file.disclosedSecrets()));
   }
 
   /**
@@ -163,20 +163,24 @@ public final class ProofVerifier {
   }
 
   private static VerifiedProof.ValidTransaction decodeTransaction(
-      Statement.ValidTransaction transaction, List<NetworkConfiguration> configurations)
+      Statement.ValidTransaction transaction,
+      List<NetworkConfiguration> configurations,
+      RevealedSecrets secrets)
       throws InvalidProtocolBufferException {
     NetworkConfiguration configuration = configurations.getLast();
     boolean isSignatureChecked =
         transaction.hasChain()
             && new AuthorizationVerifier(configuration.getNetworkId(), transaction, configurations)
                 .verifyChain();
+    Map<String, List<String>> disclosures =
+        new Disclosures(configuration, transaction, secrets).verifyPlaintexts();
     TransactionContent content =
         TransactionContent.decode(
             configuration,
             transaction.getSalt(),
             transaction.getProposal(),
             transaction.getResult(),
-            RevealedSecrets.NONE);
+            secrets);
     Proposal proposal = Proposal.decode(transaction.getProposal());
     TransactionResult result = TransactionResult.decode(proposal, transaction.getResult());
     boolean isIdentityCall =
@@ -196,7 +200,12 @@ public final class ProofVerifier {
                 && result.listCalls(proposal).stream()
                     .allMatch(call -> isCheckedByPeers(call.function(), configuration)));
     return new VerifiedProof.ValidTransaction(
-        transaction.getIndex(), content, endorsers, isResultChecked, isSignatureChecked);
+        transaction.getIndex(),
+        content,
+        endorsers,
+        isResultChecked,
+        isSignatureChecked,
+        disclosures);
   }
 
   /** Peers check the result of a bundled contract's transaction function before they attest it. */
@@ -209,10 +218,13 @@ public final class ProofVerifier {
   }
 
   private static VerifiedProof.Claim decodeClaim(
-      Statement statement, List<NetworkConfiguration> configurations)
+      Statement statement, List<NetworkConfiguration> configurations, RevealedSecrets secrets)
       throws InvalidProtocolBufferException {
     if (statement.hasTransaction()) {
-      return decodeTransaction(statement.getTransaction(), configurations);
+      return decodeTransaction(statement.getTransaction(), configurations, secrets);
+    }
+    if (!secrets.getValueKeys().isEmpty()) {
+      throw new MalformedDataException("only the proof of a transaction can disclose a value");
     }
     if (!statement.hasReport()) {
       throw new MalformedDataException(

@@ -41,6 +41,11 @@ public final class RevealedSecrets {
         .orElse(OptionalLong.empty());
   }
 
+  /** Returns the value keys by their encoded secrets. */
+  Map<ByteString, ByteString> getValueKeys() {
+    return valueKeysBySecret;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof RevealedSecrets secrets

@@ -31,13 +31,16 @@ public record VerifiedProof(
    * @param isResultChecked whether it is shown to have changed the records that its arguments name.
    *     If false, only {@code endorsers} assert that the result is the function's.
    * @param isSignatureChecked whether its identity is shown to have signed it
+   * @param disclosures the disclosed plaintexts, by the name of each argument or changed key that
+   *     holds one. {@code content} has them too.
    */
   public record ValidTransaction(
       int index,
       TransactionContent content,
       List<String> endorsers,
       boolean isResultChecked,
-      boolean isSignatureChecked)
+      boolean isSignatureChecked,
+      Map<String, List<String>> disclosures)
       implements Claim {}
 
   /** The report's answer at the height is {@code json}. */

@@ -90,6 +90,7 @@ public final class ApiRoutes {
     addLedgerRead("/v1/blocks", ledger::listBlocks);
     addLedgerRead("/v1/blocks/{height}", ledger::getBlock);
     addLedgerRead("/v1/transactions/{id}", ledger::getTransaction);
+    addLedgerRead("/v1/transactions/{id}/proof", ledger::exportProof);
     addLedgerRead("/v1/transactions/{id}/status", ledger::getStatus);
     addLedgerRead("/v1/references", ledger::getReference);
     NetworkRoutes network =

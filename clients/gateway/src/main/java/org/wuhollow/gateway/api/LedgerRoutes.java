@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,9 @@ import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.BlockView;
 import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.TransactionView;
+import org.wuhollow.client.reader.VerifiedProof;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
@@ -124,6 +127,22 @@ final class LedgerRoutes {
         block ->
             LedgerDocuments.describeTransaction(
                 block.transactions().get(status.getIndex()), documents));
+  }
+
+  ObjectNode exportProof(Request request, Caller caller) {
+    Set<String> names = Parameters.parse(request, "disclose").getSet("disclose");
+    Hash id = parseTransactionId(request);
+    Duration timeout = CallOptions.parse(request).getTimeout(LedgerReader.DEFAULT_TIMEOUT);
+    byte[] file =
+        blockLimit.callWithPermit(
+            () ->
+                reader.withIdentity(caller.identity()).exportTransactionProof(id, names, timeout));
+    var claim =
+        (VerifiedProof.ValidTransaction)
+            ProofVerifier.verifyProof(file, reader.getGenesisHash()).claim();
+    return Json.createObject()
+        .put("proof_base64", file)
+        .putPOJO("disclosures", claim.disclosures());
   }
 
   ObjectNode getStatus(Request request, Caller caller) {

@@ -79,6 +79,24 @@ paths:
         "200":
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}
+  /v1/transactions/{id}/proof:
+    get:
+      operationId: get_transaction_proof
+      summary: A file that shows an outsider that a transaction is valid
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: disclose, in: query, description: "Secret arguments and changed keys to reveal, separated by commas.", schema: {type: string}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [proof_base64, disclosures]
+                properties:
+                  proof_base64: {type: string}
+                  disclosures: {type: object, additionalProperties: {type: array, items: {type: string}}}
   /v1/transactions/{id}/status:
     get:
       operationId: get_transaction_status

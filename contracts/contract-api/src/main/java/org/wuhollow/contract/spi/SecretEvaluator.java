@@ -81,7 +81,8 @@ public final class SecretEvaluator implements SecretVault {
       @Nullable SecretEvaluator previous) {
     changesByAccountKey = previous == null ? new HashMap<>() : previous.changesByAccountKey;
     outflowsByAccountKey = previous == null ? new HashMap<>() : previous.outflowsByAccountKey;
-    foreignDebitsByAccountKey = previous == null ? new HashMap<>() : previous.foreignDebitsByAccountKey;
+    foreignDebitsByAccountKey =
+        previous == null ? new HashMap<>() : previous.foreignDebitsByAccountKey;
     this.callerId = callerId;
     this.cipher = cipher;
     amounts = new AmountResolver(callerId, parameterNames, cipher);
@@ -194,7 +195,8 @@ public final class SecretEvaluator implements SecretVault {
         BigInteger units =
             amounts.evaluateAmount(difference, amounts.findReaderIds(difference, true));
         if (allowsExcess
-            && difference instanceof SecretAmount.Sum(SecretAmount.Public limit, SecretAmount rest)) {
+            && difference
+                instanceof SecretAmount.Sum(SecretAmount.Public limit, SecretAmount rest)) {
           limitsByNegatedAmount.merge(rest, BigInteger.valueOf(limit.units()), BigInteger::min);
         }
         yield units == null || units.signum() == 0 || (allowsExcess && units.signum() > 0);
@@ -226,7 +228,8 @@ public final class SecretEvaluator implements SecretVault {
         BigInteger change = changesByAccountKey.merge(debitedKey, units.negate(), BigInteger::add);
         Outflow outflow = loadOutflow(debitedKey);
         outflowsByAccountKey.put(
-            debitedKey, new Outflow(outflow.balance(), outflow.units().max(change.negate()), limit));
+            debitedKey,
+            new Outflow(outflow.balance(), outflow.units().max(change.negate()), limit));
       }
     }
     if (transfer.creditedKey() != null) {

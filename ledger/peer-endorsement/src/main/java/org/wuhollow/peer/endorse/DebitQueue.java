@@ -1,16 +1,16 @@
 package org.wuhollow.peer.endorse;
 
-import java.util.SequencedMap;
-import java.util.Iterator;
-import java.util.HashSet;
-import java.util.Set;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.endorse.KeyQueue.OperationId;
@@ -188,7 +188,8 @@ final class DebitQueue {
       startTurn(waiter, State.UNCOVERED, nowNanos);
       listener.onTurn(waiter.attempt);
     }
-    // A client need not repeat an uncovered debit here, so a non-guard could hold funds without a lapse.
+    // A client need not repeat an uncovered debit here, so a non-guard could hold funds without a
+    // lapse.
     if (waiter.state != State.UNCOVERED
         || (waiter.outflow.foreignLimit() == null && units.compareTo(table.getBalance()) <= 0)) {
       freeUnits = freeUnits.subtract(units);

@@ -1,15 +1,15 @@
 package org.wuhollow.peer.endorse;
 
-import org.wuhollow.peer.endorse.KeyQueue.OperationId;
-import java.util.SequencedCollection;
-import java.util.HashMap;
-import java.util.Map;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.peer.endorse.KeyQueue.OperationId;
 
 /**
  * One account's balance at a height, and the endorsed debits that can become valid above it.
@@ -25,7 +25,11 @@ final class ReservationTable {
    * @param isForeign whether its caller's member is no guard of the account
    */
   record Debit(
-      BigInteger units, long expiryHeight, OperationId operation, boolean isForeign, long startNanos) {}
+      BigInteger units,
+      long expiryHeight,
+      OperationId operation,
+      boolean isForeign,
+      long startNanos) {}
 
   private record ValidDebit(long height, BigInteger units) {}
 

@@ -1,15 +1,13 @@
 package org.wuhollow.peer.endorse;
 
-import org.wuhollow.transport.TimeBudget;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import org.wuhollow.peer.endorse.KeyQueue.OperationId;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +15,11 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.Reservation;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.endorse.KeyQueue.OperationId;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.transport.TimeBudget;
 
 /**
  * The {@linkplain ReservationTable tables} of the accounts that this peer arbitrates. They are only
@@ -55,7 +55,12 @@ public final class Reservations {
    * @param foreignLimit the most that the caller's member may have reserved at the account, or null
    *     if that member guards it
    */
-  record Outflow(ByteString debitKey, int keyIndex, BigInteger balance, BigInteger units, @Nullable BigInteger foreignLimit) {}
+  record Outflow(
+      ByteString debitKey,
+      int keyIndex,
+      BigInteger balance,
+      BigInteger units,
+      @Nullable BigInteger foreignLimit) {}
 
   private record PendingTransaction(long expiryHeight, List<ReservationTable> tables) {}
 
@@ -149,11 +154,16 @@ public final class Reservations {
     table.addDebit(
         attempt.id(),
         new ReservationTable.Debit(
-            outflow.units(), attempt.expiryHeight(), attempt.operation(), outflow.foreignLimit() != null, nowNanos));
+            outflow.units(),
+            attempt.expiryHeight(),
+            attempt.operation(),
+            outflow.foreignLimit() != null,
+            nowNanos));
     List<ReservationTable> tables =
         set.pendingById
             .computeIfAbsent(
-                attempt.id(), _ -> new PendingTransaction(attempt.expiryHeight(), new ArrayList<>(1)))
+                attempt.id(),
+                _ -> new PendingTransaction(attempt.expiryHeight(), new ArrayList<>(1)))
             .tables();
     if (!tables.contains(table)) {
       tables.add(table);
@@ -167,7 +177,9 @@ public final class Reservations {
   private static RequestFailure createBusyFailure(String prefix, Outflow outflow) {
     return new RequestFailure(
         Failure.Code.KEY_BUSY,
-        prefix + StateKeys.getContractKey(AccountKeys.getAccountKey(outflow.debitKey())).toStringUtf8());
+        prefix
+            + StateKeys.getContractKey(AccountKeys.getAccountKey(outflow.debitKey()))
+                .toStringUtf8());
   }
 
   private void dropObsoleteTables() {
@@ -183,7 +195,11 @@ public final class Reservations {
         entries.remove();
       }
     }
-    current.tablesByDebitKey.values().removeIf(table -> table.isObsolete(minSnapshotHeight) && !current.queues.containsKey(table));
+    current
+        .tablesByDebitKey
+        .values()
+        .removeIf(
+            table -> table.isObsolete(minSnapshotHeight) && !current.queues.containsKey(table));
   }
 
   /** The reservations of one request. Not thread-safe. */
@@ -242,7 +258,8 @@ public final class Reservations {
       BigInteger limit = outflow.foreignLimit();
       TimeBudget lapses = limit == null ? null : lapsesByMemberId.get(memberId);
       if (lapses != null && lapses.getDelayNanos(nowNanos) > 0) {
-        throw createBusyFailure("the caller's member has abandoned too many reservations to debit ", outflow);
+        throw createBusyFailure(
+            "the caller's member has abandoned too many reservations to debit ", outflow);
       }
       ReservationTable table =
           set.tablesByDebitKey.computeIfAbsent(outflow.debitKey(), _ -> new ReservationTable());
@@ -299,7 +316,8 @@ public final class Reservations {
     /** A member that is already refused gets no further debt, which bounds its wait. */
     private void chargeLapse(int memberId) {
       long nowNanos = nanoTime.getAsLong();
-      TimeBudget lapses = lapsesByMemberId.computeIfAbsent(memberId, _ -> new TimeBudget(LAPSE_SHARE, nowNanos));
+      TimeBudget lapses =
+          lapsesByMemberId.computeIfAbsent(memberId, _ -> new TimeBudget(LAPSE_SHARE, nowNanos));
       if (lapses.getDelayNanos(nowNanos) == 0) {
         lapses.chargeWork(LAPSE_COST_NANOS, nowNanos);
       }

@@ -82,7 +82,11 @@ final class TransactionVaults implements CallVaults {
                         int keyIndex = ResultConverter.findChangedKey(keys, debitKey);
                         selected.add(
                             new Reservations.Outflow(
-                                debitKey, keyIndex, outflow.balance(), outflow.units(), outflow.foreignLimit()));
+                                debitKey,
+                                keyIndex,
+                                outflow.balance(),
+                                outflow.units(),
+                                outflow.foreignLimit()));
                       }
                     }));
     selected.sort(Comparator.comparingInt(Reservations.Outflow::keyIndex));

@@ -35,7 +35,8 @@ public final class WalletContract implements Contract {
             ContractFunction.ofTransaction(
                 "peek_quote", context -> context.getSecrets().findAmount(getQuote(context))),
             ContractFunction.ofQuery("describe_state", WalletContract::describeState, "account"),
-            ContractFunction.ofTransaction("pay_up_to_ten", WalletContract::payUpToTen, "amount", "readers", "from", "to")
+            ContractFunction.ofTransaction(
+                    "pay_up_to_ten", WalletContract::payUpToTen, "amount", "readers", "from", "to")
                 .withSecretParameters("amount")));
   }
 
@@ -56,7 +57,9 @@ public final class WalletContract implements Contract {
   }
 
   private static void payUpToTen(ContractContext context) {
-    context.getSecrets().requireAtLeast(SecretAmount.ofPublic(1_000), getAmount(context), _ -> "above ten");
+    context
+        .getSecrets()
+        .requireAtLeast(SecretAmount.ofPublic(1_000), getAmount(context), _ -> "above ten");
     payAmount(context);
   }
 

@@ -1,7 +1,5 @@
 package org.wuhollow.peer.endorse;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,9 +13,11 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Reservation;
 import org.wuhollow.core.transaction.StateKeys;
@@ -267,7 +267,13 @@ class ReservationsTest {
             new Debit(
                 number,
                 units,
-                reserve(peers[peerIndex], new Client(1 + number % 2, number % 2 == 0 ? null : BigInteger.valueOf(60)), number, height, balancesByHeight.get(height), units)));
+                reserve(
+                    peers[peerIndex],
+                    new Client(1 + number % 2, number % 2 == 0 ? null : BigInteger.valueOf(60)),
+                    number,
+                    height,
+                    balancesByHeight.get(height),
+                    units)));
       } catch (RequestFailure e) {
         assertThat(e.getFailure().getCode()).isIn(Failure.Code.KEY_BUSY, Failure.Code.BEHIND);
       }

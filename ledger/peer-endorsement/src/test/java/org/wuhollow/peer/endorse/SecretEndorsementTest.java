@@ -1,8 +1,5 @@
 package org.wuhollow.peer.endorse;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -308,7 +308,8 @@ class SecretEndorsementTest {
 
   @ParameterizedTest
   @CsvSource({"cash/3/1, cash/3/2,", "cash/3/2, cash/3/1, 1000"})
-  void publicMaximumLimitsOnlyTheReservationsOfANonGuard(String from, String to, BigInteger expectedLimit) {
+  void publicMaximumLimitsOnlyTheReservationsOfANonGuard(
+      String from, String to, BigInteger expectedLimit) {
     Request request = createRequest(1, "pay_up_to_ten", "6", "23", from, to);
     ProposalRun bankRun = createRun(3, request, runAtCreator(request).forwardedValues(), true);
 
@@ -319,7 +320,8 @@ class SecretEndorsementTest {
 
   @Test
   void atomicDebitsOfANonGuardShareTheirLimit() {
-    Supplier<Request> payment = () -> createRequest(1, "pay_up_to_ten", "6", "23", "cash/3/2", "cash/3/1");
+    Supplier<Request> payment =
+        () -> createRequest(1, "pay_up_to_ten", "6", "23", "cash/3/2", "cash/3/1");
 
     assertThat(runAtCreator(joinRequests(payment.get(), payment.get())).rejectionMessage())
         .contains("debits of cash/3/2 together exceed their limit");

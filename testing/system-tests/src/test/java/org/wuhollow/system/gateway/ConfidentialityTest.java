@@ -313,6 +313,13 @@ class ConfidentialityTest {
           gateways.get(party).readPath("/v1/transactions/" + settlementId).path("content");
       assertThat(content.at("/arguments/price").asText()).isEqualTo(PRICE);
       assertThat(content.findValuesAsText("delta")).containsExactly(PRICE, "-" + PRICE);
+      assertThat(
+              gateways
+                  .get(party)
+                  .readPath("/v1/transactions/" + settlementId + "/proof?disclose=price")
+                  .at("/disclosures/price/0")
+                  .asText())
+          .isEqualTo(PRICE);
     }
     assertThat(SCANNER.scanText(readEvents("trader1")))
         .containsOnly(PUBLIC_MARKER, PRICE, BUSHEL_PRICE, TOTAL_PRICE, CREDIT);
@@ -351,7 +358,12 @@ class ConfidentialityTest {
     assertThat(content.findValues("delta")).hasSize(2).allMatch(JsonNode::isNull);
     assertThat(readBalance(RIVAL, "bank1", "trader2").isNull()).isTrue();
 
-    List<JsonNode> answers = new ArrayList<>();
+    String proofPath = "/v1/transactions/" + settlementId + "/proof";
+    gateway
+        .requestPath(proofPath + "?disclose=price")
+        .assertProblem(400, "invalid_request", "it can disclose []");
+
+    List<JsonNode> answers = new ArrayList<>(List.of(gateway.readPath(proofPath)));
     for (long height = maxHeight.get(); height > 0; height--) {
       answers.add(gateway.readPath("/v1/blocks/" + height));
     }
