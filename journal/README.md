@@ -75,6 +75,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 ## Contracts and members
 
 - [Records of the grain contract](grain-records.md)
+- [Customers, confined identities and freezes](customers-and-freezes.md)
 - [Consent in version 2 of the grain contract](grain-consent.md)
 - [Installed contracts](installed-contracts.md)
 - [Confidential amounts](confidential-amounts.md)

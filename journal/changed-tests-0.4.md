@@ -26,3 +26,6 @@ fixes are untested. The audit fixtures `TestNetwork` and `AuditTestBase`, and `C
 | `ForkedPeerTest` | Yes. It requires a halt, whereas the script also accepted a timeout. | Any halt passes, so it does not isolate the check before the installation from the backfill's. |
 | `LoanCollusionTest`, 7 of 14 members | Yes. Four forms of a forged transfer fail, with the bank and the issuer among the seven. An eighth member makes one succeed. | Only the receipt is forged. Also forge the terms, the dispute and the ruling, then expect `enforce_loan` to fail. |
 | `LoanCollusionTest`, enforcement | Yes. The bank enforces while the borrower's and the issuer's peers are paused. | The loan is undisputed. |
+
+Since this review, `bankCannotBlockARepaymentThroughItsOwnRecords` forges the bank's account again, and a freeze too; `borrowerHasFewChangesAfterTheDisputePeriod` ends with a repayment of 0.01;
+and `LoanCollusionTest` also forges the terms, the dispute and the ruling.

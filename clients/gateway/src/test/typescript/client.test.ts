@@ -168,3 +168,38 @@ test("the items of a batch have their own tokens and outcomes", async () => {
   assert.equal(error?.status, 400);
   assert.match(error.detail, /item 1: Idempotency-Key/);
 });
+
+test("a member pays its customer, whose bank freezes the account and confirms a withdrawal", async () => {
+  const grain = "/v1/contracts/grain/transactions";
+  const own = { owner: "shipper1", account: "payer" };
+  const held = { owner: "shipper1", customer: "F1", account: "main" };
+  await expectSuccess(client.POST(`${grain}/open_account`, { body: own }));
+  await expectSuccess(client.POST(`${grain}/open_account`, { body: held }));
+  await expectSuccess(client.POST(`${grain}/deposit_cash`, { body: { ...own, amount: "100" } }));
+  const payee = { to: "shipper1", to_customer: "F1", to_account: "main" };
+  await expectSuccess(
+    client.POST(`${grain}/transfer_cash`, {
+      body: { bank: "shipper1", account: "payer", amount: "40.25", ...payee },
+    }),
+  );
+  const request = { bank: "shipper1", customer: "F1", account: "main", withdrawal: "W1" };
+  await expectSuccess(
+    client.POST(`${grain}/request_withdrawal`, { body: { ...request, amount: "0.25" } }),
+  );
+  const confirmWithdrawal = () =>
+    client.POST(`${grain}/confirm_withdrawal`, { body: { owner: "shipper1", withdrawal: "W1" } });
+  const fetchAccount = async () => {
+    const params = { query: { bank: "shipper1", ...held } };
+    const path = "/v1/contracts/grain/queries/get_account";
+    return (await expectSuccess(client.GET(path, { params }))).result;
+  };
+
+  await expectSuccess(client.POST(`${grain}/freeze_account`, { body: held }));
+  assert.equal((await fetchAccount()).frozen, true);
+  assert.equal((await confirmWithdrawal()).error?.code, "rejected");
+  await expectSuccess(client.POST(`${grain}/unfreeze_account`, { body: held }));
+  await expectSuccess(confirmWithdrawal());
+
+  const account = await fetchAccount();
+  assert.deepEqual([account.customer, account.balance], ["F1", "40.00"]);
+});

@@ -3,6 +3,7 @@ package org.wuhollow.cli.command;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.csv.ControlTotal;
@@ -22,7 +23,19 @@ final class ControlTotalOptions {
   @Option(names = "--expect-net", paramLabel = "W", description = "Control total of net weight.")
   private @Nullable BigDecimal expectedNet;
 
-  void checkTotals(long rowCount, List<ControlTotal> totals) {
+  @Option(names = "--expect-amount", paramLabel = "A", description = "Control total of payments.")
+  private @Nullable BigDecimal expectedAmount;
+
+  /** A file of payments has no {@code totals}, and any other file no {@code amountsByCurrency}. */
+  void checkTotals(
+      long rowCount, List<ControlTotal> totals, Map<String, BigDecimal> amountsByCurrency) {
+    if (expectedAmount != null
+        && (amountsByCurrency.size() != 1
+            || amountsByCurrency.values().iterator().next().compareTo(expectedAmount) != 0)) {
+      throw new IllegalArgumentException(
+          "--expect-amount is %s in one currency, but the payments sum to %s; nothing was imported"
+              .formatted(expectedAmount, amountsByCurrency));
+    }
     if (expectedRowCount != null && expectedRowCount != rowCount) {
       throw new IllegalArgumentException(
           String.format(

@@ -1,20 +1,28 @@
 package org.wuhollow.cli.command;
 
+import com.google.common.base.Joiner;
+import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.csv.ControlTotal;
 import org.wuhollow.csv.CsvTable;
 import org.wuhollow.csv.ImportKind;
 import org.wuhollow.csv.ImportPlanner;
-import org.wuhollow.csv.PlannedReceipt;
+import org.wuhollow.csv.PaymentLedger;
+import org.wuhollow.csv.PaymentPlan;
+import org.wuhollow.csv.PlannedRow;
 import org.wuhollow.csv.ReadOptions;
 import org.wuhollow.csv.RowError;
 import org.wuhollow.csv.RowResult;
@@ -27,7 +35,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "import",
-    description = "Issues receipts from a CSV file of scale tickets or opening receipts.")
+    description =
+        "Issues receipts for scale tickets or opening receipts, or makes payments, from a CSV file.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ImportCommand implements Callable<Integer>, OutcomeCommand {
   /**
@@ -43,6 +52,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
       long unknownCount,
       long height,
       List<ControlTotal> totals,
+      Map<String, String> amounts,
       List<RowError> errors) {}
 
   @Mixin private IdentityOption identityOption = new IdentityOption();
@@ -51,13 +61,16 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
   @Mixin private ControlTotalOptions totalOptions;
   @Mixin private Output output;
 
-  @Parameters(index = "0", paramLabel = "tickets|receipts", description = "Kind of the rows.")
+  @Parameters(
+      index = "0",
+      paramLabel = "tickets|receipts|payments",
+      description = "Kind of the rows.")
   private ImportKind kind;
 
   @Parameters(index = "1", paramLabel = "FILE", description = "CSV file with a header.")
   private Path file;
 
-  @Option(names = "--dry-run", description = "Check the file against the ledger; issue nothing.")
+  @Option(names = "--dry-run", description = "Check the file against the ledger; change nothing.")
   private boolean isDryRun;
 
   @Option(
@@ -67,6 +80,8 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
   private int timeoutSeconds = 30;
 
   private final List<RowError> errors = new ArrayList<>();
+  private List<ControlTotal> totals = List.of();
+  private Map<String, BigDecimal> amountsByCurrency = Map.of();
   private long importedCount;
   private long presentCount;
   private long unknownCount;
@@ -81,28 +96,22 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
     output.printProgress("Checking " + rowCount + " rows");
     try (LedgerClient client = clientOptions.openClient();
         LedgerReader reader = clientOptions.openReader(identityOption)) {
-      var ledger =
-          new WarehouseLedger(
-              client,
-              reader,
-              clientOptions.loadIdentity(identityOption.identity),
-              kind,
-              SignerOptions.checkTimeout(timeoutSeconds));
-      ImportPlanner.Plan plan = ImportPlanner.createPlan(table, options, ledger.fetchWarehouse());
-      errors.addAll(plan.errors());
-      List<ControlTotal> totals = List.of();
-      if (errors.isEmpty()) {
-        totals = ControlTotal.computeTotals(plan.receipts());
-        totalOptions.checkTotals(rowCount, totals);
+      ClientIdentity identity = clientOptions.loadIdentity(identityOption.identity);
+      Duration timeout = SignerOptions.checkTimeout(timeoutSeconds);
+      if (kind == ImportKind.PAYMENTS) {
+        var ledger = new PaymentLedger(client, identity, timeout);
+        PaymentPlan plan = PaymentPlan.createPlan(table, options);
+        errors.addAll(plan.errors());
+        amountsByCurrency = errors.isEmpty() ? plan.sumAmountsByCurrency() : Map.of();
+        importRows(rowCount, plan.payments(), ledger::compareRow, ledger::importRow);
+      } else {
+        var ledger = new WarehouseLedger(client, reader, identity, kind, timeout);
+        ImportPlanner.Plan plan = ImportPlanner.createPlan(table, options, ledger.fetchWarehouse());
+        errors.addAll(plan.errors());
+        totals = errors.isEmpty() ? ControlTotal.computeTotals(plan.receipts()) : List.of();
+        importRows(rowCount, plan.receipts(), ledger::compareRow, ledger::importRow);
       }
-      hasStartedRows = true;
-      List<RowResult> comparisons = runPhase("Checked", plan.receipts(), ledger::compareRow);
-      unknownCount = (long) plan.receipts().size() - comparisons.size();
-      List<PlannedReceipt> absentRows = countResults(comparisons);
-      if (errors.isEmpty() && !isDryRun) {
-        countResults(runPhase("Imported", absentRows, ledger::importRow));
-      }
-      printSummary(rowCount, client.getHeight(), totals);
+      printSummary(rowCount, client.getHeight());
     }
     if (isUnresolved) {
       return ExitCodes.UNSETTLED;
@@ -116,9 +125,27 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
     return hasStartedRows || ExitCodes.isTransient(failure) ? ExitCodes.UNSETTLED : defaultExitCode;
   }
 
-  private List<RowResult> runPhase(
-      String verb, List<PlannedReceipt> rows, Function<PlannedReceipt, RowResult> step)
+  /** Imports no row unless all pass their comparison. */
+  private <R extends PlannedRow> void importRows(
+      long rowCount,
+      List<R> rows,
+      Function<R, RowResult> comparison,
+      Function<R, RowResult> importer)
       throws InterruptedException {
+    if (errors.isEmpty()) {
+      totalOptions.checkTotals(rowCount, totals, amountsByCurrency);
+    }
+    hasStartedRows = true;
+    List<RowResult> comparisons = runPhase("Checked", rows, comparison);
+    unknownCount = (long) rows.size() - comparisons.size();
+    List<R> absentRows = countResults(rows, comparisons);
+    if (errors.isEmpty() && !isDryRun) {
+      countResults(absentRows, runPhase("Imported", absentRows, importer));
+    }
+  }
+
+  private <R extends PlannedRow> List<RowResult> runPhase(
+      String verb, List<R> rows, Function<R, RowResult> step) throws InterruptedException {
     return RowRunner.runRows(
         rows,
         step,
@@ -128,11 +155,11 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
   }
 
   /** Returns the rows that are absent from the ledger. */
-  private List<PlannedReceipt> countResults(List<RowResult> results) {
-    List<PlannedReceipt> absentRows = new ArrayList<>();
-    for (RowResult result : results) {
-      switch (result) {
-        case RowResult.Absent absent -> absentRows.add(absent.receipt());
+  private <R> List<R> countResults(List<R> rows, List<RowResult> results) {
+    List<R> absentRows = new ArrayList<>();
+    for (int index = 0; index < results.size(); index++) {
+      switch (results.get(index)) {
+        case RowResult.Absent _ -> absentRows.add(rows.get(index));
         case RowResult.Present _ -> presentCount++;
         case RowResult.Imported _ -> importedCount++;
         case RowResult.Failed failed -> errors.add(failed.error());
@@ -146,8 +173,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
     return absentRows;
   }
 
-  private void printSummary(long rowCount, long height, List<ControlTotal> totals)
-      throws IOException {
+  private void printSummary(long rowCount, long height) throws IOException {
     List<RowError> firstErrors =
         errors.stream()
             .sorted(Comparator.comparingLong(RowError::row))
@@ -170,6 +196,15 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
             presentCount,
             remainingCount,
             unknownCount == 0 ? "" : ", " + unknownCount + " unknown");
+    Map<String, String> amounts =
+        Maps.transformValues(amountsByCurrency, BigDecimal::toPlainString);
+    if (!amounts.isEmpty()) {
+      text =
+          "Total: "
+              + Joiner.on(", ").withKeyValueSeparator(" ").join(amounts)
+              + System.lineSeparator()
+              + text;
+    }
     output.printResult(
         new Summary(
             isDryRun,
@@ -180,6 +215,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
             unknownCount,
             height,
             totals,
+            amounts,
             firstErrors),
         totals.isEmpty() ? text : formatTotals(totals) + System.lineSeparator() + text);
   }

@@ -3,14 +3,17 @@ package org.wuhollow.csv;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A kind of import file, and its columns. Each row of either kind issues one receipt. */
+/** A kind of import file, and its columns. Each row issues one receipt, or makes one payment. */
 public enum ImportKind {
   TICKETS(
       List.of("ticket", "serial", "site", "owner", "commodity", "grade", "gross", "tare"),
       List.of("moisture", "base_moisture", "shrink", "crop_year", "unit", "memo", "customer")),
   RECEIPTS(
       List.of("serial", "site", "holder", "commodity", "grade", "quantity"),
-      List.of("ticket", "crop_year", "unit", "memo", "customer"));
+      List.of("ticket", "crop_year", "unit", "memo", "customer")),
+  PAYMENTS(
+      List.of("reference", "bank", "account", "to", "to_account", "amount"),
+      List.of("to_bank", "currency", "memo", "customer", "to_customer"));
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<String> requiredColumns;

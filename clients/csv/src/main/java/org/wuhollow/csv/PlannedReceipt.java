@@ -8,8 +8,8 @@ import java.util.Map;
  * @param arguments those of issue_receipt
  * @param lot the result of get_lot once the row is imported
  */
-public record PlannedReceipt(
-    long rowNumber, Map<String, String> arguments, Map<String, String> lot) {
+public record PlannedReceipt(long rowNumber, Map<String, String> arguments, Map<String, String> lot)
+    implements PlannedRow {
   String getLotField(String name) {
     return lot.getOrDefault(name, "");
   }

@@ -2,8 +2,8 @@ package org.wuhollow.csv;
 
 /** The state of a valid row on the ledger. */
 public sealed interface RowResult {
-  /** Neither its ticket nor its serial is used. */
-  record Absent(PlannedReceipt receipt) implements RowResult {}
+  /** It can be imported. */
+  record Absent() implements RowResult {}
 
   /** It was on the ledger already, with equal values. */
   record Present() implements RowResult {}

@@ -27,16 +27,15 @@ public final class RowRunner {
   private RowRunner() {}
 
   /** Returns the results of the rows that were started, in order. */
-  public static List<RowResult> runRows(
-      List<PlannedReceipt> rows, Function<PlannedReceipt, RowResult> step, IntConsumer progress)
-      throws InterruptedException {
+  public static <R extends PlannedRow> List<RowResult> runRows(
+      List<R> rows, Function<R, RowResult> step, IntConsumer progress) throws InterruptedException {
     var permits = new Semaphore(MAX_OPEN_ROW_COUNT);
     var errorCount = new AtomicInteger();
     var finishedCount = new AtomicInteger();
     List<Future<RowResult>> futures = new ArrayList<>();
     long lastProgressNanos = System.nanoTime();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (PlannedReceipt row : rows) {
+      for (R row : rows) {
         permits.acquire();
         if (errorCount.get() >= MAX_ERROR_COUNT) {
           break;
@@ -65,7 +64,7 @@ public final class RowRunner {
     return futures.stream().map(RowRunner::getResult).toList();
   }
 
-  private static RowResult runStep(Function<PlannedReceipt, RowResult> step, PlannedReceipt row) {
+  private static <R extends PlannedRow> RowResult runStep(Function<R, RowResult> step, R row) {
     try {
       return step.apply(row);
     } catch (LedgerException e) {

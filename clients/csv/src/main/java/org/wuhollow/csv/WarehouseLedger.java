@@ -3,14 +3,12 @@ package org.wuhollow.csv;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.concurrent.CompletionException;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
@@ -30,7 +28,6 @@ import org.wuhollow.protocol.Organization;
  */
 public final class WarehouseLedger {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
   private final LedgerClient client;
   private final LedgerReader reader;
@@ -93,13 +90,7 @@ public final class WarehouseLedger {
         Operation.of(identity, GrainContract.NAME, "issue_receipt", row.arguments())
             .withTimeout(timeout)
             .withGeneratedReference();
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    Outcome outcome = client.submit(operation).join();
-    while (outcome instanceof Outcome.Refused && System.nanoTime() - deadlineNanos < 0) {
-      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-      outcome = client.submit(operation).join();
-    }
-    return switch (outcome) {
+    return switch (new RetryingCalls(client, timeout).submitOperation(operation)) {
       case Outcome.Committed _ -> new RowResult.Imported();
       case Outcome.AlreadyCommitted _ -> new RowResult.Present();
       case Outcome.Rejected rejected -> {
@@ -128,7 +119,7 @@ public final class WarehouseLedger {
     Optional<JsonNode> lot = findRecord("get_lot", "ticket", row, minHeight);
     if (lot.isEmpty()) {
       return receipt.isEmpty()
-          ? new RowResult.Absent(row)
+          ? new RowResult.Absent()
           : createFailure(
               row,
               "serial",
@@ -203,20 +194,7 @@ public final class WarehouseLedger {
         Query.of(identity, GrainContract.NAME, function, arguments)
             .withMinHeight(minHeight)
             .withTimeout(timeout);
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (true) {
-      try {
-        return client.evaluate(query).join().getText();
-      } catch (CompletionException e) {
-        if (!(e.getCause() instanceof LedgerException cause)) {
-          throw e;
-        }
-        if (cause.getCode() != ErrorCode.OVERLOADED || System.nanoTime() - deadlineNanos > 0) {
-          throw cause;
-        }
-        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-      }
-    }
+    return new RetryingCalls(client, timeout).awaitRead(() -> client.evaluate(query)).getText();
   }
 
   private RowResult createDifference(

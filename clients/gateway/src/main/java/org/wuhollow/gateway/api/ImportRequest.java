@@ -63,7 +63,10 @@ record ImportRequest(byte[] file, ReadOptions options) {
     columns.forEach((header, list) -> columnsByHeader.put(header, List.of(list.split(",", -1))));
     String separator = texts.get("decimal_separator");
     return new ReadOptions(
-        parseConstant("kind", texts.getOrDefault("kind", "tickets"), ImportKind.values()),
+        parseConstant(
+            "kind",
+            texts.getOrDefault("kind", "tickets"),
+            new ImportKind[] {ImportKind.TICKETS, ImportKind.RECEIPTS}),
         parseEncoding(texts.getOrDefault("encoding", "UTF-8")),
         separator == null
             ? null

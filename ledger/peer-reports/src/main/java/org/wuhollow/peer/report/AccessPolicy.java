@@ -53,6 +53,7 @@ public final class AccessPolicy implements ServerInterceptor {
       Set.of(
           DeliveryServiceGrpc.getDeliverMethod().getFullMethodName(),
           DeliveryServiceGrpc.getDeliverCommittedMethod().getFullMethodName(),
+          InspectionServiceGrpc.getRunReportMethod().getFullMethodName(),
           InspectionServiceGrpc.getFindReferenceMethod().getFullMethodName(),
           InspectionServiceGrpc.getAttestMethod().getFullMethodName(),
           SecretServiceGrpc.getRevealSecretsMethod().getFullMethodName());

@@ -15,10 +15,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.contract.RecordFormatter;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.spi.ConfinedReader;
@@ -34,7 +32,6 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
-import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.RevealRequest;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
@@ -46,7 +43,6 @@ import org.wuhollow.protocol.ValidityFlag;
 public final class CustomerSecrets {
   private static final int MAX_BLOCK_COUNT = 64;
   private final LongFunction<Optional<StoredBlock>> blocks;
-  private final Map<String, RecordFormatter> formattersByContract = new ConcurrentHashMap<>();
 
   public CustomerSecrets(LongFunction<Optional<StoredBlock>> blocks) {
     this.blocks = blocks;
@@ -106,15 +102,6 @@ public final class CustomerSecrets {
     return selected;
   }
 
-  boolean isCustomerAccount(
-      NetworkConfiguration configuration, Confinement confinement, ByteString stateKey) {
-    return getFormatter(configuration, stateKey)
-        .isCustomerAccount(
-            StateKeys.getContractKey(stateKey).toStringUtf8(),
-            confinement.organizationId(),
-            confinement.customer());
-  }
-
   private Set<ByteString> listSecrets(
       NetworkConfiguration configuration,
       Confinement confinement,
@@ -141,9 +128,8 @@ public final class CustomerSecrets {
           && payment.legs().stream()
               .anyMatch(
                   leg ->
-                      isCustomerAccount(
+                      confinement.isCustomerAccount(
                           configuration,
-                          confinement,
                           AccountKeys.getAccountKey(
                               result.keys().get(leg.keyIndex()).stateKey())))) {
         secrets.add(result.secrets().values().get(payment.valueIndex()).secret().encode());
@@ -191,19 +177,12 @@ public final class CustomerSecrets {
           }
         };
     var _ =
-        getFormatter(configuration, stateKey)
+        Confinement.getFormatter(configuration, stateKey)
             .formatValue(
                 StateKeys.getContractKey(stateKey).toStringUtf8(),
                 value.toByteArray(),
                 Integer::toString,
                 new ConfinedReader(recorder, confinement.organizationId(), confinement.customer()));
     return secrets;
-  }
-
-  private RecordFormatter getFormatter(NetworkConfiguration configuration, ByteString stateKey) {
-    ContractDefinition contract = configuration.findContract(StateKeys.getContractId(stateKey));
-    return contract == null
-        ? RecordFormatter.NONE
-        : formattersByContract.computeIfAbsent(contract.getName(), RecordFormatter::load);
   }
 }

@@ -8,6 +8,7 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -110,6 +111,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   @Override
   public void runReport(ReportRequest request, StreamObserver<ReportResponse> responses) {
     if (checkOwnCaller(responses)) {
+      Optional<Confinement> confinement = AccessPolicy.findCurrentConfinement();
       startCall(
           task ->
               reportExecutor.execute(
@@ -119,7 +121,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
                   }),
           request.getSerializedSize(),
           responses,
-          snapshot -> runner.runReport(snapshot, organizationId, request));
+          snapshot -> runner.runReport(snapshot, organizationId, confinement, request));
     }
   }
 

@@ -25,8 +25,13 @@ import org.wuhollow.peer.history.HistoryRow;
 import org.wuhollow.peer.history.HistoryView;
 import org.wuhollow.peer.history.SumReader;
 
-/** Gives a report's handler the history at one height, and one page of it. */
-record PageSource(HistoryView view, OriginReader origins, Page page) implements ReportSource {
+/**
+ * Gives a report's handler the history at one height, and one page of it. {@code accountFilter}
+ * accepts the keys of the accounts whose postings the caller may read.
+ */
+record PageSource(
+    HistoryView view, OriginReader origins, Page page, Predicate<String> accountFilter)
+    implements ReportSource {
   private static final int MAX_LISTED_ROW_COUNT = 10_000;
   private static final int MAX_READ_ROW_COUNT = 100_000;
   private static final int MAX_REDUCED_COUNT = 1_000_000;
@@ -252,6 +257,10 @@ record PageSource(HistoryView view, OriginReader origins, Page page) implements 
       String accountKey, long startMs, long endMs, boolean isNewestFirst) {
     page.requireIndexes();
     ByteString key = ByteString.copyFromUtf8(accountKey);
+    if (!accountFilter.test(accountKey)) {
+      throw new ContractRejection(
+          "the identity is confined to a customer, and the account is not that customer's");
+    }
     AccountHistory account =
         view.findAccount(key)
             .orElseThrow(
@@ -283,6 +292,7 @@ record PageSource(HistoryView view, OriginReader origins, Page page) implements 
   public Optional<BigInteger> findBalanceBefore(String accountKey, long timeMs) {
     page.requireIndexes();
     return view.findAccount(ByteString.copyFromUtf8(accountKey))
+        .filter(_ -> accountFilter.test(accountKey))
         .flatMap(account -> account.findBalance(findHeightBefore(timeMs)));
   }
 

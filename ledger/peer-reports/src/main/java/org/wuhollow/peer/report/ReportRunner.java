@@ -82,7 +82,11 @@ final class ReportRunner {
     this.clock = clock;
   }
 
-  ReportResponse runReport(LedgerSnapshot snapshot, int organizationId, ReportRequest request) {
+  ReportResponse runReport(
+      LedgerSnapshot snapshot,
+      int organizationId,
+      Optional<Confinement> confinement,
+      ReportRequest request) {
     if (request.getRowLimit() < 1 || request.getRowLimit() > MAX_ROW_LIMIT) {
       throw createInvalidRequest(
           "the row limit is " + request.getRowLimit() + ", but must be from 1 to " + MAX_ROW_LIMIT);
@@ -115,21 +119,34 @@ final class ReportRunner {
           new OriginReader(
               blocks,
               configuration,
+              // An argument does not say to which customer it belongs.
               secret ->
-                  keyring
-                      .openValue(configuration, secret)
-                      .map(opening -> opening.text().toStringUtf8()));
+                  confinement.isPresent()
+                      ? Optional.empty()
+                      : keyring
+                          .openValue(configuration, secret)
+                          .map(opening -> opening.text().toStringUtf8()));
       byte[] value =
           reports.runReport(
               call.getReport(),
               createInvocation(
-                  new Caller(caller, "", Set.of()),
+                  new Caller(caller, "", confinement.map(Confinement::getRoles).orElse(Set.of())),
                   arguments,
                   cursor,
                   organizations,
                   createSecretReader(configuration, view)),
               new ViewStateReader(view),
-              new PageSource(view, origins, page));
+              new PageSource(
+                  view,
+                  origins,
+                  page,
+                  key ->
+                      confinement
+                          .map(
+                              present ->
+                                  present.isCustomerAccount(
+                                      configuration, StateKeys.create(definition.getId(), key)))
+                          .orElse(true)));
       ReportResponse.Builder response =
           ReportResponse.newBuilder()
               .setHeight(cursor.height())
@@ -228,7 +245,10 @@ final class ReportRunner {
               invocation,
               new ViewStateReader(view),
               new PageSource(
-                  view, new OriginReader(blocks, configuration, _ -> Optional.empty()), page));
+                  view,
+                  new OriginReader(blocks, configuration, _ -> Optional.empty()),
+                  page,
+                  _ -> true));
       if (page.findNextCursor().isPresent()) {
         throw new ContractRejection("the answer has more than one page, so it has no proof");
       }

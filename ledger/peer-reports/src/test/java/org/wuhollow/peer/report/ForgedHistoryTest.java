@@ -332,6 +332,7 @@ class ForgedHistoryTest {
         new OriginReader(
             history.getBlocks(), ledger.get().getConfiguration(), _ -> Optional.empty());
     return history.readView(
-        page.getCursor().height(), view -> handler.apply(new PageSource(view, origins, page)));
+        page.getCursor().height(),
+        view -> handler.apply(new PageSource(view, origins, page, _ -> true)));
   }
 }

@@ -258,7 +258,10 @@ class ReportHeightTest {
 
   private String runReport(ReportRequest.Builder request) {
     try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
-      return runner.runReport(snapshot, 1, request.build()).getValue().toStringUtf8();
+      return runner
+          .runReport(snapshot, 1, Optional.empty(), request.build())
+          .getValue()
+          .toStringUtf8();
     }
   }
 

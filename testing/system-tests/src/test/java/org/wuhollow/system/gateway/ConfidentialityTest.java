@@ -81,8 +81,16 @@ class ConfidentialityTest {
   private static final String INSTALLMENT = "1052847361905284.38";
   private static final String OUTSTANDING = "1212779647021278.29";
   private static final String CREDIT = "1486203957148620.59";
+  private static final String PAYMENT = "172946305817294.53";
+  private static final String FOREIGN_PAYMENT = "139572846013957.27";
+  private static final String CONFIRMED_WITHDRAWAL = "158203749615820.31";
+  private static final String REFUSED_WITHDRAWAL = "8193746250819374.67";
   private static final List<String> MARKERS =
       List.of(
+          PAYMENT,
+          FOREIGN_PAYMENT,
+          CONFIRMED_WITHDRAWAL,
+          REFUSED_WITHDRAWAL,
           DEPOSIT,
           WITHDRAWAL,
           REVERSAL,
@@ -129,6 +137,8 @@ class ConfidentialityTest {
       settleBetweenBanks();
       borrowAndRepay();
       honorCredit();
+      payCustomer();
+      controlWithdrawals();
       cluster.assertConsistent();
 
       assertPartiesReadTheirAmounts(settlementId);
@@ -307,6 +317,53 @@ class ConfidentialityTest {
     commitAfterPreview("bank1", "decide_credit credit=C1 decision=honor");
   }
 
+  private void payCustomer() {
+    commitCall("bank1", "open_account owner=trader1 customer=F1 account=main");
+    String payment =
+        "transfer_cash account=main to=trader1 to_customer=F1 to_account=main to_bank=bank1";
+    commitAfterPreview("trader2", payment + " bank=bank1 amount=" + PAYMENT);
+    commitAfterPreview("trader2", payment + " bank=shipper1 amount=" + FOREIGN_PAYMENT);
+    commitCall("bank1", "freeze_account owner=trader2 account=main");
+    gateways
+        .get("trader2")
+        .submitCall(payment + " bank=bank1 amount=" + PREVIEWED)
+        .join()
+        .assertProblem(422, "rejected", "is frozen");
+    commitCall("bank1", "unfreeze_account owner=trader2 account=main");
+  }
+
+  private void controlWithdrawals() {
+    commitCall("bank1", "set_withdrawal_policy confirmation=required owner=trader2");
+    gateways
+        .get("trader2")
+        .submitCall("withdraw_cash bank=bank1 account=main amount=" + PREVIEWED)
+        .join()
+        .assertProblem(422, "rejected", "must confirm");
+    String request = "request_withdrawal bank=bank1 account=main amount=";
+    commitAfterPreview("trader2", request + CONFIRMED_WITHDRAWAL + " withdrawal=W1");
+    commitAfterPreview("bank1", "confirm_withdrawal owner=trader2 withdrawal=W1");
+    commitAfterPreview("trader2", request + REFUSED_WITHDRAWAL + " withdrawal=W2");
+    gateways
+        .get("bank1")
+        .submitCall("confirm_withdrawal owner=trader2 withdrawal=W2")
+        .join()
+        .assertProblem(422, "rejected", "insufficient funds");
+    commitAfterPreview("bank1", "decline_withdrawal owner=trader2 withdrawal=W2");
+    commitAfterPreview("trader2", request + REFUSED_WITHDRAWAL + " withdrawal=W3");
+    commitAfterPreview("trader2", "cancel_withdrawal bank=bank1 withdrawal=W3");
+
+    commitCall(
+        "trader2",
+        "request_loan bank=bank1 loan=L2 receipts=warehouse1/1 account=main maturity=2099-01-01T00:00:00Z principal="
+            + PRINCIPAL);
+    commitAfterPreview("bank1", "decline_loan borrower=trader2 loan=L2");
+    commitCall(
+        "trader2",
+        "request_credit bank=bank1 credit=C2 beneficiary=trader1 commodity=corn quantity=1 account=main expires=2099-01-01T00:00:00Z amount="
+            + CREDIT);
+    commitAfterPreview("bank1", "decline_credit applicant=trader2 beneficiary=trader1 credit=C2");
+  }
+
   private void assertPartiesReadTheirAmounts(String settlementId) {
     for (String party : List.of("trader1", "trader2", "bank1")) {
       JsonNode content =
@@ -322,12 +379,18 @@ class ConfidentialityTest {
           .isEqualTo(PRICE);
     }
     assertThat(SCANNER.scanText(readEvents("trader1")))
-        .containsOnly(PUBLIC_MARKER, PRICE, BUSHEL_PRICE, TOTAL_PRICE, CREDIT);
+        .containsOnly(
+            PUBLIC_MARKER, PRICE, BUSHEL_PRICE, TOTAL_PRICE, CREDIT, PAYMENT, FOREIGN_PAYMENT);
     assertThat(SCANNER.scanText(readEvents("shipper1")))
-        .containsOnly(PUBLIC_MARKER, OTHER_DEPOSIT, CORRESPONDENT_DEPOSIT, TOTAL_PRICE);
+        .containsOnly(
+            PUBLIC_MARKER, OTHER_DEPOSIT, CORRESPONDENT_DEPOSIT, TOTAL_PRICE, FOREIGN_PAYMENT);
     assertThat(SCANNER.scanText(readEvents("bank1")))
         .containsOnly(
             PUBLIC_MARKER,
+            PAYMENT,
+            FOREIGN_PAYMENT,
+            CONFIRMED_WITHDRAWAL,
+            REFUSED_WITHDRAWAL,
             DEPOSIT,
             WITHDRAWAL,
             REVERSAL,
@@ -402,6 +465,7 @@ class ConfidentialityTest {
             Map.entry("account", List.of("main")),
             Map.entry("loan", List.of("L1")),
             Map.entry("credit", List.of("C1")),
+            Map.entry("withdrawal", List.of("W1")),
             Map.entry("owner", owners),
             Map.entry("party", owners),
             Map.entry("buyer", owners),

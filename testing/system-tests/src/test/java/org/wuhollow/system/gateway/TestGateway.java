@@ -53,6 +53,18 @@ final class TestGateway implements AutoCloseable {
             new GatewaySettings(InetAddress.getLoopbackAddress(), 0, null));
   }
 
+  private TestGateway(TestGateway other, String token) {
+    this.gateway = other.gateway;
+    this.organization = other.organization;
+    this.maxHeight = other.maxHeight;
+    this.token = token;
+  }
+
+  /** Returns a view that sends {@code otherToken}, and needs no closing. */
+  TestGateway withToken(String otherToken) {
+    return new TestGateway(this, otherToken);
+  }
+
   static String createToken(TestCluster cluster, String options) {
     return cluster.runCommand("token create admin " + options).assertSuccess().output().strip();
   }

@@ -1,0 +1,6 @@
+package org.wuhollow.csv;
+
+/** A valid row of an import file. */
+public interface PlannedRow {
+  long rowNumber();
+}

@@ -1,0 +1,47 @@
+package org.wuhollow.csv;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.Operation;
+import org.wuhollow.client.Outcome;
+
+/**
+ * Blocking calls that are repeated until {@code timeout}, since an import can overload its peers.
+ */
+record RetryingCalls(LedgerClient client, Duration timeout) {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  Outcome submitOperation(Operation operation) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Outcome outcome = client.submit(operation).join();
+    while (outcome instanceof Outcome.Refused && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      outcome = client.submit(operation).join();
+    }
+    return outcome;
+  }
+
+  /** Throws {@link LedgerException}. */
+  <T> T awaitRead(Supplier<CompletableFuture<T>> read) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      try {
+        return read.get().join();
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof LedgerException cause)) {
+          throw e;
+        }
+        if (cause.getCode() != ErrorCode.OVERLOADED || System.nanoTime() - deadlineNanos > 0) {
+          throw cause;
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      }
+    }
+  }
+}
