@@ -20,6 +20,14 @@
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-contract-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-test-support</artifactId>
       <scope>test</scope>
     </dependency>

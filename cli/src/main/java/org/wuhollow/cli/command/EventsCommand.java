@@ -15,7 +15,6 @@ import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
-import org.wuhollow.gateway.api.TransactionDocuments;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,7 +39,7 @@ final class EventsCommand implements Callable<Integer> {
   @Option(
       names = "--after",
       paramLabel = "CURSOR",
-      description = "An event's cursor, 'start' or 'now' (default: ${DEFAULT-VALUE}).")
+      description = "An event's cursor, a height, 'start' or 'now' (default: ${DEFAULT-VALUE}).")
   private String startPosition = "now";
 
   @Option(
@@ -89,41 +88,54 @@ final class EventsCommand implements Callable<Integer> {
       description = "Only transactions that emit such an event.")
   private Set<String> eventNames = new HashSet<>();
 
+  @Option(
+      names = "--party",
+      split = ",",
+      paramLabel = "ORG",
+      description = "Only calls by these organizations, and changes of records that name them.")
+  private Set<String> parties = new HashSet<>();
+
+  @Option(
+      names = "--customer",
+      split = ",",
+      paramLabel = "[ORG/]NAME",
+      description = "Only transactions that concern these customers, by default your own.")
+  private Set<String> customers = new HashSet<>();
+
+  @Option(names = "--checkpoints", description = "Also print a line at the end of each block.")
+  private boolean printsCheckpoints;
+
   @Override
   public Integer call() throws IOException {
     if (maxEventCount < 0 || endHeight < 0) {
       throw new UsageException("--count and --to-height must not be negative");
     }
-    var filter = new EventFilter(contracts, functions, organizations, keyPrefixes, eventNames);
-    try (LedgerReader reader = clientOptions.openReader(identityOption)) {
-      TransactionDocuments documents =
-          TransactionDocuments.createDecoding(reader::getConfiguration);
-      try (EventStream stream =
-          documents.configureReader(reader).openEvents(resolveStart(reader), filter)) {
-        printEvents(stream, documents);
-      }
+    var filter =
+        new EventFilter(
+            contracts, functions, organizations, keyPrefixes, eventNames, parties, customers);
+    try (LedgerReader reader = clientOptions.openReader(identityOption);
+        EventStream stream = reader.openEvents(resolveStart(reader), filter)) {
+      printEvents(stream);
     }
     return ExitCodes.SUCCESS;
   }
 
-  private void printEvents(EventStream stream, TransactionDocuments documents) throws IOException {
+  private void printEvents(EventStream stream) throws IOException {
     EventCursor cursor = stream.getCursor();
     CursorFile position = cursorFile == null ? null : new CursorFile(cursorFile, cursor);
     boolean hasReportedFailure = false;
     for (long eventCount = 0; eventCount < maxEventCount && !isPastEnd(cursor); ) {
       Optional<LedgerEvent> event = stream.pollEvent(POLL_TIMEOUT);
-      if (event.isPresent()) {
-        if (position == null) {
-          printEvent(event.get(), documents);
-        } else {
-          position.deliverEvent(
-              () -> printEvent(event.get(), documents),
-              eventCount + 1 == maxEventCount || isAtEndOfBlock(stream.getCursor()));
-        }
-        eventCount++;
-      }
+      boolean endsBlock = stream.getCursor().isEndOfBlock() && !stream.getCursor().equals(cursor);
       cursor = stream.getCursor();
-      if (position != null && isAtEndOfBlock(cursor)) {
+      if (event.isPresent()) {
+        eventCount++;
+        deliverLine(formatEvent(event.get()), position, eventCount == maxEventCount || endsBlock);
+      }
+      if (endsBlock && printsCheckpoints) {
+        deliverLine(formatCheckpoint(cursor), position, true);
+      }
+      if (position != null && cursor.isEndOfBlock()) {
         position.completeBlock(cursor);
       }
       Optional<String> failure = stream.findFailure();
@@ -137,22 +149,38 @@ final class EventsCommand implements Callable<Integer> {
     }
   }
 
-  private void printEvent(LedgerEvent event, TransactionDocuments documents) {
+  private String formatEvent(LedgerEvent event) {
+    return isJson ? TransactionText.formatJsonEvent(event) : TransactionText.formatEvent(event);
+  }
+
+  private String formatCheckpoint(EventCursor cursor) {
+    return isJson
+        ? Output.JSON
+            .createObjectNode()
+            .put("cursor", cursor.toString())
+            .put("end_of_block", cursor.height())
+            .toString()
+        : cursor + " end of block " + cursor.height();
+  }
+
+  private void deliverLine(String line, @Nullable CursorFile position, boolean canBeLast)
+      throws IOException {
+    if (position == null) {
+      printLine(line);
+    } else {
+      position.deliverEvent(() -> printLine(line), canBeLast);
+    }
+  }
+
+  private void printLine(String line) {
     PrintWriter output = specification.commandLine().getOut();
-    output.println(
-        isJson
-            ? TransactionText.formatJsonEvent(event, documents)
-            : TransactionText.formatEvent(event));
+    output.println(line);
     // The stored cursor must not pass an event that nobody received.
     Output.checkWritten(output);
   }
 
   private boolean isPastEnd(EventCursor cursor) {
-    return cursor.height() > endHeight || (cursor.height() == endHeight && isAtEndOfBlock(cursor));
-  }
-
-  private static boolean isAtEndOfBlock(EventCursor cursor) {
-    return cursor.equals(EventCursor.atEndOfBlock(cursor.height()));
+    return cursor.height() > endHeight || (cursor.height() == endHeight && cursor.isEndOfBlock());
   }
 
   private EventCursor resolveStart(LedgerReader reader) throws IOException {
@@ -163,10 +191,8 @@ final class EventsCommand implements Callable<Integer> {
         throw new IOException(cursorFile + " does not hold a cursor of the form HEIGHT:INDEX", e);
       }
     }
-    return switch (startPosition) {
-      case "start" -> EventCursor.START;
-      case "now" -> EventCursor.atEndOfBlock(reader.fetchHeight());
-      default -> UsageException.parseArgument("--after", startPosition, EventCursor::parse);
-    };
+    return startPosition.equals("now")
+        ? EventCursor.atEndOfBlock(reader.fetchHeight())
+        : UsageException.parseArgument("--after", startPosition, EventCursor::parseStart);
   }
 }

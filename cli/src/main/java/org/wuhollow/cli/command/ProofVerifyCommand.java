@@ -97,9 +97,7 @@ final class ProofVerifyCommand implements Callable<Integer> {
             TransactionContent content = transaction.content();
             document.set(
                 "transaction",
-                TransactionDocuments.ENCODED
-                    .describeContent(content)
-                    .put("index", transaction.index()));
+                TransactionDocuments.describeContent(content).put("index", transaction.index()));
             document
                 .put("is_result_checked", transaction.isResultChecked())
                 .put("is_signature_checked", transaction.isSignatureChecked());

@@ -37,7 +37,7 @@ final class TransactionText {
         + formatCall(event.content());
   }
 
-  static String formatJsonEvent(LedgerEvent event, TransactionDocuments documents) {
+  static String formatJsonEvent(LedgerEvent event) {
     ObjectNode document =
         Output.JSON
             .createObjectNode()
@@ -45,7 +45,11 @@ final class TransactionText {
             .put("height", event.cursor().height())
             .put("index", event.cursor().index())
             .put("time", Instant.ofEpochMilli(event.timeMs()).toString());
-    document.setAll(documents.describeContent(event.content()));
+    document.setAll(TransactionDocuments.describeContent(event.content()));
+    return formatJsonLine(document);
+  }
+
+  static String formatJsonLine(ObjectNode document) {
     return ControlCharacters.escapeLine(
         Json.toSingleLine(ByteString.copyFromUtf8(document.toString())).toStringUtf8());
   }

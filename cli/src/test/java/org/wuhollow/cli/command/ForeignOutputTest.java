@@ -35,8 +35,7 @@ final class ForeignOutputTest {
   @ParameterizedTest
   @ValueSource(strings = {"[\n{\"height\":2}\n]", "[\r1\r\n]", "\"a\u2028{}\u2029b\u0085c\""})
   void jsonEventIsOneLineWithTheSameValues(String result) throws IOException {
-    String line =
-        TransactionText.formatJsonEvent(createEvent(result), TransactionDocuments.ENCODED);
+    String line = TransactionText.formatJsonEvent(createEvent(result));
     assertThat(line).doesNotContainPattern("\\R");
     assertThat(Output.JSON.readTree(line).findValues("result"))
         .containsExactly(Output.JSON.readTree(result), Output.JSON.readTree(result));
@@ -46,8 +45,7 @@ final class ForeignOutputTest {
   @Test
   void documentWithCarriageReturnBetweenTokensStaysJson() throws IOException {
     createOutput()
-        .printResult(
-            TransactionDocuments.ENCODED.describeContent(createEvent("[\r\n1]").content()), "");
+        .printResult(TransactionDocuments.describeContent(createEvent("[\r\n1]").content()), "");
     assertThat(Output.JSON.readTree(printed.toString()).get("result")).hasToString("[1]");
     assertThat(Output.JSON.readTree(printed.toString()).at("/arguments/memo").asText())
         .isEqualTo("[\r\n1]");

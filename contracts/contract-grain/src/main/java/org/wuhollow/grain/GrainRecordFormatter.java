@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.RecordFormatter;
+import org.wuhollow.contract.RecordType;
 import org.wuhollow.contract.SecretReader;
 import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Correction;
@@ -49,6 +50,11 @@ final class GrainRecordFormatter implements RecordFormatter {
     public SecretReader getSecretReader() {
       return reader;
     }
+  }
+
+  @Override
+  public List<RecordType> listRecordTypes() {
+    return GrainRecordTypes.ALL;
   }
 
   @Override

@@ -332,7 +332,7 @@ class ForgeryPropertyTest {
                   new GrainRecordFormatter()
                       .formatValue(entry.key(), entry.value(), Integer::toString))
               .as(entry.key())
-              .isPresent();
+              .hasValueSatisfying(json -> DeclaredFields.assertDeclared(entry.key(), json));
           if (seenEntries.stream().filter(seen -> seen.key().equals(entry.key())).count()
               < MAX_SEEN_VALUE_COUNT) {
             seenEntries.add(entry);

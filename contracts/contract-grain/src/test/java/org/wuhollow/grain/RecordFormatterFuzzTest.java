@@ -3,6 +3,7 @@ package org.wuhollow.grain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,8 +47,9 @@ class RecordFormatterFuzzTest {
       long amount = random.nextBoolean() ? Long.MIN_VALUE : random.nextLong();
       var _ = formatter.formatDelta(key, amount, Integer::toString);
       var _ = formatter.describeBoundsViolation(key, amount, Integer::toString);
-      formattedCount +=
-          formatter.formatValue(key, drawValue(), Integer::toString).isPresent() ? 1 : 0;
+      Optional<String> json = formatter.formatValue(key, drawValue(), Integer::toString);
+      json.ifPresent(text -> DeclaredFields.assertDeclared(key, text));
+      formattedCount += json.isPresent() ? 1 : 0;
     }
     assertThat(formattedCount).isPositive();
   }

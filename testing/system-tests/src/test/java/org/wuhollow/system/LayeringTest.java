@@ -31,10 +31,11 @@ class LayeringTest {
     "contract, ''",
     "grain, contract",
     "peer, protocol core storage transport node contract",
-    "client, protocol core transport",
+    "client, protocol core transport contract",
     "gateway, protocol core transport client contract governance csv",
     "governance, protocol core storage transport node contract peer.contract client",
     "csv, protocol core client contract grain",
+    "replica, protocol core client contract",
     "audit, protocol",
     "bench, protocol core storage transport node client contract grain"
   })

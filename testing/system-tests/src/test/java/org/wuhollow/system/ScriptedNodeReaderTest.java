@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,25 +44,29 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
+import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.NodeHead;
 import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.ReportQuery;
-import org.wuhollow.client.reader.RevealedSecrets;
-import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.csv.ImportKind;
 import org.wuhollow.csv.WarehouseLedger;
-import org.wuhollow.gateway.api.TransactionDocuments;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
@@ -194,6 +201,50 @@ final class ScriptedNodeReaderTest {
   }
 
   @Test
+  void streamsShareOneSubscriptionAndWaitForNoSlowOne() throws IOException {
+    List<Integer> creatorIds = new ArrayList<>(Collections.nCopies(30_000, 1));
+    creatorIds.set(3, 2);
+    creatorIds.set(15_000, 2);
+    var subscriptionCount = new AtomicInteger();
+    startNode(
+        "bank1-peer1",
+        new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+          @Override
+          public void deliverCommitted(
+              DeliverRequest request, StreamObserver<StoredBlock> responses) {
+            subscriptionCount.incrementAndGet();
+            responses.onNext(createBlock(creatorIds));
+          }
+        });
+    EventFilter filter =
+        EventFilter.ALL.withParties(Set.of(reader.getConfiguration().getOrganizationName(2)));
+    Function<LedgerEvent, ByteString> encoder =
+        event -> ByteString.copyFromUtf8(event.cursor().toString());
+
+    try (EventStream slow = reader.openEvents(EventCursor.START, EventFilter.ALL);
+        EventStream narrow = reader.openEvents(EventCursor.START, filter);
+        EventStream twin = reader.openEvents(EventCursor.START, filter)) {
+      assertThat(slow.pollEvent(TestCluster.TIMEOUT)).isPresent();
+      ByteString first = narrow.pollEncodedEvent(TestCluster.TIMEOUT, encoder).orElseThrow();
+      assertThat(twin.pollEncodedEvent(TestCluster.TIMEOUT, encoder)).containsSame(first);
+      assertThat(narrow.getCursor()).isEqualTo(new EventCursor(1, 3));
+      assertThat(narrow.pollEvent(Duration.ZERO).map(LedgerEvent::cursor))
+          .contains(new EventCursor(1, 15_000));
+      assertThat(narrow.getCursor()).isEqualTo(EventCursor.atEndOfBlock(1));
+
+      for (int index = 1; index < creatorIds.size(); index++) {
+        assertThat(slow.pollEvent(Duration.ZERO).map(LedgerEvent::cursor))
+            .contains(new EventCursor(1, index));
+      }
+      assertThat(subscriptionCount).hasValue(1);
+    }
+    try (EventStream stream = reader.openEvents(new EventCursor(1, 14_999), filter)) {
+      assertThat(stream.pollEvent(TestCluster.TIMEOUT).map(LedgerEvent::cursor))
+          .contains(new EventCursor(1, 15_000));
+    }
+  }
+
+  @Test
   void filterMatchesAMemberThatWasRemovedLater() throws IOException {
     NetworkConfiguration genesis = reader.getConfiguration();
     int leaverId = genesis.findOrganization("shipper1").getId();
@@ -220,31 +271,21 @@ final class ScriptedNodeReaderTest {
         EventStream stream = laterReader.openEvents(EventCursor.atEndOfBlock(0), filter)) {
       assertThat(stream.pollEvent(TestCluster.TIMEOUT)).isPresent();
       var deposit =
-          new TransactionContent.KeyChange(
-              "grain",
-              GrainKeys.buildAccountKey(1, leaverId, "USD", "main"),
-              TransactionContent.KeyChange.Kind.ADD,
-              ByteString.EMPTY,
-              5L);
-      var content =
-          new TransactionContent(
-              ID,
-              "",
-              "",
-              "grain",
-              "",
-              Map.of(),
+          new TransactionResult(
+              0,
+              0,
+              OrganizationSet.of(1),
+              List.of(
+                  new KeyEntry(
+                      StateKeys.create(
+                          genesis.findContract("grain").getId(),
+                          GrainKeys.buildAccountKey(1, leaverId, "USD", "main")),
+                      KeyEntry.NOT_READ,
+                      new Change.Add(List.of(new Delta(5, 0, Long.MAX_VALUE))))),
               List.of(),
-              "",
-              List.of(deposit),
               List.of(),
-              ByteString.EMPTY,
-              RevealedSecrets.NONE,
-              List.of());
-      assertThat(
-              TransactionDocuments.createDecoding(laterReader::getConfiguration)
-                  .describeContent(content)
-                  .toString())
+              ByteString.EMPTY);
+      assertThat(laterReader.decodeChanges(deposit, TestCluster.TIMEOUT).getFirst().record())
           .contains("\"owner\":\"shipper1\"");
 
       int newId = next.getNextOrganizationId();
@@ -255,11 +296,11 @@ final class ScriptedNodeReaderTest {
                   .addOrganizations(genesis.findOrganization(leaverId).toBuilder().setId(newId))
                   .setNextOrganizationId(newId + 1)
                   .build());
-      assertThat(
-              TransactionDocuments.createDecoding(() -> withNamesake)
-                  .describeContent(content)
-                  .toString())
-          .contains("\"owner\":\"" + leaverId + "\"");
+      UpdatesFile.writeUpdates(cluster.getOrganizationPath("bank1"), withNamesake);
+      try (LedgerReader lastReader = LedgerReader.open(cluster.getOrganizationPath("bank1"))) {
+        assertThat(lastReader.decodeChanges(deposit, TestCluster.TIMEOUT).getFirst().record())
+            .contains("\"owner\":\"" + leaverId + "\"");
+      }
       assertThat(withoutLeaver.listFormerOrganizationNames()).containsExactly("shipper1");
       assertThat(withNamesake.listFormerOrganizationNames())
           .containsExactly(Integer.toString(leaverId));
@@ -518,18 +559,27 @@ final class ScriptedNodeReaderTest {
   }
 
   private static StoredBlock createBlock(int creatorId) {
-    var entry =
-        new BundleEntry.Transaction(
-            ByteString.copyFrom(new byte[16]),
-            new Proposal(creatorId, "admin", 0, 0, List.of(), ByteString.EMPTY, 0, 1).encode(),
-            ByteString.copyFrom(new byte[64]),
-            ByteString.EMPTY);
-    var block =
-        StoredBlock.newBuilder()
-            .setFlags(ByteString.copyFrom(new byte[] {ValidityFlag.VALID_VALUE}));
+    return createBlock(List.of(creatorId));
+  }
+
+  /** Returns block 1, with a valid transaction of each creator. */
+  private static StoredBlock createBlock(List<Integer> creatorIds) {
+    List<ByteString> bundles = new ArrayList<>();
+    for (int creatorId : creatorIds) {
+      var entry =
+          new BundleEntry.Transaction(
+              ByteString.copyFrom(new byte[16]),
+              new Proposal(creatorId, "admin", 0, 0, List.of(), ByteString.EMPTY, 0, 1).encode(),
+              ByteString.copyFrom(new byte[64]),
+              ByteString.EMPTY);
+      bundles.add(new Bundle(List.of(entry), List.of()).encode());
+    }
+    byte[] flags = new byte[bundles.size()];
+    Arrays.fill(flags, (byte) ValidityFlag.VALID_VALUE);
+    var block = StoredBlock.newBuilder().setFlags(ByteString.copyFrom(flags));
     block
         .getBlockBuilder()
-        .addPayloads(Batches.encode(List.of(new Bundle(List.of(entry), List.of()).encode())))
+        .addPayloads(Batches.encode(bundles))
         .getSignedHeaderBuilder()
         .setHeader(encodeHeader(1));
     return block.build();

@@ -6,13 +6,9 @@ import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -42,7 +38,6 @@ final class BlockSubscription implements AutoCloseable {
   private final ManagedChannel channel;
   private final ClientCall<DeliverRequest, StoredBlock> call;
   private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
-  private final Queue<Supplier<LedgerEvent>> pendingEvents = new ArrayDeque<>();
   private final BlockMemory.Lease memory = PROCESS_MEMORY.openLease(this::handleEviction);
   private boolean isBlockRequested;
   private boolean isClosed;
@@ -78,7 +73,7 @@ final class BlockSubscription implements AutoCloseable {
     return peer;
   }
 
-  /** Frees the previous block, so its events must have been taken. */
+  /** Ends the lease of the previous block. */
   @Nullable Message pollMessage(long timeoutNanos) {
     if (!isBlockRequested) {
       isBlockRequested = true;
@@ -94,17 +89,6 @@ final class BlockSubscription implements AutoCloseable {
     }
   }
 
-  /** Keeps the undecoded events of the last block, unless it is evicted. */
-  synchronized void addEvents(List<Supplier<LedgerEvent>> events) {
-    if (!isClosed) {
-      pendingEvents.addAll(events);
-    }
-  }
-
-  synchronized @Nullable Supplier<LedgerEvent> takeEvent() {
-    return pendingEvents.poll();
-  }
-
   @Override
   public void close() {
     closeWith(new Message.OfEnd(Status.CANCELLED));
@@ -117,7 +101,6 @@ final class BlockSubscription implements AutoCloseable {
   private void closeWith(Message lastMessage) {
     synchronized (this) {
       isClosed = true;
-      pendingEvents.clear();
       messages.clear();
       messages.add(lastMessage);
     }

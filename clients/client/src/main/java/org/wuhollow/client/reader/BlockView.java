@@ -5,10 +5,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.wuhollow.core.block.StoredTransaction;
-import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.StoredBlock;
 
 /**
@@ -16,12 +14,17 @@ import org.wuhollow.protocol.StoredBlock;
  * access, since it can then take fifty times its size.
  */
 public record BlockView(BlockSummary summary, List<TransactionView> transactions) {
+  /** Reveals the secrets of the transactions whose index {@code isRevealed} accepts. */
   static BlockView decode(
-      NetworkConfiguration configuration,
+      TransactionDecoder decoder,
       StoredBlock block,
-      Function<List<StoredTransaction>, IntFunction<RevealedSecrets>> revealer) {
+      SecretRevealer revealer,
+      IntPredicate isRevealed) {
     List<StoredTransaction> transactions = StoredTransaction.decodeAll(block);
-    IntFunction<RevealedSecrets> secrets = revealer.apply(transactions);
+    Map<Integer, RevealedSecrets> secretsByIndex =
+        decoder.revealSecrets(
+            transactions.stream().filter(stored -> isRevealed.test(stored.index())).toList(),
+            revealer);
     BlockSummary summary = BlockSummary.decode(block);
     Map<Integer, Integer> subjectsByIndex = new HashMap<>();
     block
@@ -35,10 +38,9 @@ public record BlockView(BlockSummary summary, List<TransactionView> transactions
                 transactions,
                 stored ->
                     TransactionView.decode(
-                        configuration,
-                        summary.height(),
+                        decoder,
                         stored,
                         subjectsByIndex.getOrDefault(stored.index(), 0),
-                        secrets.apply(stored.index())))));
+                        secretsByIndex.getOrDefault(stored.index(), RevealedSecrets.NONE)))));
   }
 }

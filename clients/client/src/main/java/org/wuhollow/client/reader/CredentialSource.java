@@ -38,6 +38,10 @@ final class CredentialSource {
     return signed.credential();
   }
 
+  ClientIdentity getIdentity() {
+    return identity;
+  }
+
   boolean isSignedBy(ClientIdentity other) {
     return identity.name().equals(other.name())
         && selectKey(identity).getVerifyingKey().equals(selectKey(other).getVerifyingKey());

@@ -22,6 +22,17 @@ public record EventCursor(long height, int index) {
     return new EventCursor(height, END_INDEX);
   }
 
+  /**
+   * Like {@link #parse}, but also takes {@code start}, and a height for the end of that block. Not
+   * for a stored cursor, whose truncation would then go unnoticed.
+   */
+  public static EventCursor parseStart(String text) {
+    if (text.equals("start")) {
+      return START;
+    }
+    return text.matches("[0-9]{1,18}") ? atEndOfBlock(Long.parseLong(text)) : parse(text);
+  }
+
   /** Parses the result of {@link #toString}, or throws {@link IllegalArgumentException}. */
   public static EventCursor parse(String text) {
     if (!text.matches("[0-9]{1,18}:[0-9]{1,5}")) {
@@ -34,9 +45,14 @@ public record EventCursor(long height, int index) {
         Integer.parseInt(text.substring(separatorIndex + 1)));
   }
 
+  /** Returns whether the cursor follows every transaction of its block. */
+  public boolean isEndOfBlock() {
+    return index == END_INDEX;
+  }
+
   /** Returns the lowest height that can hold a later event. */
   long getNextHeight() {
-    return index == END_INDEX || height == 0 ? height + 1 : height;
+    return isEndOfBlock() || height == 0 ? height + 1 : height;
   }
 
   @Override

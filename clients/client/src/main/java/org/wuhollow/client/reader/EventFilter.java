@@ -1,7 +1,10 @@
 package org.wuhollow.client.reader;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -14,15 +17,23 @@ import org.wuhollow.protocol.FunctionDefinition;
  * @param organizations names of the callers' organizations
  * @param keyPrefixes matched against the changed keys
  * @param eventNames matched against the events that the contract emitted
+ * @param parties names of members that are the caller, or that a changed record names
+ * @param customers those of the reader's organization, or {@code member/customer}, that a changed
+ *     record names, or for which the caller acted
  */
 public record EventFilter(
     Set<String> contracts,
     Set<String> functions,
     Set<String> organizations,
     Set<String> keyPrefixes,
-    Set<String> eventNames) {
+    Set<String> eventNames,
+    Set<String> parties,
+    Set<String> customers) {
   public static final EventFilter ALL =
       new EventFilter(Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
+
+  /** An event matches if it has one of the values. */
+  record Condition(EventAttribute attribute, Set<String> values) {}
 
   public EventFilter {
     contracts = Set.copyOf(contracts);
@@ -30,20 +41,54 @@ public record EventFilter(
     organizations = Set.copyOf(organizations);
     keyPrefixes = Set.copyOf(keyPrefixes);
     eventNames = Set.copyOf(eventNames);
+    parties = Set.copyOf(parties);
+    customers = Set.copyOf(customers);
   }
 
-  boolean matches(TransactionContent content) {
-    return content.operations().stream()
-            .anyMatch(
-                call ->
-                    (contracts.isEmpty() || contracts.contains(call.contract()))
-                        && (functions.isEmpty() || functions.contains(call.function())))
-        && (organizations.isEmpty() || organizations.contains(content.organization()))
-        && (keyPrefixes.isEmpty()
-            || content.changes().stream()
-                .anyMatch(change -> keyPrefixes.stream().anyMatch(change.key()::startsWith)))
-        && (eventNames.isEmpty()
-            || content.events().stream().anyMatch(event -> eventNames.contains(event.name())));
+  public EventFilter(
+      Set<String> contracts,
+      Set<String> functions,
+      Set<String> organizations,
+      Set<String> keyPrefixes,
+      Set<String> eventNames) {
+    this(contracts, functions, organizations, keyPrefixes, eventNames, Set.of(), Set.of());
+  }
+
+  public EventFilter withParties(Set<String> names) {
+    return new EventFilter(
+        contracts, functions, organizations, keyPrefixes, eventNames, names, customers);
+  }
+
+  public EventFilter withCustomers(Set<String> names) {
+    return new EventFilter(
+        contracts, functions, organizations, keyPrefixes, eventNames, parties, names);
+  }
+
+  /** {@code organization} is the name of the reader's. */
+  List<Condition> listConditions(String organization) {
+    Set<String> calls = new HashSet<>();
+    contracts.forEach(
+        contract ->
+            functions.forEach(function -> calls.add(EventAttribute.joinNames(contract, function))));
+    return Stream.of(
+            new Condition(EventAttribute.CALL, calls),
+            new Condition(EventAttribute.CONTRACT, calls.isEmpty() ? contracts : Set.of()),
+            new Condition(EventAttribute.FUNCTION, calls.isEmpty() ? functions : Set.of()),
+            new Condition(EventAttribute.ORGANIZATION, organizations),
+            new Condition(EventAttribute.KEY, keyPrefixes),
+            new Condition(EventAttribute.EVENT_NAME, eventNames),
+            new Condition(EventAttribute.PARTY, parties),
+            new Condition(
+                EventAttribute.PARTY,
+                customers.stream()
+                    .map(
+                        name ->
+                            name.contains("/")
+                                ? name
+                                : EventAttribute.joinNames(organization, name))
+                    .collect(Collectors.toSet())))
+        .filter(condition -> !condition.values().isEmpty())
+        .toList();
   }
 
   /** A misspelled name would otherwise give a stream that stays empty. */
@@ -60,8 +105,13 @@ public record EventFilter(
             .filter(function -> !function.getIsQuery())
             .map(FunctionDefinition::getName)
             .toList());
-    if (!organizations.isEmpty()) {
-      checkNames("organization", organizations, configuration.listAllOrganizationNames());
+    Set<String> members = new HashSet<>(organizations);
+    members.addAll(parties);
+    customers.stream()
+        .filter(name -> name.contains("/"))
+        .forEach(name -> members.add(name.substring(0, name.indexOf('/'))));
+    if (!members.isEmpty()) {
+      checkNames("organization", members, configuration.listAllOrganizationNames());
     }
   }
 

@@ -1,66 +1,76 @@
 package org.wuhollow.client.reader;
 
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
+import com.google.protobuf.ByteString;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
-import org.wuhollow.core.block.BlockHeader;
-import org.wuhollow.core.block.StoredTransaction;
-import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.transaction.BundleEntry;
-import org.wuhollow.protocol.HeadResponse;
-import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.StoredBlock;
 
 /**
  * The valid transactions after a cursor, in ledger order, without gaps or repetitions. It changes
- * to another peer of the organization when one fails or stops committing. One thread polls; any
- * thread may close.
+ * to another peer of the organization when one fails or stops committing. Streams at about the same
+ * height share the work on each block. One thread polls; any thread may close.
  */
 public final class EventStream implements AutoCloseable {
-  private static final long STALL_CHECK_NANOS = Duration.ofSeconds(3).toNanos();
-
-  /** Lets the nodes reach a cursor that came from a faster one, which has since failed. */
-  private static final long CURSOR_CHECK_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** The update or the file of a rotated key can arrive after the peers' first refusal. */
-  private static final long KEY_ROTATION_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
-
   private static final Duration REVEAL_TIMEOUT = Duration.ofSeconds(5);
 
+  /** How far the stream has read the block that follows its cursor. */
+  private static final class BlockPosition {
+    private final SharedBlock block;
+    private Iterator<SharedEvent> events = List.<SharedEvent>of().iterator();
+
+    /** That of the first segment after {@link #events} that can have a match. */
+    private int segmentIndex;
+
+    BlockPosition(SharedBlock block) {
+      this.block = block;
+    }
+  }
+
   private final PeerCaller caller;
-  private final EventFilter filter;
-  private final SecretLocator locator;
-  private EventCursor receivedCursor;
-  private int pendingEventCount;
-  private int peerIndex;
-  private int failureCount;
-  private long idleStartNanos = System.nanoTime();
-  private String lastFailure = "";
-  private @Nullable BlockSubscription subscription;
-  private boolean isClosed;
+  private final BlockFeeds feeds;
+  private final BlockFeed feed;
+  private final List<EventFilter.Condition> conditions;
+  private final EventSharing sharing;
+  private final SecretRevealer revealer;
+  private EventCursor cursor;
+  private OptionalLong blockTimeMs = OptionalLong.empty();
+  private Optional<String> failure = Optional.empty();
 
-  /** Whether any peer has denied the identity since the last block. */
-  private boolean wasDenied;
+  /** Soft, so that slow consumers cannot fill the heap. The cursor restores it. */
+  private SoftReference<BlockPosition> position = new SoftReference<>(null);
 
-  private int denialCount;
-  private long firstDenialNanos;
+  private volatile @Nullable CompletableFuture<SoftReference<SharedBlock>> request;
+  private volatile boolean isClosed;
 
-  EventStream(PeerCaller caller, EventCursor cursor, EventFilter filter, SecretLocator locator) {
-    this.locator = locator;
+  EventStream(
+      PeerCaller caller,
+      BlockFeeds feeds,
+      EventCursor cursor,
+      List<EventFilter.Condition> conditions,
+      EventSharing sharing) {
+    try (var blocks = new BlockStream(caller, cursor)) {
+      blocks.checkInitialCursor();
+    }
     this.caller = caller;
-    this.filter = filter;
-    receivedCursor = cursor;
-    checkInitialCursor();
+    this.feeds = feeds;
+    this.cursor = cursor;
+    this.conditions = conditions;
+    this.sharing = sharing;
+    revealer = SecretRevealer.createWithFailover(caller, REVEAL_TIMEOUT);
+    feed = feeds.joinFeed(caller, sharing);
   }
 
   /**
@@ -71,293 +81,172 @@ public final class EventStream implements AutoCloseable {
    *     above the ledger's height
    */
   public Optional<LedgerEvent> pollEvent(Duration timeout) {
-    LedgerEvent event = takeEvent();
-    if (event == null) {
-      receiveBlock(timeout);
-      event = takeEvent();
-    }
-    return Optional.ofNullable(event);
+    return Optional.ofNullable(pollSharedEvent(timeout)).map(SharedEvent::getEvent);
   }
 
-  /** Returns the position up to which every matching event has been returned. */
+  /**
+   * Like {@link #pollEvent}, but returns what {@code encoder} makes of the event. It runs once for
+   * all streams that share the event and pass the same object.
+   */
+  public Optional<ByteString> pollEncodedEvent(
+      Duration timeout, Function<LedgerEvent, ByteString> encoder) {
+    SharedEvent event = pollSharedEvent(timeout);
+    return event == null ? Optional.empty() : Optional.of(event.encodeEvent(encoder));
+  }
+
+  /**
+   * Returns the position up to which every matching event has been returned. It {@linkplain
+   * EventCursor#isEndOfBlock is the end of the block} once the block has no further one.
+   */
   public EventCursor getCursor() {
-    return receivedCursor;
+    return cursor;
+  }
+
+  /** Returns the time of the last block that the stream has received, if there is one. */
+  public OptionalLong findBlockTimeMs() {
+    return blockTimeMs;
   }
 
   /** Returns why the stream has no peer at the moment, or empty if it has one. */
   public Optional<String> findFailure() {
-    return failureCount == 0 ? Optional.empty() : Optional.of(lastFailure);
+    return failure.or(() -> feed.findFailure(cursor.getNextHeight()));
   }
 
   @Override
   public synchronized void close() {
-    isClosed = true;
-    closeSubscription();
+    if (!isClosed) {
+      isClosed = true;
+      cancelRequest();
+      feeds.leaveFeed(feed);
+    }
   }
 
-  /** The cursor passes only returned events, since an eviction drops the others. */
-  private @Nullable LedgerEvent takeEvent() {
-    Supplier<LedgerEvent> decoder = openSubscription().takeEvent();
-    if (decoder == null) {
+  private @Nullable SharedEvent pollSharedEvent(Duration timeout) {
+    checkOpen();
+    BlockPosition current = position.get();
+    if (current != null && current.events.hasNext()) {
+      return takeEvent(current);
+    }
+    long startNanos = System.nanoTime();
+    do {
+      try {
+        if (current == null) {
+          current = receiveBlock(timeout.toNanos() - (System.nanoTime() - startNanos));
+        }
+        if (current != null) {
+          return readSegment(current) ? takeEvent(current) : null;
+        }
+      } catch (LedgerException e) {
+        recordFailure(e);
+        PeerCaller.sleepBeforeRetry();
+      }
+      checkOpen();
+    } while (System.nanoTime() - startNanos < timeout.toNanos());
+    return null;
+  }
+
+  private @Nullable BlockPosition receiveBlock(long timeoutNanos) {
+    CompletableFuture<SoftReference<SharedBlock>> pending = request;
+    if (pending == null) {
+      synchronized (this) {
+        checkOpen();
+        pending = feed.requestBlock(caller, cursor);
+        request = pending;
+      }
+      failure = Optional.empty();
+    }
+    if (timeoutNanos <= 0 && !pending.isDone()) {
       return null;
     }
-    LedgerEvent event = decoder.get();
-    receivedCursor =
-        --pendingEventCount == 0
-            ? EventCursor.atEndOfBlock(event.cursor().height())
-            : event.cursor();
+    SharedBlock block;
+    try {
+      block = pending.get(timeoutNanos, TimeUnit.NANOSECONDS).get();
+    } catch (TimeoutException | CancellationException e) {
+      return null;
+    } catch (InterruptedException e) {
+      throw PeerCaller.handleInterrupt();
+    } catch (ExecutionException e) {
+      request = null;
+      throw PeerCaller.unwrapFailure(e);
+    }
+    request = null;
+    if (block == null) {
+      return null;
+    }
+    var received = new BlockPosition(block);
+    position = new SoftReference<>(received);
+    blockTimeMs = OptionalLong.of(received.block.getTimeMs());
+    return received;
+  }
+
+  /** Returns false at the end of the block. */
+  private boolean readSegment(BlockPosition current) {
+    BitSet matches = skipToMatches(current);
+    if (!matches.isEmpty()) {
+      // Without its secrets, an event would show the organization's own amounts as unreadable.
+      current.events =
+          current
+              .block
+              .getSegment(current.segmentIndex)
+              .listEvents(
+                  matches,
+                  revealer,
+                  sharing != EventSharing.PUBLIC_CONTENTS && feed.hasSeveralStreams())
+              .iterator();
+      current.segmentIndex++;
+    }
+    failure = Optional.empty();
+    return !matches.isEmpty();
+  }
+
+  private SharedEvent takeEvent(BlockPosition current) {
+    SharedEvent event = current.events.next();
+    cursor = event.getEvent().cursor();
+    if (!current.events.hasNext()) {
+      try {
+        skipToMatches(current);
+      } catch (LedgerException e) {
+        // The cursor has passed the event, so it must be returned. The next poll fails again.
+      }
+    }
     return event;
   }
 
-  private void receiveBlock(Duration timeout) {
-    long startNanos = System.nanoTime();
-    do {
-      BlockSubscription current = openSubscription();
-      long waitNanos =
-          Math.min(
-              timeout.toNanos() - (System.nanoTime() - startNanos),
-              STALL_CHECK_NANOS - (System.nanoTime() - idleStartNanos));
-      switch (current.pollMessage(waitNanos)) {
-        case BlockSubscription.Message.OfBlock message -> {
-          if (acceptBlock(current, message.block())) {
-            return;
-          }
+  /** Moves to the next segment with matches and returns those, or else to the end of the block. */
+  private BitSet skipToMatches(BlockPosition current) {
+    SharedBlock block = current.block;
+    int startIndex = block.getHeight() == cursor.height() ? cursor.index() + 1 : 0;
+    for (; current.segmentIndex < block.getSegmentCount(); current.segmentIndex++) {
+      if (block.getLastIndex(current.segmentIndex) >= startIndex) {
+        BitSet matches = block.getSegment(current.segmentIndex).findMatches(conditions, startIndex);
+        if (!matches.isEmpty()) {
+          return matches;
         }
-        case BlockSubscription.Message.OfEnd end -> handleEnd(current.getPeer(), end.status());
-        case BlockSubscription.Message.OfEviction unused -> {
-          closeSubscription();
-          PeerCaller.sleepBeforeRetry();
-        }
-        case null -> handleIdle(current.getPeer());
-      }
-    } while (System.nanoTime() - startNanos < timeout.toNanos());
-  }
-
-  private boolean acceptBlock(BlockSubscription source, StoredBlock block) {
-    NodeDefinition peer = source.getPeer();
-    BlockHeader header = BlockHeader.decode(block.getBlock().getSignedHeader().getHeader());
-    if (header.height() != receivedCursor.getNextHeight()) {
-      handleEnd(
-          peer,
-          Status.DATA_LOSS.withDescription(
-              "sent block " + header.height() + ", not " + receivedCursor.getNextHeight()));
-      return false;
-    }
-    if (wasDenied && !caller.isPeerUpToDate(peer, header.height())) {
-      // It can have missed the revocation for which another peer denied the identity.
-      handleEnd(peer, Status.UNAVAILABLE.withDescription("it is behind a peer that denied access"));
-      return false;
-    }
-    NetworkConfiguration configuration;
-    try {
-      configuration = caller.getBlockConfiguration(header);
-    } catch (LedgerException e) {
-      handleEnd(peer, Status.UNAVAILABLE.withDescription(e.getMessage()));
-      return false;
-    }
-
-    caller.recordHeight(header.height());
-    if (header.kind() == BlockHeader.Kind.CONFIGURATION) {
-      // The update can remove this peer, which then sends no further block.
-      caller.refreshInBackground();
-    }
-    List<Supplier<LedgerEvent>> events;
-    try {
-      events = listEvents(source, configuration, header, block);
-    } catch (StatusRuntimeException e) {
-      // Without its secrets, an event would show the organization's own amounts as unreadable.
-      handleEnd(peer, e.getStatus());
-      return false;
-    }
-    source.addEvents(events);
-    pendingEventCount = events.size();
-    if (events.isEmpty()) {
-      receivedCursor = EventCursor.atEndOfBlock(header.height());
-    }
-    wasDenied = false;
-    denialCount = 0;
-    failureCount = 0;
-    idleStartNanos = System.nanoTime();
-    return true;
-  }
-
-  /** Returns decoders, since a decoded transaction can take fifty times its size. */
-  private List<Supplier<LedgerEvent>> listEvents(
-      BlockSubscription source,
-      NetworkConfiguration configuration,
-      BlockHeader header,
-      StoredBlock block) {
-    int startIndex = header.height() == receivedCursor.height() ? receivedCursor.index() + 1 : 0;
-    List<StoredTransaction> matches =
-        StoredTransaction.decodeRange(block, startIndex, block.getFlags().size()).stream()
-            .filter(stored -> stored.findValidEntry() != null)
-            .filter(
-                stored ->
-                    filter.equals(EventFilter.ALL)
-                        || filter.matches(
-                            decodeContent(configuration, stored, RevealedSecrets.NONE)))
-            .toList();
-    IntFunction<RevealedSecrets> secrets =
-        new SecretRevealer(
-                caller.getOrganizationId(),
-                locator,
-                request ->
-                    SecretRevealer.requestValueKeys(
-                        caller.getSharedChannel(source.getPeer()), REVEAL_TIMEOUT, request))
-            .revealTransactions(configuration, matches);
-    return matches.stream()
-        .<Supplier<LedgerEvent>>map(
-            stored ->
-                () ->
-                    new LedgerEvent(
-                        new EventCursor(header.height(), stored.index()),
-                        header.timeMs(),
-                        decodeContent(configuration, stored, secrets.apply(stored.index()))))
-        .toList();
-  }
-
-  private static TransactionContent decodeContent(
-      NetworkConfiguration configuration, StoredTransaction stored, RevealedSecrets secrets) {
-    BundleEntry.Transaction entry = Objects.requireNonNull(stored.entry());
-    return TransactionContent.decode(
-        configuration, entry.salt(), entry.proposal(), entry.result(), secrets);
-  }
-
-  private void handleEnd(NodeDefinition peer, Status status) {
-    closeSubscription();
-    peerIndex++;
-    lastFailure =
-        "peer "
-            + peer.getName()
-            + ": "
-            + Objects.requireNonNullElse(status.getDescription(), status.getCode().name());
-    int peerCount = caller.listPeers(caller.getOrganizationId()).size();
-    if (status.getCode() == Status.Code.PERMISSION_DENIED) {
-      wasDenied = true;
-      caller.reloadCredential();
-    }
-    caller.refreshInBackground();
-    if (status.getCode() == Status.Code.PERMISSION_DENIED
-        && caller.isPeerUpToDate(peer, receivedCursor.height())
-        && recordDenial(peerCount)) {
-      throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
-    }
-
-    if (++failureCount % peerCount == 0) {
-      PeerCaller.sleepBeforeRetry();
-    }
-  }
-
-  /** Returns whether it is final. The first round can precede the identity's enrollment. */
-  private boolean recordDenial(int peerCount) {
-    if (denialCount++ == 0) {
-      firstDenialNanos = System.nanoTime();
-    }
-    return denialCount > peerCount
-        && (!caller.canReloadCredential()
-            || System.nanoTime() - firstDenialNanos > KEY_ROTATION_TIMEOUT_NANOS);
-  }
-
-  /** A peer that is cut off from the orderers keeps its stream open, but others get ahead. */
-  private void handleIdle(NodeDefinition currentPeer) {
-    if (System.nanoTime() - idleStartNanos < STALL_CHECK_NANOS) {
-      return;
-    }
-    failureCount = 0;
-    List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
-    List<Optional<HeadResponse>> heads = requestHeads(peers);
-    idleStartNanos = System.nanoTime();
-    checkCursor(heads.subList(peers.size(), heads.size()));
-    for (int i = 0; i < peers.size(); i++) {
-      if (peers.get(i).getId() != currentPeer.getId()
-          && heads.get(i).map(PeerCaller::getHeight).orElse(0L) >= receivedCursor.getNextHeight()) {
-        closeSubscription();
-        peerIndex = i;
-        return;
       }
     }
-    if (heads.subList(0, peers.size()).stream().allMatch(Optional::isEmpty)) {
-      failureCount = 1;
-      lastFailure = "peer " + currentPeer.getName() + " does not answer";
+    cursor = EventCursor.atEndOfBlock(block.getHeight());
+    position.clear();
+    return new BitSet();
+  }
+
+  /** Throws {@code cause} unless waiting can remove it. */
+  private void recordFailure(LedgerException cause) {
+    if (cause.getCode() != ErrorCode.UNAVAILABLE) {
+      throw cause;
+    }
+    failure = Optional.of(String.valueOf(cause.getMessage()));
+  }
+
+  private void cancelRequest() {
+    CompletableFuture<SoftReference<SharedBlock>> pending = request;
+    if (pending != null) {
+      pending.cancel(false);
     }
   }
 
-  /** A cursor of another network would silently skip events. */
-  private void checkInitialCursor() {
-    long startNanos = System.nanoTime();
-    while (!isCursorConfirmed()) {
-      List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
-      List<Optional<HeadResponse>> heads = requestHeads(peers);
-      List<Optional<HeadResponse>> ordererHeads = heads.subList(peers.size(), heads.size());
-      if (findHeightBelowCursor(ordererHeads).isEmpty()) {
-        return;
-      }
-      if (System.nanoTime() - startNanos > CURSOR_CHECK_NANOS) {
-        checkCursor(ordererHeads);
-      }
-      PeerCaller.sleepBeforeRetry();
-    }
-  }
-
-  private boolean isCursorConfirmed() {
-    return receivedCursor.height() <= caller.getClientHeight();
-  }
-
-  /**
-   * Returns the heads of {@code peers}, then those of the orderers unless the cursor is confirmed.
-   */
-  private List<Optional<HeadResponse>> requestHeads(List<NodeDefinition> peers) {
-    List<NodeDefinition> nodes = new ArrayList<>(peers);
-    if (!isCursorConfirmed()) {
-      nodes.addAll(caller.getConfiguration(0).getOrderers());
-    }
-    return caller.requestHeads(nodes);
-  }
-
-  private void checkCursor(List<Optional<HeadResponse>> ordererHeads) {
-    Optional<Long> height = findHeightBelowCursor(ordererHeads);
-    if (height.isPresent()) {
-      throw new LedgerException(
-          ErrorCode.INVALID_REQUEST,
-          "cursor "
-              + receivedCursor
-              + " is above the ledger's height, "
-              + height.get()
-              + "; it is not from this network");
-    }
-  }
-
-  /** Needs a quorum of orderers, since the own peers that answer can all be cut off. */
-  private Optional<Long> findHeightBelowCursor(List<Optional<HeadResponse>> ordererHeads) {
-    List<Long> heights =
-        ordererHeads.stream()
-            .flatMap(Optional::stream)
-            .filter(HeadResponse::getIsCurrent)
-            .map(PeerCaller::getHeight)
-            .toList();
-    return isCursorConfirmed() || heights.size() < caller.getConfiguration(0).getOrdererQuorum()
-        ? Optional.empty()
-        : Optional.of(Collections.max(heights)).filter(height -> height < receivedCursor.height());
-  }
-
-  private synchronized BlockSubscription openSubscription() {
+  private void checkOpen() {
     if (isClosed) {
       throw new LedgerException(ErrorCode.CLOSED, "the event stream was closed");
-    }
-    if (subscription == null) {
-      List<NodeDefinition> peers = caller.listPeers(caller.getOrganizationId());
-      idleStartNanos = System.nanoTime();
-      peerIndex %= peers.size();
-      NodeDefinition peer = peers.get(peerIndex);
-      subscription = new BlockSubscription(caller, peer, receivedCursor.getNextHeight());
-    }
-    return subscription;
-  }
-
-  private synchronized void closeSubscription() {
-    if (subscription != null) {
-      subscription.close();
-      subscription = null;
     }
   }
 }

@@ -25,6 +25,7 @@ import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Query;
+import org.wuhollow.contract.RecordType;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -63,24 +64,26 @@ public final class LedgerReader implements AutoCloseable {
   private final PeerCaller caller;
   private final ByteString genesis;
   private final Runnable onClose;
-  private final SecretLocator locator;
+  private final RecordDecoders records;
+  private final BlockFeeds feeds;
 
   private LedgerReader(
       LedgerClient client, PeerCaller caller, ByteString genesis, Runnable onClose) {
-    this(client, caller, genesis, onClose, SecretLocator.NONE);
-  }
-
-  private LedgerReader(
-      LedgerClient client,
-      PeerCaller caller,
-      ByteString genesis,
-      Runnable onClose,
-      SecretLocator locator) {
-    this.locator = locator;
     this.client = client;
     this.caller = caller;
     this.genesis = genesis;
     this.onClose = onClose;
+    records = new RecordDecoders(client::getConfiguration);
+    feeds = new BlockFeeds(records);
+  }
+
+  private LedgerReader(LedgerReader parent, PeerCaller caller) {
+    this.caller = caller;
+    client = parent.client;
+    genesis = parent.genesis;
+    onClose = () -> {};
+    records = parent.records;
+    feeds = parent.feeds;
   }
 
   /**
@@ -140,21 +143,33 @@ public final class LedgerReader implements AutoCloseable {
    * Returns a view that reads as {@code identity} over the same connections, and needs no closing.
    */
   public LedgerReader withIdentity(ClientIdentity identity) {
-    return new LedgerReader(client, new PeerCaller(caller, identity), genesis, () -> {}, locator);
+    return new LedgerReader(this, new PeerCaller(caller, identity));
   }
 
-  /**
-   * Returns a view that also reveals the secrets in changed records, and needs no closing. Secret
-   * arguments, payments and messages need no locator.
-   */
-  public LedgerReader withSecretLocator(SecretLocator recordLocator) {
-    return new LedgerReader(client, caller, genesis, () -> {}, recordLocator);
+  /** Returns the changes of a simulation's result, with their records and the own secrets. */
+  public List<TransactionContent.KeyChange> decodeChanges(
+      TransactionResult result, Duration timeout) {
+    return createDecoder(caller.getConfiguration(result.membersVersion()), 0)
+        .decodeChanges(result, SecretRevealer.createWithFailover(caller, timeout));
   }
 
-  /** Reveals the organization's secrets in a result, such as that of a simulation. */
-  public RevealedSecrets revealSecrets(TransactionResult result, Duration timeout) {
-    return SecretRevealer.createWithFailover(caller, locator, timeout)
-        .revealResult(caller.getConfiguration(result.membersVersion()), result);
+  /** Returns a page of a contract's decoded records at one height. */
+  public StatePage readState(StateQuery query) {
+    ContractDefinition contract = getContract(query.contract());
+    return new StateScanner(
+            client.getConfiguration(),
+            contract,
+            records,
+            SecretRevealer.createWithFailover(caller, query.timeout()),
+            request -> scanState(request, query.timeout()))
+        .readPage(query, () -> fetchHeight(query.timeout()));
+  }
+
+  /** Returns the types that the contract's latest known version declares. */
+  public List<RecordType> listRecordTypes(String contract) {
+    return records.listLayouts(getContract(contract).getName()).stream()
+        .map(RecordLayout::getType)
+        .toList();
   }
 
   /** Returns the latest configuration verified so far, which covers every block that was read. */
@@ -383,12 +398,18 @@ public final class LedgerReader implements AutoCloseable {
 
   /** Opens a stream of the events after {@code cursor}. The caller closes it. */
   public EventStream openEvents(EventCursor cursor, EventFilter filter) {
+    return openEvents(cursor, filter, EventSharing.NONE);
+  }
+
+  /** For a server with many identities, whose streams would otherwise each decode every block. */
+  public EventStream openEvents(EventCursor cursor, EventFilter filter, EventSharing sharing) {
     try {
       filter.checkNames(client.getConfiguration());
     } catch (LedgerException e) {
       filter.checkNames(caller.refreshConfiguration());
     }
-    return new EventStream(caller, cursor, filter, locator);
+    String organization = client.getConfiguration().getOrganizationName(client.getOrganizationId());
+    return new EventStream(caller, feeds, cursor, filter.listConditions(organization), sharing);
   }
 
   /** Returns a proof file that shows that the transaction is valid. See {@link ProofVerifier}. */
@@ -457,15 +478,26 @@ public final class LedgerReader implements AutoCloseable {
   private BlockView fetchBlock(long height, IntPredicate isRevealed) {
     StoredBlock block = fetchBlocks(height, height, Function.identity()).getFirst();
     BlockHeader header = BlockHeader.decode(block.getBlock().getSignedHeader().getHeader());
-    NetworkConfiguration configuration = caller.getBlockConfiguration(header);
-    SecretRevealer revealer = SecretRevealer.createWithFailover(caller, locator, DEFAULT_TIMEOUT);
     return BlockView.decode(
-        configuration,
+        createDecoder(caller.getBlockConfiguration(header), height),
         block,
-        transactions ->
-            revealer.revealTransactions(
-                configuration,
-                transactions.stream().filter(stored -> isRevealed.test(stored.index())).toList()));
+        SecretRevealer.createWithFailover(caller, DEFAULT_TIMEOUT),
+        isRevealed);
+  }
+
+  private TransactionDecoder createDecoder(NetworkConfiguration configuration, long height) {
+    return new TransactionDecoder(configuration, height, client.getOrganizationId(), records);
+  }
+
+  private ContractDefinition getContract(String name) {
+    ContractDefinition contract = client.getConfiguration().findContract(name);
+    if (contract == null) {
+      contract = caller.refreshConfiguration().findContract(name);
+    }
+    if (contract == null) {
+      throw new LedgerException(ErrorCode.INVALID_REQUEST, "unknown contract \"" + name + "\"");
+    }
+    return contract;
   }
 
   /** Maps each block as it arrives, so that the range need not fit in memory. */

@@ -102,17 +102,13 @@ final class PeerCaller {
     return attachCredential(transport.getChannel(peers.get(peerIndex).getId()));
   }
 
-  /** Unlike a subscription's channel, this one has no unread blocks that fill its window. */
-  Channel getSharedChannel(NodeDefinition ownPeer) {
-    try {
-      return attachCredential(transport.getChannel(ownPeer.getId()));
-    } catch (IllegalArgumentException peerWasRemoved) {
-      throw Status.UNAVAILABLE.withDescription(peerWasRemoved.getMessage()).asRuntimeException();
-    }
-  }
-
   Channel attachCredential(Channel channel) {
     return credential == null ? channel : credential.getCredential().attachTo(channel);
+  }
+
+  /** Returns a value that is equal for the callers that have the same name and key. */
+  Object getIdentityKey() {
+    return Optional.ofNullable(credential).map(CredentialSource::getIdentity);
   }
 
   boolean canReloadCredential() {
@@ -429,10 +425,16 @@ final class PeerCaller {
     try {
       return future.get();
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+      throw unwrapFailure(e);
     } catch (InterruptedException e) {
       throw handleInterrupt();
     }
+  }
+
+  static RuntimeException unwrapFailure(ExecutionException failure) {
+    return failure.getCause() instanceof RuntimeException cause
+        ? cause
+        : new IllegalStateException(failure);
   }
 
   static LedgerException handleInterrupt() {

@@ -1,9 +1,11 @@
 package org.wuhollow.client.reader;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.secret.SecretValue;
 
@@ -44,6 +46,19 @@ public final class RevealedSecrets {
   /** Returns the value keys by their encoded secrets. */
   Map<ByteString, ByteString> getValueKeys() {
     return valueKeysBySecret;
+  }
+
+  /** A transaction that its consumer keeps must not retain the secrets of its whole block. */
+  RevealedSecrets selectSecrets(List<ByteString> secrets) {
+    Map<ByteString, ByteString> selected =
+        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    for (ByteString secret : secrets) {
+      ByteString valueKey = valueKeysBySecret.get(secret);
+      if (valueKey != null) {
+        selected.put(secret, valueKey);
+      }
+    }
+    return selected.isEmpty() ? NONE : new RevealedSecrets(selected);
   }
 
   @Override

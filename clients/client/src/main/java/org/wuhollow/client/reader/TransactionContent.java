@@ -20,7 +20,7 @@ import org.wuhollow.core.transaction.TransactionResult;
  * @param arguments the value of a secret one is null unless the reader's organization may read it
  * @param secretArguments the names of the arguments that are encrypted
  * @param reference empty if it has none
- * @param secrets decrypts the values in the changed records that a {@link SecretLocator} found
+ * @param secrets decrypts the values in the changed records that the contract's formatter reads
  */
 public record TransactionContent(
     Hash id,
@@ -42,9 +42,25 @@ public record TransactionContent(
    * @param value empty unless the kind is {@code WRITE}
    * @param amount the sum of the deltas and payments if the kind is {@code ADD}, and otherwise 0.
    *     It is null for payments that the reader's organization may not read.
+   * @param record the JSON object that the contract's formatter makes of the value or the addition,
+   *     or null if it makes none
    */
   public record KeyChange(
-      String contract, String key, Kind kind, ByteString value, @Nullable Long amount) {
+      String contract,
+      String key,
+      Kind kind,
+      ByteString value,
+      @Nullable Long amount,
+      @Nullable String record) {
+    public KeyChange(
+        String contract, String key, Kind kind, ByteString value, @Nullable Long amount) {
+      this(contract, key, kind, value, amount, null);
+    }
+
+    KeyChange withRecord(@Nullable String json) {
+      return new KeyChange(contract, key, kind, value, amount, json);
+    }
+
     /** How the key changed. */
     public enum Kind {
       WRITE,
@@ -66,6 +82,17 @@ public record TransactionContent(
     Proposal proposal = Proposal.decode(proposalBytes);
     TransactionResult result =
         resultBytes.isEmpty() ? null : TransactionResult.decode(proposal, resultBytes);
+    return create(configuration, salt, proposalBytes, proposal, result, secrets);
+  }
+
+  /** The changes have no records yet. */
+  static TransactionContent create(
+      NetworkConfiguration configuration,
+      ByteString salt,
+      ByteString proposalBytes,
+      Proposal proposal,
+      @Nullable TransactionResult result,
+      RevealedSecrets secrets) {
     List<OperationContent> operations =
         OperationContent.decodeAll(configuration, proposal, result, secrets);
     OperationContent last = operations.getLast();
@@ -90,9 +117,26 @@ public record TransactionContent(
         operations);
   }
 
+  TransactionContent withChanges(List<KeyChange> decodedChanges) {
+    return new TransactionContent(
+        id,
+        organization,
+        identity,
+        contract,
+        function,
+        arguments,
+        secretArguments,
+        reference,
+        decodedChanges,
+        events,
+        returnValue,
+        secrets,
+        operations);
+  }
+
   /**
-   * Returns the changes of a result, such as that of a simulation. {@code secrets} come from {@link
-   * LedgerReader#revealSecrets}, or are {@link RevealedSecrets#NONE}.
+   * Returns the changes of a result, without their records. {@link LedgerReader#decodeChanges} adds
+   * those and the secrets.
    */
   public static List<KeyChange> listChanges(
       NetworkConfiguration configuration, TransactionResult result, RevealedSecrets secrets) {

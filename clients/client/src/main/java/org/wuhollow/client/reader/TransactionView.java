@@ -23,11 +23,11 @@ public record TransactionView(
     String explanation,
     Optional<TransactionContent> content) {
   static TransactionView decode(
-      NetworkConfiguration configuration,
-      long height,
+      TransactionDecoder decoder,
       StoredTransaction stored,
       int flagSubject,
       RevealedSecrets secrets) {
+    NetworkConfiguration configuration = decoder.configuration();
     BundleEntry.Transaction entry = stored.entry();
     TransactionContent content;
     TransactionResult result;
@@ -50,10 +50,10 @@ public record TransactionView(
             ? secrets.findText(result.returnValue())
             : Optional.empty();
     return new TransactionView(
-        height,
+        decoder.height(),
         stored.index(),
         stored.flag(),
         message.orElse(FlagDescriber.describe(stored.flag(), flagSubject, result, configuration)),
-        Optional.ofNullable(content));
+        Optional.ofNullable(content).map(decoder::decodeRecords));
   }
 }

@@ -1,6 +1,7 @@
 package org.wuhollow.client.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
@@ -145,7 +146,15 @@ class BlockViewTest {
   }
 
   private static BlockView decodeBlock(StoredBlock block) {
-    return BlockView.decode(TestConfigurations.GENESIS, block, _ -> _ -> RevealedSecrets.NONE);
+    return BlockView.decode(
+        new TransactionDecoder(
+            TestConfigurations.GENESIS,
+            BlockSummary.decode(block).height(),
+            1,
+            new RecordDecoders(() -> TestConfigurations.GENESIS)),
+        block,
+        new SecretRevealer(1, _ -> fail("the block has no secrets")),
+        _ -> true);
   }
 
   private static StoredBlock createBlock(byte[] flags, List<ByteString> bundles) {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,9 +53,9 @@ class SecretRevealerTest {
   private int callCount;
   private int valueCount;
 
-  // Each record is one secret.
-  private final SecretRevealer revealer =
-      new SecretRevealer(1, (_, _, value) -> List.of(value), this::answerRequest);
+  private final SecretRevealer revealer = new SecretRevealer(1, this::answerRequest);
+  private final TransactionDecoder decoder =
+      new TransactionDecoder(NETWORK, 1, 1, new RecordDecoders(() -> NETWORK));
 
   @Test
   void paymentsAreAdditionsToTheirAccounts() {
@@ -89,12 +89,7 @@ class SecretRevealerTest {
     ByteString undecryptable = truncated.concat(ByteString.copyFrom(new byte[8]));
 
     RevealedSecrets secrets =
-        revealer.revealResult(
-            NETWORK,
-            createResult(
-                createWrite("a", truncated),
-                createWrite("b", undecryptable),
-                createWrite("c", secret)));
+        revealer.revealSecrets(NETWORK, List.of(truncated, undecryptable, secret));
 
     assertThat(secrets.findUnits(secret)).hasValue(42);
     assertThat(secrets.findUnits(truncated)).isEmpty();
@@ -121,16 +116,20 @@ class SecretRevealerTest {
                             createPayments(amounts.get(index)).encode())))
             .toList();
 
-    IntFunction<RevealedSecrets> secrets = revealer.revealTransactions(NETWORK, transactions);
+    Map<Integer, RevealedSecrets> secrets = decoder.revealSecrets(transactions, revealer);
 
     assertThat(callCount).isEqualTo(2);
     for (int index = 0; index < amounts.size(); index++) {
-      assertThat(secrets.apply(index).findUnits(amounts.get(index).encode())).hasValue(index);
+      assertThat(
+              secrets
+                  .getOrDefault(index, RevealedSecrets.NONE)
+                  .findUnits(amounts.get(index).encode()))
+          .hasValue(index);
     }
   }
 
   private List<KeyChange> listChanges(TransactionResult result) {
-    return TransactionContent.listChanges(NETWORK, result, revealer.revealResult(NETWORK, result));
+    return decoder.decodeChanges(result, revealer);
   }
 
   private RevealResponse answerRequest(RevealRequest request) {

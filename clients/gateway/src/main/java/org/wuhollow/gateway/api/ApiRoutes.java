@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.reader.EventSharing;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
@@ -53,8 +54,7 @@ public final class ApiRoutes {
     InstantSource clock = InstantSource.system();
     this.organization = organization;
     this.client = client;
-    this.reader =
-        TransactionDocuments.createDecoding(client::getConfiguration).configureReader(reader);
+    this.reader = reader;
     this.health = health;
     this.metrics = metrics;
     authenticator =
@@ -72,7 +72,7 @@ public final class ApiRoutes {
             (operation, result) ->
                 reader
                     .withIdentity(operation.identity())
-                    .revealSecrets(result, operation.timeout()),
+                    .decodeChanges(result, operation.timeout()),
             authenticator,
             metrics)
         .addRoutes(tokenRouter, requestMemory);
@@ -87,6 +87,7 @@ public final class ApiRoutes {
     LedgerRoutes ledger = new LedgerRoutes(client, reader);
     addLedgerRead(
         "/v1/contracts/{contract}/reports/{name}", new ReportRoute(client, reader)::runReport);
+    addLedgerRead("/v1/contracts/{contract}/state", new StateRoute(reader)::readState);
     addLedgerRead("/v1/blocks", ledger::listBlocks);
     addLedgerRead("/v1/blocks/{height}", ledger::getBlock);
     addLedgerRead("/v1/transactions/{id}", ledger::getTransaction);
@@ -98,13 +99,7 @@ public final class ApiRoutes {
     addBlockingRead("/v1/session", network::getSession);
     addBlockingRead("/v1/network", network::getNetwork);
     addBlockingRead("/v1/metrics", network::getMetrics);
-    EventRoute events =
-        new EventRoute(
-            reader,
-            authenticator,
-            this::checkStreamAccess,
-            identity ->
-                identity.selectSigningKey(client.getConfiguration(), client.getOrganizationId()));
+    EventRoute events = new EventRoute(client, reader, authenticator, this::checkStreamAccess);
     tokenRouter.addRoute(
         "GET",
         "/v1/events",
@@ -236,12 +231,20 @@ public final class ApiRoutes {
     authenticator.checkToken(caller);
   }
 
-  /** A stream has no end for which a stopping gateway could wait. */
-  private void checkStreamAccess(Caller caller) {
+  /**
+   * A stream has no end for which a stopping gateway could wait. It gets the secrets that other
+   * streams have revealed only while its identity is known not to be confined to a customer.
+   */
+  private EventSharing checkStreamAccess(Caller caller) {
     if (health.isStopping()) {
       throw Problem.ofShutdown();
     }
-    checkAccess(caller);
+    authenticator.checkToken(caller);
+    return enrollments
+        .findRoles(caller.identity())
+        .filter(roles -> org.wuhollow.contract.Caller.findCustomer(roles).isEmpty())
+        .map(_ -> EventSharing.ALL_CONTENTS)
+        .orElse(EventSharing.PUBLIC_CONTENTS);
   }
 
   private void checkAccess(Caller caller) {

@@ -2,6 +2,7 @@ package org.wuhollow.gateway.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -13,7 +14,7 @@ import org.wuhollow.client.Operation;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.Simulation;
-import org.wuhollow.client.reader.RevealedSecrets;
+import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
@@ -52,26 +53,24 @@ final class ContractCalls {
   }
 
   /** Blocks until a peer has revealed the secrets of an operation's simulated result. */
-  interface PreviewRevealer {
-    RevealedSecrets revealSecrets(Operation operation, TransactionResult result);
+  interface PreviewDecoder {
+    List<KeyChange> decodeChanges(Operation operation, TransactionResult result);
   }
 
   private final LedgerClient client;
-  private final PreviewRevealer revealer;
+  private final PreviewDecoder decoder;
   private final Authenticator authenticator;
   private final ResultEncoder resultEncoder = new ResultEncoder();
-  private final TransactionDocuments documents;
   private final GatewayMetrics metrics;
 
   ContractCalls(
       LedgerClient client,
-      PreviewRevealer revealer,
+      PreviewDecoder decoder,
       Authenticator authenticator,
       GatewayMetrics metrics) {
     this.authenticator = authenticator;
     this.client = client;
-    this.revealer = revealer;
-    this.documents = TransactionDocuments.createDecoding(client::getConfiguration);
+    this.decoder = decoder;
     this.metrics = metrics;
   }
 
@@ -189,12 +188,8 @@ final class ContractCalls {
   }
 
   private ObjectNode describePreview(Operation operation, Simulation simulation) {
-    return documents
-        .describePreview(
-            client.getConfiguration(),
-            operation,
-            simulation,
-            revealer.revealSecrets(operation, simulation.result()))
+    return TransactionDocuments.describePreview(
+            operation, simulation, decoder.decodeChanges(operation, simulation.result()))
         .put("digest", PreviewCondition.computeDigest(operation, simulation.result()));
   }
 

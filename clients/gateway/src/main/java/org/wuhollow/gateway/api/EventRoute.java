@@ -1,26 +1,22 @@
 package org.wuhollow.gateway.api;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.EventFilter;
+import org.wuhollow.client.reader.EventSharing;
 import org.wuhollow.client.reader.EventStream;
-import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
-import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
@@ -29,56 +25,73 @@ import org.wuhollow.gateway.http.Responder;
 
 /** Streams valid transactions as server-sent events. A slow consumer slows only its own stream. */
 final class EventRoute {
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  /**
+   * A live stream rests this long per open stream after each write, so that all together wake and
+   * write at most 40,000 times a second.
+   */
+  private static final Duration PAUSE_PER_STREAM = Duration.ofNanos(25_000);
 
-  /** Also the interval of access checks, and how soon a closed connection is noticed. */
-  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+  /** A stream that is further behind must not rest, since it would never catch up. */
+  private static final int MAX_LIVE_BLOCK_COUNT = 8;
 
-  private static final int MAX_UNSENT_BYTES = 64 * 1024;
+  /** With what a stream is opened. */
+  private record Subscription(Caller caller, EventCursor cursor, EventSharing sharing) {}
 
+  private final LedgerClient client;
   private final LedgerReader reader;
   private final Authenticator authenticator;
-  private final TransactionDocuments documents;
-  private final Consumer<Caller> accessChecker;
-  private final Function<ClientIdentity, SigningKey> keySelector;
+  private final Function<Caller, EventSharing> accessChecker;
   private final ConcurrencyLimit streamLimit =
-      new ConcurrencyLimit("event streams", 64, Duration.ZERO);
+      ConcurrencyLimit.createForHeap("event streams", 16_384, 64 << 10, Duration.ZERO);
 
+  /** {@code accessChecker} throws once a stream must end, and otherwise says what it may share. */
   EventRoute(
+      LedgerClient client,
       LedgerReader reader,
       Authenticator authenticator,
-      Consumer<Caller> accessChecker,
-      Function<ClientIdentity, SigningKey> keySelector) {
-    this.authenticator = authenticator;
+      Function<Caller, EventSharing> accessChecker) {
+    this.client = client;
     this.reader = reader;
-    this.documents = TransactionDocuments.createDecoding(reader::getConfiguration);
+    this.authenticator = authenticator;
     this.accessChecker = accessChecker;
-    this.keySelector = keySelector;
   }
 
   void streamEvents(Request request, Caller caller, Responder responder) {
-    accessChecker.accept(caller);
+    EventSharing sharing = accessChecker.apply(caller);
     Parameters parameters =
         Parameters.parse(
-            request, "after", "contract", "function", "organization", "key_prefix", "event");
+            request,
+            "after",
+            "contract",
+            "function",
+            "organization",
+            "key_prefix",
+            "event",
+            "party",
+            "customer");
     EventFilter filter =
         new EventFilter(
             parameters.getSet("contract"),
             parameters.getSet("function"),
             parameters.getSet("organization"),
             parameters.getSet("key_prefix"),
-            parameters.getSet("event"));
-    // A client that reconnects repeats its first URL, so the header takes precedence.
-    EventCursor cursor =
-        Optional.ofNullable(request.findHeader("last-event-id"))
-            .or(() -> parameters.findText("after"))
-            .map(EventRoute::parseCursor)
-            .orElseGet(() -> EventCursor.atEndOfBlock(reader.fetchHeight()));
+            parameters.getSet("event"),
+            parameters.getSet("party"),
+            parameters.getSet("customer"));
+    Optional<Subscription> next =
+        Optional.of(new Subscription(caller, parseStart(request, parameters), sharing));
     streamLimit.acquirePermit();
-    try (EventStream stream = reader.withIdentity(caller.identity()).openEvents(cursor, filter)) {
-      responder.startStream("text/event-stream");
-      if (!request.isHead()) {
-        followStream(stream, filter, caller, responder);
+    try {
+      while (next.isPresent()) {
+        Subscription current = next.get();
+        try (EventStream stream =
+            reader
+                .withIdentity(current.caller().identity())
+                .openEvents(current.cursor(), filter, current.sharing())) {
+          // It has no effect on a response that has started.
+          responder.startStream("text/event-stream");
+          next = request.isHead() ? Optional.empty() : followStream(stream, current, responder);
+        }
       }
     } catch (IOException e) {
       // The consumer has closed the connection, which is how a stream normally ends.
@@ -88,76 +101,50 @@ final class EventRoute {
     responder.endStream();
   }
 
-  /** Ends with a problem, unless that is the refusal of an admin key that was rotated. */
-  private void followStream(
-      EventStream stream, EventFilter filter, Caller caller, Responder responder)
-      throws IOException {
+  /**
+   * Returns how to continue after a change of what the identity may share, or the rotation of an
+   * admin key. Any other end is a problem.
+   */
+  private Optional<Subscription> followStream(
+      EventStream stream, Subscription subscription, Responder responder) throws IOException {
+    Caller caller = subscription.caller();
+    var writer = new EventWriter(stream, responder, this::computePause);
     try {
-      copyEvents(stream, caller, responder);
+      writer.copyEvents(() -> accessChecker.apply(caller) == subscription.sharing());
+      return Optional.of(
+          new Subscription(caller, writer.getWrittenCursor(), accessChecker.apply(caller)));
     } catch (Problem | LedgerException | CompletionException e) {
       Problem problem = Problem.fromFailure(e);
-      EventCursor cursor = stream.getCursor();
       stream.close();
       Optional<Caller> rotated =
           problem.getCode() == ProblemCode.FORBIDDEN
-              ? authenticator.awaitRotatedKey(caller, keySelector)
+              ? authenticator.awaitRotatedKey(caller, this::selectKey)
               : Optional.empty();
       if (rotated.isEmpty()) {
-        writeMessage(responder, "problem", cursor, problem.toJson());
-        return;
+        writer.writeProblem(problem);
       }
-      try (EventStream next =
-          reader.withIdentity(rotated.get().identity()).openEvents(cursor, filter)) {
-        followStream(next, filter, rotated.get(), responder);
-      }
+      return rotated.map(
+          next -> new Subscription(next, writer.getWrittenCursor(), subscription.sharing()));
     }
   }
 
-  /** Ends only with an exception. */
-  private void copyEvents(EventStream stream, Caller caller, Responder responder)
-      throws IOException {
-    while (true) {
-      ObjectNode checkpoint = Json.createObject().put("cursor", stream.getCursor().toString());
-      stream.findFailure().ifPresent(failure -> checkpoint.put("failure", failure));
-      writeMessage(responder, "checkpoint", stream.getCursor(), checkpoint);
-      responder.awaitWrites();
-      // The consumer decides how long that wait lasts, so the check must follow it.
-      accessChecker.accept(caller);
-      int unsentBytes = 0;
-      long startNanos = System.nanoTime();
-      while (System.nanoTime() - startNanos < CHECKPOINT_INTERVAL.toNanos()) {
-        LedgerEvent event = stream.pollEvent(POLL_TIMEOUT).orElse(null);
-        if (event != null) {
-          unsentBytes +=
-              writeMessage(
-                  responder,
-                  "transaction",
-                  event.cursor(),
-                  LedgerDocuments.describeEvent(event, documents));
-        }
-        if (unsentBytes > MAX_UNSENT_BYTES) {
-          responder.awaitWrites();
-          unsentBytes = 0;
-        }
-      }
-      accessChecker.accept(caller);
-    }
+  private SigningKey selectKey(ClientIdentity identity) {
+    return identity.selectSigningKey(client.getConfiguration(), client.getOrganizationId());
   }
 
-  /** Returns the size of the message in bytes. */
-  private static int writeMessage(
-      Responder responder, String type, EventCursor cursor, ObjectNode data) {
-    ByteString message =
-        ByteString.copyFromUtf8("event: " + type + "\nid: " + cursor + "\ndata: ")
-            .concat(Json.toSingleLine(UnsafeByteOperations.unsafeWrap(Json.encode(data))))
-            .concat(ByteString.copyFromUtf8("\n\n"));
-    responder.writeChunk(message);
-    return message.size();
+  private Duration computePause(EventCursor cursor) {
+    return client.getHeight() - cursor.height() > MAX_LIVE_BLOCK_COUNT
+        ? Duration.ZERO
+        : Duration.ofNanos(PAUSE_PER_STREAM.toNanos() * streamLimit.getActiveCount());
   }
 
-  private static EventCursor parseCursor(String text) {
+  /** A client that reconnects repeats its first URL, so the header takes precedence. */
+  private EventCursor parseStart(Request request, Parameters parameters) {
     try {
-      return text.equals("start") ? EventCursor.START : EventCursor.parse(text);
+      return Optional.ofNullable(request.findHeader("last-event-id"))
+          .map(EventCursor::parse)
+          .or(() -> parameters.findText("after").map(EventCursor::parseStart))
+          .orElseGet(() -> EventCursor.atEndOfBlock(reader.fetchHeight()));
     } catch (IllegalArgumentException e) {
       throw Problem.ofInvalidRequest(String.valueOf(e.getMessage()));
     }

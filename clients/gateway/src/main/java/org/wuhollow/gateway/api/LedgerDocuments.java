@@ -24,8 +24,7 @@ final class LedgerDocuments {
         .put("invalid_count", block.invalidCount());
   }
 
-  static ObjectNode describeTransaction(
-      TransactionView transaction, TransactionDocuments documents) {
+  static ObjectNode describeTransaction(TransactionView transaction) {
     ObjectNode json =
         Json.createObject()
             .put("height", Long.toString(transaction.height()))
@@ -34,16 +33,16 @@ final class LedgerDocuments {
             .put("explanation", transaction.explanation());
     transaction
         .content()
-        .ifPresent(content -> json.set("content", documents.describeContent(content)));
+        .ifPresent(content -> json.set("content", TransactionDocuments.describeContent(content)));
     return json;
   }
 
-  static ObjectNode describeEvent(LedgerEvent event, TransactionDocuments documents) {
+  static ObjectNode describeEvent(LedgerEvent event) {
     return Json.createObject()
         .put("cursor", event.cursor().toString())
         .put("height", Long.toString(event.cursor().height()))
         .put("index", event.cursor().index())
         .put("time", Instant.ofEpochMilli(event.timeMs()).toString())
-        .setAll(documents.describeContent(event.content()));
+        .setAll(TransactionDocuments.describeContent(event.content()));
   }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.BlockView;
@@ -39,19 +40,20 @@ final class LedgerRoutes {
   private static final Pattern TRANSACTION_ID = Pattern.compile("[0-9a-fA-F]{64}");
 
   private final LedgerClient client;
-  private final TransactionDocuments documents;
   private final LedgerReader reader;
 
   /** A permit covers a block of tens of megabytes, until the response is encoded. */
   private final ConcurrencyLimit blockLimit =
       ConcurrencyLimit.createForHeap("block reads", 8, 128 << 20, Duration.ofSeconds(10));
 
+  /** A block has the secrets that were revealed to one identity. */
+  private record RevealedBlock(ClientIdentity identity, BlockView view) {}
+
   /** Consecutive requests page through one block. */
-  private volatile @Nullable BlockView lastBlock;
+  private volatile @Nullable RevealedBlock lastBlock;
 
   LedgerRoutes(LedgerClient client, LedgerReader reader) {
     this.client = client;
-    this.documents = TransactionDocuments.createDecoding(client::getConfiguration);
     this.reader = reader;
   }
 
@@ -97,7 +99,7 @@ final class LedgerRoutes {
         if (transactions.size() == limit || pageBytes >= MAX_PAGE_BYTES) {
           return json.put("next_index", index);
         }
-        byte[] encoded = Json.encode(LedgerDocuments.describeTransaction(transaction, documents));
+        byte[] encoded = Json.encode(LedgerDocuments.describeTransaction(transaction));
         pageBytes += encoded.length;
         transactions.addRawValue(new RawValue(new String(encoded, UTF_8)));
       }
@@ -124,9 +126,7 @@ final class LedgerRoutes {
     return respondFromBlock(
         caller,
         status.getHeight(),
-        block ->
-            LedgerDocuments.describeTransaction(
-                block.transactions().get(status.getIndex()), documents));
+        block -> LedgerDocuments.describeTransaction(block.transactions().get(status.getIndex())));
   }
 
   ObjectNode exportProof(Request request, Caller caller) {
@@ -180,9 +180,11 @@ final class LedgerRoutes {
       Caller caller, long height, Function<BlockView, ObjectNode> describer) {
     return blockLimit.callWithPermit(
         () -> {
-          BlockView block = lastBlock;
-          if (block == null || block.summary().height() != height) {
-            block =
+          RevealedBlock block = lastBlock;
+          if (block == null
+              || block.view().summary().height() != height
+              || !block.identity().equals(caller.identity())) {
+            BlockView view =
                 reader
                     .withIdentity(caller.identity())
                     .findBlock(height)
@@ -191,9 +193,10 @@ final class LedgerRoutes {
                             new Problem(
                                 ProblemCode.NOT_FOUND,
                                 "block " + height + " is not committed yet"));
+            block = new RevealedBlock(caller.identity(), view);
             lastBlock = block;
           }
-          return Response.ofJson(describer.apply(block));
+          return Response.ofJson(describer.apply(block.view()));
         });
   }
 

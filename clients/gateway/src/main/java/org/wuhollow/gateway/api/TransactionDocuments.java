@@ -1,90 +1,25 @@
 package org.wuhollow.gateway.api;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Simulation;
-import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.OperationContent;
-import org.wuhollow.client.reader.RevealedSecrets;
+import org.wuhollow.client.reader.StatePage;
 import org.wuhollow.client.reader.TransactionContent;
-import org.wuhollow.contract.OrganizationNames;
-import org.wuhollow.contract.RecordFormatter;
-import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.gateway.http.Json;
 
 /** The JSON form of a transaction, in the HTTP API and on the command line. */
 public final class TransactionDocuments {
-  /** Leaves records in base64, for where their exact bytes matter. */
-  public static final TransactionDocuments ENCODED =
-      new TransactionDocuments(_ -> RecordFormatter.NONE, Integer::toString);
+  private TransactionDocuments() {}
 
-  private final Function<String, RecordFormatter> formatterLookup;
-  private final OrganizationNames names;
-
-  private TransactionDocuments(
-      Function<String, RecordFormatter> formatterLookup, OrganizationNames names) {
-    this.formatterLookup = formatterLookup;
-    this.names = names;
-  }
-
-  /** Decodes the records of the network's contracts that have a formatter on the class path. */
-  public static TransactionDocuments createDecoding(Supplier<NetworkConfiguration> configuration) {
-    Map<String, RecordFormatter> formatters = new ConcurrentHashMap<>();
-    record FormerMember(int id, long configurationNumber) {}
-    Map<FormerMember, String> formerNames = new ConcurrentHashMap<>();
-    return new TransactionDocuments(
-        contract ->
-            configuration.get().findContract(contract) == null
-                ? RecordFormatter.NONE
-                : formatters.computeIfAbsent(contract, RecordFormatter::load),
-        id -> {
-          NetworkConfiguration current = configuration.get();
-          // A record can hold any ID, and only those of former members may enter the cache.
-          boolean isFormerMember =
-              current.findOrganization(id) == null
-                  && id > 0
-                  && id < current.getMessage().getNextOrganizationId();
-          return isFormerMember
-              ? formerNames.computeIfAbsent(
-                  new FormerMember(id, current.getNumber()),
-                  _ -> current.getLastOrganizationName(id))
-              : current.getOrganizationName(id);
-        });
-  }
-
-  /** Returns a view of {@code reader} that reveals the secrets of the records that this decodes. */
-  public LedgerReader configureReader(LedgerReader reader) {
-    return reader.withSecretLocator(this::listSecrets);
-  }
-
-  private List<ByteString> listSecrets(String contract, String key, ByteString value) {
-    List<ByteString> secrets = new ArrayList<>();
-    var _ =
-        formatterLookup
-            .apply(contract)
-            .formatValue(
-                key,
-                value.toByteArray(),
-                names,
-                new RecordSecretReader(RevealedSecrets.NONE, secrets::add));
-    return secrets;
-  }
-
-  public ObjectNode describeContent(TransactionContent content) {
+  public static ObjectNode describeContent(TransactionContent content) {
     ObjectNode json =
         Json.createObject()
             .put("transaction_id", content.id().toHex())
@@ -103,7 +38,7 @@ public final class TransactionDocuments {
     if (!content.reference().isEmpty()) {
       json.put("reference", content.reference());
     }
-    putChanges(json, content.changes(), content.secrets());
+    putChanges(json, content.changes());
     // A tree of all events could take a hundred times the size of the transaction.
     json.putPOJO(
         "events",
@@ -154,59 +89,40 @@ public final class TransactionDocuments {
     return json;
   }
 
-  ObjectNode describePreview(
-      NetworkConfiguration configuration,
-      Operation operation,
-      Simulation simulation,
-      RevealedSecrets secrets) {
+  static ObjectNode describePreview(
+      Operation operation, Simulation simulation, List<TransactionContent.KeyChange> changes) {
     ObjectNode json = Json.createObject().put("height", Long.toString(simulation.height()));
-    putChanges(
-        json, TransactionContent.listChanges(configuration, simulation.result(), secrets), secrets);
+    putChanges(json, changes);
     return putReturnValue(json, operation, simulation.result().returnValue());
   }
 
-  private void putChanges(
-      ObjectNode json, List<TransactionContent.KeyChange> changes, RevealedSecrets secrets) {
+  /** Describes a record of the state, like the change that would write it. */
+  public static ObjectNode describeRow(StatePage.Row row) {
+    return putValue(Json.createObject().put("key", row.key()), row.record(), row.value());
+  }
+
+  private static void putChanges(ObjectNode json, List<TransactionContent.KeyChange> changes) {
     ArrayNode items = json.putArray("changes");
     for (TransactionContent.KeyChange change : changes) {
-      RecordFormatter formatter = formatterLookup.apply(change.contract());
       ObjectNode item =
           items
               .addObject()
               .put("contract", change.contract())
               .put("key", change.key())
               .put("kind", Json.formatConstant(change.kind()));
-      Consumer<String> valueSetter = value -> item.putRawValue("value", new RawValue(value));
-      switch (change.kind()) {
-        case WRITE -> {
-          byte[] value = change.value().toByteArray();
-          formatter
-              .formatValue(change.key(), value, names, new RecordSecretReader(secrets, _ -> {}))
-              .ifPresentOrElse(valueSetter, () -> item.put("value_base64", value));
-        }
-        case ADD -> {
-          Long amount = change.amount();
-          item.put("amount", amount == null ? null : amount.toString());
-          formatDelta(formatter, change.key(), amount).ifPresent(valueSetter);
-        }
-        case DELETE -> {}
+      if (change.kind() == TransactionContent.KeyChange.Kind.ADD) {
+        Long amount = change.amount();
+        item.put("amount", amount == null ? null : amount.toString());
+      }
+      if (change.kind() == TransactionContent.KeyChange.Kind.WRITE || change.record() != null) {
+        putValue(item, change.record(), change.value());
       }
     }
   }
 
-  /** An unreadable payment still names its account. */
-  private Optional<String> formatDelta(
-      RecordFormatter formatter, String key, @Nullable Long amount) {
-    return amount != null
-        ? formatter.formatDelta(key, amount, names)
-        : formatter.formatDelta(key, 0, names).map(TransactionDocuments::clearDelta);
-  }
-
-  private static String clearDelta(String value) {
-    try {
-      return Json.MAPPER.readValue(value, ObjectNode.class).putNull("delta").toString();
-    } catch (JsonProcessingException e) {
-      throw new IllegalStateException("formatDelta returned no JSON object", e);
-    }
+  private static ObjectNode putValue(ObjectNode json, @Nullable String record, ByteString value) {
+    return record == null
+        ? json.put("value_base64", value.toByteArray())
+        : json.putRawValue("value", new RawValue(record));
   }
 }

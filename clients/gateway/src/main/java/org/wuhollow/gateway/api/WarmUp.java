@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -27,7 +28,6 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
-import org.wuhollow.client.reader.RevealedSecrets;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Authenticator;
@@ -83,7 +83,7 @@ public final class WarmUp {
     Authenticator authenticator = new Authenticator(store, _ -> identity, InstantSource.system());
     ServerLimits limits = ServerLimits.createDefaults();
     Router router = new Router();
-    new ContractCalls(createStubClient(), (_, _) -> RevealedSecrets.NONE, authenticator, metrics)
+    new ContractCalls(createStubClient(), (_, _) -> List.of(), authenticator, metrics)
         .addRoutes(new TokenRouter(router, authenticator), limits.requestMemory());
     try (HttpServer server =
         new HttpServer(

@@ -56,6 +56,10 @@ public final class ConcurrencyLimit {
     }
   }
 
+  public int getActiveCount() {
+    return maxCount - permits.availablePermits();
+  }
+
   public void releasePermit() {
     permits.release();
   }

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -249,8 +250,7 @@ final class Exchange implements Responder {
     if (hasEnded) {
       return;
     }
-    byte[] content =
-        isHead || connection.isClosed() ? NO_BYTES : ByteString.copyFrom(chunks).toByteArray();
+    byte[] content = isHead || connection.isClosed() ? NO_BYTES : joinChunks(chunks);
     int offset = 0;
     for (; content.length - offset > MAX_WRITE_BYTES; offset += MAX_WRITE_BYTES) {
       var _ =
@@ -265,6 +265,12 @@ final class Exchange implements Responder {
     if (isLast) {
       releaseResources();
     }
+  }
+
+  private static byte[] joinChunks(List<ByteString> chunks) {
+    var content = ByteBuffer.allocate(chunks.stream().mapToInt(ByteString::size).sum());
+    chunks.forEach(chunk -> chunk.copyTo(content));
+    return content.array();
   }
 
   private void recordWriteProgress() {

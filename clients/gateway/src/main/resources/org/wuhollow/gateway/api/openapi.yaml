@@ -234,20 +234,55 @@ paths:
       summary: Valid transactions in ledger order, as server-sent events
       description: >-
         A message of type transaction holds an Event. A checkpoint advances the ID without an event.
-        A message of type problem holds a Problem, and ends the stream. Filters are lists separated
+        One with end_of_block follows the last event of each block. A message of type problem holds a Problem, and ends the stream. Filters are lists separated
         by commas.
       parameters:
         - {name: Last-Event-ID, in: header, schema: {type: string}, description: Overrides after.}
-        - {name: after, in: query, schema: {type: string}, description: "A cursor, or start. Default: now."}
+        - {name: after, in: query, schema: {type: string}, description: "A cursor, a height, or start. Default: now."}
         - {name: contract, in: query, schema: {type: string}}
         - {name: function, in: query, schema: {type: string}}
         - {name: organization, in: query, schema: {type: string}}
         - {name: key_prefix, in: query, schema: {type: string}}
         - {name: event, in: query, schema: {type: string}}
+        - {name: party, in: query, schema: {type: string}, description: Members that call or that a changed record names.}
+        - {name: customer, in: query, schema: {type: string}, description: "Your own customers, or MEMBER/CUSTOMER."}
       responses:
         "200":
           description: An endless stream.
           content: {text/event-stream: {schema: {type: string}}}
+  /v1/contracts/{contract}/state:
+    get:
+      operationId: read_state
+      summary: A page of a contract's decoded records at one height
+      parameters:
+        - {name: contract, in: path, required: true, schema: {type: string}}
+        - {name: key_prefix, in: query, schema: {type: string}}
+        - {name: height, in: query, schema: {$ref: "#/components/schemas/Height"}, description: "0 is the opening state. Default: now."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: cursor, in: query, schema: {type: string}, description: The previous page's next_cursor.}
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [height, event_cursor, rows]
+                properties:
+                  height: {$ref: "#/components/schemas/Height"}
+                  event_cursor: {type: string, description: The events after it change this state.}
+                  next_cursor: {type: string}
+                  rows:
+                    type: array
+                    items:
+                      type: object
+                      required: [key]
+                      properties:
+                        key: {type: string}
+                        value: {type: object, additionalProperties: true}
+                        value_base64: {type: string, description: "The record, if its contract does not decode it."}
   /v1/governance:
     get:
       operationId: get_governance

@@ -29,7 +29,6 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
-import org.wuhollow.client.reader.RevealedSecrets;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.EnrollmentChecker;
@@ -82,7 +81,7 @@ class RevocationTest {
     store = new TokenStore(directory, () -> now);
     token = store.createToken(CLERK, false, Duration.ofDays(1));
     var authenticator = new Authenticator(store, _ -> CLERK, () -> now);
-    new ContractCalls(client, (_, _) -> RevealedSecrets.NONE, authenticator, metrics)
+    new ContractCalls(client, (_, _) -> List.of(), authenticator, metrics)
         .addRoutes(new TokenRouter(router, authenticator), new MemoryBudget(1 << 20));
   }
 

@@ -1,0 +1,149 @@
+package org.wuhollow.gateway.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.wuhollow.client.reader.EventCursor;
+import org.wuhollow.client.reader.EventStream;
+import org.wuhollow.client.reader.LedgerEvent;
+import org.wuhollow.gateway.http.Json;
+import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.Responder;
+
+/** Writes one stream as server-sent events. */
+final class EventWriter {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  private static final long MIN_PAUSE_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** Also the interval of access checks, and how soon a closed connection is noticed. */
+  private static final long CHECKPOINT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final int MAX_UNSENT_BYTES = 64 << 10;
+
+  /** One object, so that all streams share each event's message. */
+  private static final Function<LedgerEvent, ByteString> ENCODER = EventWriter::encodeEvent;
+
+  private final EventStream stream;
+  private final Responder responder;
+  private final Function<EventCursor, Duration> pauseAfterWrite;
+  private final List<ByteString> messages = new ArrayList<>();
+  private EventCursor writtenCursor;
+  private long unsentBytes;
+  private boolean isInsideBlock;
+
+  EventWriter(
+      EventStream stream, Responder responder, Function<EventCursor, Duration> pauseAfterWrite) {
+    this.stream = stream;
+    this.responder = responder;
+    this.pauseAfterWrite = pauseAfterWrite;
+    writtenCursor = stream.getCursor();
+  }
+
+  /** Returns the cursor up to which the consumer gets every event. */
+  EventCursor getWrittenCursor() {
+    return writtenCursor;
+  }
+
+  /** Ends once {@code accessCheck} throws or returns false. */
+  void copyEvents(BooleanSupplier accessCheck) throws IOException {
+    do {
+      addCheckpoint();
+      writeMessages();
+      awaitWrites();
+      // The consumer decides how long that wait lasts, so a check must follow it.
+      if (!accessCheck.getAsBoolean()) {
+        return;
+      }
+      copyUntil(System.nanoTime() + CHECKPOINT_NANOS);
+    } while (accessCheck.getAsBoolean());
+  }
+
+  void writeProblem(Problem problem) {
+    responder.writeChunk(encodeMessage("problem", writtenCursor, problem.toJson()));
+  }
+
+  /** Leaves what it has read after the deadline unwritten, until the next access check. */
+  private void copyUntil(long deadlineNanos) throws IOException {
+    Duration timeout = POLL_TIMEOUT;
+    while (System.nanoTime() - deadlineNanos < 0) {
+      if (unsentBytes > MAX_UNSENT_BYTES) {
+        writeMessages();
+        awaitWrites();
+      } else if (readMessages(timeout)) {
+        timeout = Duration.ZERO;
+      } else if (System.nanoTime() - deadlineNanos < 0) {
+        writeMessages();
+        long pauseNanos = pauseAfterWrite.apply(writtenCursor).toNanos();
+        if (timeout.isZero() && pauseNanos >= MIN_PAUSE_NANOS) {
+          LockSupport.parkNanos(pauseNanos);
+        }
+        timeout = POLL_TIMEOUT;
+      }
+    }
+  }
+
+  /** Reads up to the end of a block. Returns whether the stream has advanced. */
+  private boolean readMessages(Duration timeout) {
+    EventCursor startCursor = stream.getCursor();
+    Optional<ByteString> message = stream.pollEncodedEvent(timeout, ENCODER);
+    while (message.isPresent()) {
+      addMessage(message.get());
+      isInsideBlock = true;
+      message =
+          stream.getCursor().isEndOfBlock() || unsentBytes > MAX_UNSENT_BYTES
+              ? Optional.empty()
+              : stream.pollEncodedEvent(Duration.ZERO, ENCODER);
+    }
+    if (isInsideBlock && stream.getCursor().isEndOfBlock()) {
+      addCheckpoint();
+    }
+    return !stream.getCursor().equals(startCursor);
+  }
+
+  private void addCheckpoint() {
+    EventCursor cursor = stream.getCursor();
+    ObjectNode checkpoint = Json.createObject().put("cursor", cursor.toString());
+    if (cursor.isEndOfBlock()) {
+      checkpoint.put("end_of_block", Long.toString(cursor.height()));
+      isInsideBlock = false;
+    }
+    stream.findFailure().ifPresent(failure -> checkpoint.put("failure", failure));
+    addMessage(encodeMessage("checkpoint", cursor, checkpoint));
+  }
+
+  private void addMessage(ByteString message) {
+    messages.add(message);
+    unsentBytes += message.size();
+  }
+
+  private void writeMessages() {
+    messages.forEach(responder::writeChunk);
+    messages.clear();
+    writtenCursor = stream.getCursor();
+  }
+
+  private void awaitWrites() throws IOException {
+    responder.awaitWrites();
+    unsentBytes = 0;
+  }
+
+  private static ByteString encodeEvent(LedgerEvent event) {
+    return encodeMessage("transaction", event.cursor(), LedgerDocuments.describeEvent(event));
+  }
+
+  private static ByteString encodeMessage(String type, EventCursor cursor, ObjectNode data) {
+    ByteString head = ByteString.copyFromUtf8("event: " + type + "\nid: " + cursor + "\ndata: ");
+    ByteString line = Json.toSingleLine(UnsafeByteOperations.unsafeWrap(Json.encode(data)));
+    // One array, since each stream copies it.
+    return UnsafeByteOperations.unsafeWrap(
+        head.concat(line).concat(ByteString.copyFromUtf8("\n\n")).toByteArray());
+  }
+}
