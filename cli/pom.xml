@@ -55,6 +55,10 @@
       <artifactId>wuhollow-csv</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-replica</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -29,6 +29,10 @@ public final class Output {
   @Option(names = "--json", description = "Print the result as one JSON document.")
   private boolean isJson;
 
+  boolean isJson() {
+    return isJson;
+  }
+
   /** Prints {@code document} with {@code --json}, and otherwise {@code text} unless it is empty. */
   public void printResult(Object document, String text) throws IOException {
     PrintWriter output = specification.commandLine().getOut();
@@ -46,8 +50,13 @@ public final class Output {
 
   /** Prints one row of a result that is too large to hold. */
   void printLine(String line) {
+    printLines(List.of(line));
+  }
+
+  void printLines(List<String> lines) {
     PrintWriter output = specification.commandLine().getOut();
-    output.println(ControlCharacters.escapeLine(line));
+    lines.forEach(
+        line -> output.append(ControlCharacters.escapeLine(line)).append(System.lineSeparator()));
     checkWritten(output);
   }
 

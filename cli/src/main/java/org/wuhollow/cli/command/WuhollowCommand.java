@@ -49,6 +49,8 @@ public final class WuhollowCommand {
           ExportCommand.class,
           StatusCommand.class,
           EventsCommand.class,
+          StateCommand.class,
+          ReplicateCommand.class,
           ProofCommand.class,
           IdentityCommand.class,
           GatewayCommand.class,

@@ -69,7 +69,8 @@ final class GrainRecordTypes {
             .withIndex("holder", "customer"),
         addHolding(addGoods(createReceiptType("shipments", "shipment/"), ""))
             .withFields(MEMBER, "shipper", "destination")
-            .withFields(TEXT, "shipment", "destination_site", "ticket", "outturn_unit").withFields(JSON, "documents")
+            .withFields(TEXT, "shipment", "destination_site", "ticket", "outturn_unit")
+            .withFields(JSON, "documents")
             .withFields(DECIMAL, "tolerance", "outturn", "loss", "accepted_outturn.quantity")
             .withFields(TEXT, "accepted_outturn.unit", "accepted_outturn.grade")
             .withIndex("shipper", "shipment")
@@ -141,7 +142,8 @@ final class GrainRecordTypes {
             .withFields(MEMBER, "warehouse", "shipper")
             .withFields(INTEGER, "serial", "number")
             .withFields(TEXT, "shipment", "account")
-            .withFields(JSON, "documents").withFields(BOOLEAN, "reclaimed"));
+            .withFields(JSON, "documents")
+            .withFields(BOOLEAN, "reclaimed"));
   }
 
   private static RecordType createReceiptType(String name, String keyPrefix) {

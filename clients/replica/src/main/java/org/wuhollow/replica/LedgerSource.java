@@ -1,0 +1,47 @@
+package org.wuhollow.replica;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.reader.EventCursor;
+import org.wuhollow.client.reader.LedgerEvent;
+import org.wuhollow.client.reader.StatePage;
+import org.wuhollow.client.reader.StateQuery;
+import org.wuhollow.contract.RecordType;
+
+/** What a replicator reads of the ledger. Methods block, and throw {@link LedgerException}. */
+interface LedgerSource {
+  record ContractVersion(String name, int version) {}
+
+  /** The methods are those of the SDK's event stream. */
+  interface Events extends AutoCloseable {
+    Optional<LedgerEvent> pollEvent(Duration timeout);
+
+    EventCursor getCursor();
+
+    OptionalLong findBlockTimeMs();
+
+    Optional<String> findFailure();
+
+    @Override
+    void close();
+  }
+
+  ReplicaPosition.Owner getOwner();
+
+  /** Does not block. No record that was returned so far comes from a later version. */
+  List<ContractVersion> listContracts();
+
+  List<RecordType> listRecordTypes(String contract);
+
+  /** Brings {@link #listContracts} up to date. Throws if the identity may not read all secrets. */
+  void prepareSession();
+
+  long fetchHeight();
+
+  StatePage readState(StateQuery query);
+
+  Events openEvents(EventCursor cursor);
+}

@@ -1,0 +1,138 @@
+package org.wuhollow.replica;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.Query;
+import org.wuhollow.client.reader.EventCursor;
+import org.wuhollow.client.reader.EventFilter;
+import org.wuhollow.client.reader.EventStream;
+import org.wuhollow.client.reader.LedgerEvent;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.StatePage;
+import org.wuhollow.client.reader.StateQuery;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.RecordType;
+import org.wuhollow.core.transaction.StateKeys;
+
+/** Reads the ledger through the SDK. It omits the identities, which have no record types. */
+final class ReaderSource implements LedgerSource {
+  private record StreamEvents(EventStream stream) implements Events {
+    @Override
+    public Optional<LedgerEvent> pollEvent(Duration timeout) {
+      return stream.pollEvent(timeout);
+    }
+
+    @Override
+    public EventCursor getCursor() {
+      return stream.getCursor();
+    }
+
+    @Override
+    public OptionalLong findBlockTimeMs() {
+      return stream.findBlockTimeMs();
+    }
+
+    @Override
+    public Optional<String> findFailure() {
+      return stream.findFailure();
+    }
+
+    @Override
+    public void close() {
+      stream.close();
+    }
+  }
+
+  private final LedgerClient client;
+  private final ClientIdentity identity;
+  private final LedgerReader reader;
+
+  ReaderSource(LedgerClient client, LedgerReader reader, ClientIdentity identity) {
+    this.client = client;
+    this.identity = identity;
+    this.reader = reader.withIdentity(identity);
+  }
+
+  @Override
+  public ReplicaPosition.Owner getOwner() {
+    return new ReplicaPosition.Owner(
+        reader.getGenesisHash().toHex(),
+        client.getOrganizationId(),
+        reader.getConfiguration().getOrganizationName(client.getOrganizationId()));
+  }
+
+  @Override
+  public List<ContractVersion> listContracts() {
+    return reader.getConfiguration().getContracts().stream()
+        .filter(contract -> contract.getId() != StateKeys.IDENTITY_CONTRACT_ID)
+        .map(contract -> new ContractVersion(contract.getName(), contract.getVersion()))
+        .toList();
+  }
+
+  @Override
+  public List<RecordType> listRecordTypes(String contract) {
+    return reader.listRecordTypes(contract);
+  }
+
+  @Override
+  public void prepareSession() {
+    awaitResult(client.refreshConfiguration());
+    if (identity.name().equals(ClientIdentity.ADMIN_NAME)) {
+      return;
+    }
+    Query query = Query.of(identity, "identity", "get_identity", Map.of("name", identity.name()));
+    String record = awaitResult(client.evaluate(query)).value().toStringUtf8();
+    // Its missing secrets would make the other customers' balances unknown for good.
+    if (Caller.findCustomer(parseRoles(record)).isPresent()) {
+      throw new ReplicaException(
+          "identity " + identity.name() + " is confined to a customer; use another --identity");
+    }
+  }
+
+  @Override
+  public long fetchHeight() {
+    return reader.fetchHeight();
+  }
+
+  @Override
+  public StatePage readState(StateQuery query) {
+    return reader.readState(query);
+  }
+
+  @Override
+  public Events openEvents(EventCursor cursor) {
+    return new StreamEvents(reader.openEvents(cursor, EventFilter.ALL));
+  }
+
+  private static List<String> parseRoles(String record) {
+    try {
+      return new ObjectMapper()
+          .readTree(record)
+          .path("roles")
+          .valueStream()
+          .map(JsonNode::asText)
+          .toList();
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> call) {
+    try {
+      return call.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,427 @@
+package org.wuhollow.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.wuhollow.contract.RecordType.FieldType.BOOLEAN;
+import static org.wuhollow.contract.RecordType.FieldType.DECIMAL;
+import static org.wuhollow.contract.RecordType.FieldType.INTEGER;
+import static org.wuhollow.contract.RecordType.FieldType.JSON;
+import static org.wuhollow.contract.RecordType.FieldType.TEXT;
+import static org.wuhollow.contract.RecordType.FieldType.TIME;
+import static org.wuhollow.replica.FakeLedger.createAddition;
+import static org.wuhollow.replica.FakeLedger.createDeletion;
+import static org.wuhollow.replica.FakeLedger.createTransaction;
+import static org.wuhollow.replica.FakeLedger.createWrite;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.wuhollow.client.reader.TransactionContent;
+import org.wuhollow.client.reader.TransactionContent.KeyChange;
+import org.wuhollow.contract.RecordType;
+import org.wuhollow.testsupport.PostgresServer;
+
+/** Runs against a real PostgreSQL. */
+@Timeout(300)
+@SuppressWarnings("NullAway.Init") // JUnit's lifecycle methods set the fields.
+class ReplicatorTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(4);
+  private static final RecordType ITEMS =
+      RecordType.of("items", "item/").withFields(TEXT, "name").withIndex("name");
+  private static final RecordType ACCOUNTS =
+      RecordType.of("accounts", "account/").withSum("balance", "postings");
+
+  private static PostgresServer server;
+
+  private final List<String> messages = new CopyOnWriteArrayList<>();
+  private String url;
+
+  private static final class SimulatedCrash extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = new PostgresServer();
+  }
+
+  @AfterAll
+  static void stopServer() throws IOException {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @BeforeEach
+  void createDatabase() throws SQLException {
+    url = server.createDatabase("");
+  }
+
+  @Test
+  void columnsHaveTheDeclaredTypes() throws Exception {
+    RecordType type =
+        ITEMS
+            .withFields(INTEGER, "serial")
+            .withFields(DECIMAL, "offer.price")
+            .withFields(TIME, "offer.expires")
+            .withFields(BOOLEAN, "sold")
+            .withFields(JSON, "limit");
+    var ledger =
+        new FakeLedger(
+            List.of(type),
+            createWrite(
+                "item/1",
+                """
+                {"name": "a", "serial": "9223372036854775807", "sold": true, "other": [{}], "limit": [1, "b"],
+                 "offer": {"price": "92233720368547758070.10", "expires": "2027-03-01T12:00:00.250Z"}}
+                """));
+    ledger.addBlock(
+        createWrite(
+            "item/2",
+            "{\"offer\": {\"price\": null, \"expires\": \"+292278994-08-17T07:12:55.807Z\"}, \"limit\": \"c\"}"));
+
+    replicate(ledger);
+
+    assertThat(
+            select(
+                "key, height, name, serial, offer_price, extract(epoch FROM offer_expires), sold, \"limit\" FROM shop.items ORDER BY key"))
+        .containsExactly(
+            "item/1|0|a|9223372036854775807|92233720368547758070.10|1803902400.250000|t|[1, \"b\"]",
+            "item/2|1|null|null|null|Infinity|f|\"c\"");
+    assertThat(
+            select(
+                "format_type(atttypid, NULL) FROM pg_attribute WHERE attrelid = 'shop.items'::regclass AND attnum > 2 ORDER BY attnum"))
+        .containsExactly(
+            "text", "bigint", "numeric", "timestamp with time zone", "boolean", "jsonb");
+    assertThat(select("count(*) FROM pg_indexes WHERE tablename = 'items'")).containsExactly("2");
+  }
+
+  @Test
+  void textStaysText() throws Exception {
+    String text = "'); DROP TABLE shop.items; --\t\\N\r\n\\.\n\"\ud83c\udf3d\0";
+    String expected = text.replace('\0', '\u2400');
+    var ledger = new FakeLedger(List.of(ITEMS.withFields(JSON, "tags")));
+    ledger.addBlock(
+        List.of(
+            createTransaction(
+                text,
+                ByteString.copyFromUtf8("{\"\\u0000\": \"\\ud800\"}"),
+                List.of(
+                    createWrite("item/\0", "{\"name\": \"\\\\N\\u0000\", \"tags\": [\"\\u0000\"]}"),
+                    createWrite("item/\u2400", "{\"name\": \"\"}"))),
+            createTransaction("", ByteString.copyFromUtf8("1e999999"), List.of()),
+            createTransaction("", ByteString.copyFrom(new byte[] {0, -1}), List.of())));
+
+    replicate(ledger);
+
+    assertThat(
+            select(
+                "reference, arguments ->> 'text', result, encode(result_bytes, 'escape') FROM wuhollow.transactions ORDER BY transaction_index"))
+        .containsExactly(
+            expected + "|" + expected + "|{\"\u2400\": \"\ufffd\"}|null",
+            "null||null|1e999999",
+            "null||null|\\000\\377");
+    assertThat(select("key, name, tags ->> 0 FROM shop.items ORDER BY key"))
+        .containsExactly("item/\u2400|\\N\u2400|\u2400", "item/\u241b\u2400||null");
+  }
+
+  @Test
+  void recordThatFitsNoColumnDoesNotStopTheReplica() throws Exception {
+    var ledger =
+        new FakeLedger(List.of(ITEMS.withFields(DECIMAL, "price").withFields(TIME, "time")));
+    String longName =
+        new Random(1)
+            .ints(9_000, 'a', 'z')
+            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+            .toString();
+    ledger.addBlock(
+        createWrite("item/1", "{\"name\": \"" + longName + "\"}"),
+        createWrite("item/2", "{\"price\": \"1e2000000000\"}"),
+        createWrite("item/3", "{\"time\": \"soon\"}"),
+        createWrite("item/4", "[]"),
+        createWrite("item/5", "{\"price\": \"1\"}"),
+        createWrite("other/1", "{}"));
+
+    replicate(ledger);
+
+    assertThat(select("key FROM shop.items")).containsExactly("item/5");
+    assertThat(select("key FROM shop._undecoded ORDER BY key"))
+        .containsExactly("item/1", "item/2", "item/3", "item/4", "other/1");
+  }
+
+  /** Each crash discards the open transaction, in the load of the opening state too. */
+  @Test
+  void equalsAModelAfterRandomChangesAndCrashes() throws Exception {
+    var random = new Random(7);
+    Map<String, String> model = new TreeMap<>();
+    List<KeyChange> opening =
+        IntStream.range(0, 40)
+            .mapToObj(index -> createWrite("account/" + index, "{\"balance\":1}"))
+            .toList();
+    opening.forEach(write -> model.put(write.key(), "1"));
+    var ledger = new FakeLedger(List.of(ITEMS, ACCOUNTS), opening.toArray(KeyChange[]::new));
+    ledger.setReadListener(
+        () -> {
+          if (random.nextInt(ledger.fetchHeight() < 4 ? 8 : 150) == 0) {
+            throw new SimulatedCrash();
+          }
+        });
+    int transactionCount = 0;
+    int postingCount = 0;
+    int crashCount = 0;
+    for (int round = 0; round < 25; round++) {
+      for (int blockCount = 1 + random.nextInt(3); blockCount > 0; blockCount--) {
+        KeyChange[] changes = new KeyChange[random.nextInt(40)];
+        for (int index = 0; index < changes.length; index++) {
+          changes[index] = drawChange(random, model);
+          postingCount +=
+              changes[index].kind() == KeyChange.Kind.ADD && changes[index].amount() != null
+                  ? 1
+                  : 0;
+        }
+        ledger.addBlock(changes);
+        transactionCount += changes.length;
+      }
+      while (!tryReplicate(ledger)) {
+        crashCount++;
+      }
+      assertThat(
+              select(
+                  "key || '=' || coalesce(balance::text, 'unknown') FROM shop.accounts UNION ALL SELECT key || '=undecoded' FROM shop._undecoded"))
+          .containsExactlyInAnyOrderElementsOf(
+              model.entrySet().stream().map(Object::toString).toList());
+    }
+    assertThat(select("count(*) FROM wuhollow.transactions"))
+        .containsExactly("" + transactionCount);
+    assertThat(select("count(*) FROM shop.postings")).containsExactly("" + postingCount);
+    assertThat(crashCount).isGreaterThan(3);
+  }
+
+  @Test
+  void blockOfSeveralBatchesCommitsAsAWhole() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    TransactionContent transaction =
+        createTransaction(
+            "", ByteString.EMPTY, Collections.nCopies(100, createAddition("account/1", null)));
+    List<TransactionContent> block = new ArrayList<>(Collections.nCopies(1_500, transaction));
+    block.addFirst(
+        createTransaction("", ByteString.EMPTY, List.of(createAddition("account/2", 5L))));
+    block.addLast(block.getFirst());
+    ledger.addBlock(block);
+    int[] readCount = {0};
+    ledger.setReadListener(
+        () -> {
+          if (++readCount[0] == 1_400) {
+            throw new SimulatedCrash();
+          }
+        });
+
+    assertThat(tryReplicate(ledger)).isFalse();
+    assertThat(select("count(*) FROM wuhollow.transactions")).containsExactly("0");
+    assertThat(tryReplicate(ledger)).isTrue();
+    assertThat(select("key, balance FROM shop.accounts ORDER BY key"))
+        .containsExactly("account/1|null", "account/2|10");
+  }
+
+  @Test
+  void upgradeAddsFieldsAndTypesToEarlierRecords() throws Exception {
+    RecordType prices = RecordType.of("prices", "price/").withFields(TEXT, "name");
+    RecordType items = ITEMS.withView("offers", "prices", "name");
+    var ledger = new FakeLedger(List.of(items, prices), createWrite("price/1", "{\"name\":\"a\"}"));
+    ledger.addBlock(
+        createWrite("item/1", "{\"name\":\"a\"}"), createWrite("note/1", "{\"name\":\"n\"}"));
+    Future<Long> replicator = startReplicator(ledger, 2);
+    waitUntil(() -> messages.stream().anyMatch(message -> message.startsWith("Replicating")));
+    waitUntil(() -> select("height FROM wuhollow.replica").equals(List.of("1")));
+    PostgresServer.executeSql(url, "CREATE VIEW own_view AS SELECT name FROM shop.offers");
+
+    ledger.installVersion(
+        2,
+        List.of(
+            items.withFields(INTEGER, "grade"),
+            prices.withFields(DECIMAL, "price"),
+            RecordType.of("notes", "note/").withFields(TEXT, "name")),
+        json -> json.replace("}", ",\"grade\":2,\"price\":1.5}"));
+    ledger.addBlock(createWrite("item/2", "{\"name\":\"b\"}"));
+
+    assertThat(replicator).succeedsWithin(TIMEOUT).isEqualTo(2L);
+    assertThat(select("name, grade, price FROM shop.offers ORDER BY name"))
+        .containsExactly("a|2|1.5", "b|2|null");
+    assertThat(select("name FROM shop.notes")).containsExactly("n");
+    assertThat(select("key FROM shop._undecoded")).isEmpty();
+    assertThat(select("count(*) FROM own_view")).containsExactly("2");
+  }
+
+  @Test
+  void upgradeChangesAndRemovesFieldsAndTypes() throws Exception {
+    RecordType items = ITEMS.withFields(TEXT, "grade").withView("both", "labels", "name");
+    RecordType labels = RecordType.of("labels", "label/").withFields(TEXT, "name");
+    var ledger =
+        new FakeLedger(
+            List.of(items, labels, ACCOUNTS),
+            createWrite("item/1", "{\"name\":\"a\",\"grade\":\"2\"}"),
+            createWrite("account/1", "{\"balance\":1}"));
+    replicate(ledger);
+
+    ledger.installVersion(
+        2, List.of(RecordType.of("items", "item/").withFields(INTEGER, "grade")), json -> json);
+    replicate(ledger);
+
+    assertThat(select("*, grade + 1 FROM shop.items")).containsExactly("item/1|0|2|3");
+    assertThat(select("key FROM shop._undecoded")).containsExactly("account/1");
+    assertThat(select("table_name FROM information_schema.tables WHERE table_schema = 'shop'"))
+        .containsExactlyInAnyOrder("items", "_undecoded");
+  }
+
+  @Test
+  void secondReplicatorStandsByAndTakesOver() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    Future<Long> first = startReplicator(ledger, 1);
+    waitUntil(() -> messages.stream().anyMatch(message -> message.startsWith("Replicating")));
+    Future<Long> second = startReplicator(ledger, 2);
+    waitUntil(() -> messages.stream().anyMatch(message -> message.contains("standing by")));
+
+    ledger.addBlock(createAddition("account/1", 3L));
+    ledger.addBlock(createAddition("account/1", 4L));
+
+    assertThat(first).succeedsWithin(TIMEOUT).isEqualTo(1L);
+    assertThat(second).succeedsWithin(TIMEOUT).isEqualTo(2L);
+    assertThat(select("balance FROM shop.accounts")).containsExactly("7");
+  }
+
+  @Test
+  void continuesAfterACrashOfTheDatabase() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    ledger.addBlock(createAddition("account/1", 3L));
+    Future<Long> replicator = startReplicator(ledger, 2);
+    waitUntil(() -> messages.stream().anyMatch(message -> message.startsWith("Replicating")));
+
+    server.crash();
+    ledger.addBlock(createAddition("account/1", 4L));
+    waitUntil(() -> messages.stream().anyMatch(message -> message.startsWith("Reconnecting")));
+    server.start();
+
+    assertThat(replicator).succeedsWithin(TIMEOUT).isEqualTo(2L);
+    assertThat(select("balance FROM shop.accounts")).containsExactly("7");
+    assertThat(messages).noneMatch(message -> message.contains(PostgresServer.PASSWORD));
+  }
+
+  @Test
+  void refusesAnotherNetworkMemberOrEncoding() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    replicate(ledger);
+
+    ledger.setOwner(new ReplicaPosition.Owner("network2", 1, "bank1"));
+    assertRefused(ledger, "a replica of network network1, not of network2");
+    ledger.setOwner(new ReplicaPosition.Owner("network1", 2, "trader1"));
+    assertRefused(ledger, "a replica for bank1, not for trader1");
+    url = server.createDatabase("ENCODING 'LATIN1'");
+    assertRefused(ledger, "has the encoding LATIN1");
+    url += "-wrong";
+    assertRefused(ledger, "password authentication failed");
+  }
+
+  @Test
+  void malformedUrlIsRefusedWithoutItsPassword() {
+    for (String malformed :
+        List.of(
+            "postgresql://me:hunter2@127.0.0.1/db",
+            "jdbc:postgresql://me:hunter2@127.0.0.1/db",
+            "jdbc:postgresql://me:hunter2@127.0.0.1:1/db",
+            "jdbc:postgresql://127.0.0.1/db;password=hunter2",
+            "jdbc:postgresql://127.0.0.1/db&password=hunter2",
+            "jdbc:postgresql://127.0.0.1/db?user=me;password=hunter2",
+            "jdbc:postgresql://127.0.0.1/db?password=hunter2%")) {
+      assertThatIllegalArgumentException()
+          .as(malformed)
+          .isThrownBy(() -> new DatabaseAddress(malformed, null))
+          .withMessageNotContaining("hunter2");
+    }
+  }
+
+  /** Applies the change to {@code model}. The ledger adds no delta to a value of another format. */
+  private static KeyChange drawChange(Random random, Map<String, String> model) {
+    String key = "account/" + random.nextInt(30);
+    String balance = model.getOrDefault(key, "0");
+    long amount = random.nextInt(200) - 100L;
+    int choice = random.nextInt(balance.equals("undecoded") ? 3 : 10);
+    if (choice == 0) {
+      model.remove(key);
+      return createDeletion(key);
+    }
+    if (choice < 3) {
+      model.put(key, choice == 1 ? "undecoded" : Long.toString(amount));
+      return createWrite(key, choice == 1 ? null : "{\"balance\":" + amount + "}");
+    }
+    model.put(
+        key,
+        choice == 3 || balance.equals("unknown")
+            ? "unknown"
+            : Long.toString(Long.parseLong(balance) + amount));
+    return createAddition(key, choice == 3 ? null : Long.valueOf(amount));
+  }
+
+  private void assertRefused(FakeLedger ledger, String expectedMessage) {
+    assertThatThrownBy(() -> replicate(ledger))
+        .isInstanceOf(ReplicaException.class)
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining(PostgresServer.PASSWORD);
+  }
+
+  private boolean tryReplicate(FakeLedger ledger) throws InterruptedException {
+    try {
+      replicate(ledger);
+      return true;
+    } catch (SimulatedCrash _) {
+      return false;
+    }
+  }
+
+  private void replicate(FakeLedger ledger) throws InterruptedException {
+    assertThat(createReplicator(ledger, ledger.fetchHeight()).replicate())
+        .isEqualTo(ledger.fetchHeight());
+  }
+
+  private Future<Long> startReplicator(FakeLedger ledger, long endHeight) {
+    var task = new FutureTask<>(createReplicator(ledger, endHeight)::replicate);
+    Thread.ofPlatform().daemon().start(task);
+    return task;
+  }
+
+  private Replicator createReplicator(FakeLedger ledger, long endHeight) {
+    return new Replicator(
+        ledger,
+        new DatabaseAddress(url, null),
+        new Replicator.Range(OptionalLong.of(0), endHeight),
+        messages::add);
+  }
+
+  private List<String> select(String query) throws SQLException {
+    return PostgresServer.executeSql(url, "SELECT " + query);
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+}
