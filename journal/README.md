@@ -79,6 +79,8 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Consent in version 2 of the grain contract](grain-consent.md)
 - [Installed contracts](installed-contracts.md)
 - [Confidential amounts](confidential-amounts.md)
+- [The cost of confidential amounts](cost-of-confidentiality.md)
+- [The bytes of a stored transaction](transaction-bytes.md)
 - [Atomic transactions](atomic-transactions.md)
 - [Review of the confidential formats](confidentiality-review.md)
 - [Formation and governance between rivals](governance.md)

@@ -29,3 +29,19 @@ renamed copies of another peer's summary. The runs alternated on 8 cores that ot
 The full size was not run, so the target of 90 s is not shown to be met. Ten times the best run would miss it, but a run this short
 includes the JVM's warm-up. The remaining profile is flat: the history's join, signatures, the initial state's hash, stage 2, the opening invariants
 and the row sum each have 140 to 230 of about 2,200 samples. Those three passes over the initial state could be one.
+
+## Measured at full size
+
+A first run on 8 contended cores took 266 s and 362 CPU-s, for 1.8 million transactions. Its profile showed two sequential parts that a tenth
+of the size had hidden: loading one history file took 23 CPU-s before anything else began, and comparing the local peer's rows took 33 of the replay thread's 74.
+
+| Change | What it addresses in that profile |
+|---|---|
+| A store is compared, and summed, in one key range per core. Each table must stay within the manifest's bounds, so no row escapes between ranges. | 33 sequential CPU-s |
+| Histories load while the initial state is checked | 23 sequential CPU-s |
+| A digest is a clone, and a section is read without asking for the file's size | About 4% of all CPU time |
+
+They were timed only together, and the earlier build not on an idle machine. With 2,048,373 transactions, 40 million keys and 55 summaries of one
+height, `time-audit` took **63; 62; 66; 72; 58; 59 s** on 8 cores, and 301 to 371 CPU-s, while the machine's other cores ran benchmarks.
+That meets 90 s and misses the goal of 45 s, which is about the CPU time divided by 8. The next gains are one pass over the initial state in place of
+three (the opening invariants and the row sum take 11% each), and the look-ups of keys (18%).
