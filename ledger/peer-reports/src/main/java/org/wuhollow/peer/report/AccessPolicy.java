@@ -55,7 +55,6 @@ public final class AccessPolicy implements ServerInterceptor {
           DeliveryServiceGrpc.getDeliverCommittedMethod().getFullMethodName(),
           InspectionServiceGrpc.getRunReportMethod().getFullMethodName(),
           InspectionServiceGrpc.getFindReferenceMethod().getFullMethodName(),
-          InspectionServiceGrpc.getAttestMethod().getFullMethodName(),
           SecretServiceGrpc.getRevealSecretsMethod().getFullMethodName());
 
   private static final Context.Key<Confinement> CONFINEMENT = Context.key("wuhollow-confinement");
