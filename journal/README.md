@@ -88,6 +88,8 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [What one member can still take from the others](one-member-and-the-others.md)
 - [Overridable guards, and disputes instead of tenders](overridable-guards-and-loans.md)
 - [The overdraft rule in a model](overdraft-model.md)
+- [A queue and a bound for reservations](debit-queue.md)
+- [Disclosing amounts to outsiders, auditors and successors](disclosure.md)
 
 ## Runtime
 

@@ -37,7 +37,7 @@ Zipf exponent of 0.8, so by calculation its busiest one gets about 100 debits a 
 | Each of n peers may reserve 1/n of the balance | One peer's old reservation commits after the others have drained the account below it. |
 | A table ID for each debit in the endorsement | 8 bytes for each settlement. Built instead: one ID and height for each endorsement, and 3 bytes for a debit whose table was discarded. |
 
-Left open: a bank's first peer takes all its debits, a blocked debit is repeated only after a second, and one member can keep reserving a correspondent account.
+Left open: a bank's first peer takes all its debits. [The queue and the bound](debit-queue.md) came later.
 
 ## Wrong guesses
 
