@@ -35,3 +35,8 @@ stored: a draft that outlived a submitted deposit would invite a second one.
 
 The test of a deal of 100 receipts found that the report index skipped atomic transactions, so the buyer's holdings were empty.
 The tests of the API had missed it, since the index is built from a scan at the first report, which came after their deal.
+
+## Measurements
+
+A plan took 15 to 24 ms for one row, and 0.73, 0.53 and 0.31 s for 2,000 new rows (curl, three consecutive runs, four peers on one shared machine with a load of 19 on 32 cores).
+Of 65 variants of a three-row file, as spreadsheets and people write it, 30 gave the same lots, one gave them from numbers written as `12.0`, and 34 were refused with the row and the cause. None was misread.

@@ -15,12 +15,11 @@ const NO_ANSWER = /** @type {const} */ ({
 export const GRAIN_PATH = "/v1/contracts/grain";
 
 export class ApiError extends Error {
-  /** @param {Pick<Schemas["Problem"], "code" | "detail" | "settled" | "operation_index">} problem */
+  /** @param {Pick<Schemas["Problem"], "code" | "detail" | "settled">} problem */
   constructor(problem) {
     super(problem.detail);
     this.code = problem.code;
     this.isSettled = problem.settled ?? false;
-    this.operationIndex = problem.operation_index;
   }
 }
 

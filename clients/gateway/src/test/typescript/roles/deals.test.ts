@@ -6,6 +6,7 @@ import {
   closeAllPages,
   confirmForm,
   exportCsv,
+  findRow,
   findSubmissions,
   openConsole,
   reviewForm,
@@ -80,4 +81,15 @@ test("a buyer settles all 100 or none, and once although the answer is lost", as
   await findSubmissions(page).getByText("Committed in block").waitFor();
   await waitForText(page, "No open offers match.");
   assert.equal(await fetchBalance("sales"), "450000.00");
+});
+
+test("the rejection of a deal names its receipt", async () => {
+  const page = await openConsole("bank2", "Holdings");
+  for (const serial of ["700001", "700002"]) {
+    await findRow(page, serial).getByRole("checkbox").check();
+  }
+  await commitCalls("bank2", "redeem_receipt", { warehouse: "warehouse1", serial: "700002" });
+  await clickButton(page, "Offer selected");
+  const terms = { buyer: "trader1", bank: "bank1", account: "grain", price_per_bushel: "5" };
+  assert.match(await reviewForm(page, terms), /Not submitted: warehouse1\/700002: .*redeemed/);
 });

@@ -4,6 +4,7 @@ import {
   clickButton,
   closeAllPages,
   confirmForm,
+  downloadFile,
   findRow,
   openConsole,
   openPage,
@@ -32,7 +33,7 @@ await openAccount("bank1", { owner: "trader1", account: "bills" }, "1000");
 await openAccount("bank1", { owner: "warehouse1", account: "storage" });
 afterEach(closeAllPages);
 
-test("a trader pays a storage invoice, whose amount only the parties see", async () => {
+test("a trader pays a storage invoice, whose amount only the parties see and can disclose", async () => {
   const page = await openConsole("trader1", "Accounts");
   await clickButton(page, "Pay", "bills");
   const values = {
@@ -55,10 +56,22 @@ test("a trader pays a storage invoice, whose amount only the parties see", async
   await waitForText(page, "749.50 USD", "bills");
   const id = (await page.locator(".confirmation a").getAttribute("href"))?.split("=")[1] ?? "";
 
+  await page.locator(".confirmation a").click();
+  const plainProof = await downloadFile(page, "Download proof");
+  await waitForText(page, "The file discloses no confidential value.");
+  await page.getByLabel("Disclose the argument amount").check();
+  await page.getByLabel("Disclose the payments of account bills").check();
+  const proof = await downloadFile(page, "Download proof");
+  await waitForText(page, "The file discloses: amount");
+  assert.equal(proof.buffer.subarray(0, 4).toString(), "WHPF");
+  assert.ok(proof.buffer.length > plainProof.buffer.length);
+  await saveScreenshot(page, "proof");
+
   const outsider = await openConsole("shipper1", "Accounts");
   await searchFor(outsider, id);
   await waitForText(outsider, "Invoice <17>");
   assert.doesNotMatch(await outsider.getByRole("main").innerText(), /250/);
+  assert.equal(await outsider.getByLabel("Disclose").count(), 0);
   await saveScreenshot(outsider, "payment-outsider");
 });
 

@@ -1,18 +1,37 @@
 import { createFilteredList } from "../lists/lists.js";
+import { createDocumentButton } from "../titles/documents.js";
 import { createElement } from "../ui/dom.js";
 import { formatMoney, formatParty, formatTime, formatWeight, hasPassed } from "../ui/format.js";
 import {
   createActions,
   createBadge,
   createHeader,
+  createLines,
   createReceiptLink,
   createStack,
 } from "../ui/widgets.js";
 
 /** @param {PageContext} context */
 export async function renderCredits(context) {
-  /** @type {import("../ui/tables.js").Column<Schemas["Credit"]>[]} */
-  const columns = [
+  const filters = { party: context.session.organization, bank: undefined, status: undefined };
+  return [
+    createHeader(
+      "Letters of credit",
+      "Honoring one swaps the title for the amount.",
+      context.operations.createAction("request_credit"),
+    ),
+    await createFilteredList(
+      context,
+      { path: "reports/credits", filters },
+      createCreditColumns(context),
+      "No letters of credit or requests match.",
+    ),
+  ];
+}
+
+/** @param {PageContext} context @returns {import("../ui/tables.js").Column<Schemas["Credit"]>[]} */
+export function createCreditColumns(context) {
+  return [
     [
       "Credit",
       (credit) =>
@@ -32,32 +51,21 @@ export async function renderCredits(context) {
     ],
     ["Expires", (credit) => formatTime(credit.expires), "wrap"],
     ["Documents", describeDocuments, "wrap"],
-    [
-      "Status",
-      (credit) =>
-        createBadge(
-          ["requested", "open", "presented"].includes(credit.status) &&
-            hasPassed(credit.expires, context.timeMs)
-            ? "expired"
-            : credit.status,
-        ),
-    ],
+    ["Status", (credit) => describeCreditStatus(credit, context)],
     ["", (credit) => createCreditActions(context, credit)],
   ];
-  const filters = { party: context.session.organization, bank: undefined, status: undefined };
-  return [
-    createHeader(
-      "Letters of credit",
-      "Honoring one swaps the title for the amount.",
-      context.operations.createAction("request_credit"),
-    ),
-    await createFilteredList(
-      context,
-      { path: "reports/credits", filters },
-      columns,
-      "No letters of credit or requests match.",
-    ),
-  ];
+}
+
+/** @param {Schemas["Credit"]} credit @param {PageContext} context */
+function describeCreditStatus({ status, expires, paid }, { timeMs, operations }) {
+  const isExpired =
+    ["requested", "open", "presented"].includes(status) && hasPassed(expires, timeMs);
+  // Version 3 of the contract, which has no secrets, does not report a payment.
+  const reportsPayment = operations.hasSecrets();
+  return createLines(
+    createBadge(isExpired ? "expired" : status),
+    status === "closed" && reportsPayment && createElement("small", {}, paid ? "Paid" : "Not paid"),
+  );
 }
 
 /** @param {Schemas["Credit"]} credit */
@@ -71,6 +79,7 @@ function describeDocuments({ presentation, discrepancies }) {
     "div",
     { class: "stack" },
     title,
+    createDocumentButton(presentation?.documents),
     ...discrepancies.map((text) => createElement("span", { class: "bad-text" }, text)),
   );
 }

@@ -38,7 +38,10 @@ export function createLoanActions(context, terms) {
   const isBank = bank === session.organization;
   const isBorrower = operations.actsFor(borrower, customer);
   return createActions(
-    isBank && status === "requested" && operations.createAction("open_loan", key, "Open"),
+    isBank &&
+      status === "requested" &&
+      !hasLapsed(terms) &&
+      operations.createAction("open_loan", key, "Open"),
     isBank && status === "requested" && operations.createAction("decline_loan", key, "Decline"),
     isBank &&
       status === "open" &&
@@ -75,4 +78,9 @@ export function createLoanActions(context, terms) {
 /** Version 3 of the contract has tenders instead. @param {PageContext["operations"]} operations */
 export function hasDisputes({ openApi }) {
   return "/v1/contracts/grain/transactions/dispute_loan" in openApi.paths;
+}
+
+/** Version 3 of the contract does not say when a request lapses. @param {Schemas["Loan"]} loan @param {number} [timeMs] */
+export function hasLapsed({ status, lapses, maturity }, timeMs) {
+  return status === "requested" && hasPassed(lapses ?? maturity, timeMs);
 }

@@ -6,54 +6,15 @@ import {
   createBadge,
   createCard,
   createHeader,
+  createLines,
   createReceiptLink,
   createStack,
 } from "../ui/widgets.js";
-import { createLoanActions, hasDisputes } from "./loan-actions.js";
+import { createLoanActions, hasDisputes, hasLapsed } from "./loan-actions.js";
 
 /** @param {PageContext} context */
 export async function renderLoans(context) {
-  /** @type {import("../ui/tables.js").Column<Schemas["Loan"]>[]} */
-  const columns = [
-    [
-      "Loan",
-      (loan) =>
-        createStack(
-          loan.loan,
-          `From ${loan.bank}`,
-          `To ${formatParty(loan.borrower, loan.customer)}`,
-        ),
-    ],
-    ["Amount", describeAmounts, "secret"],
-    ["Maturity", describeDeadlines, "wrap"],
-    [
-      "Receipts",
-      ({ receipts, amendment, currency }) =>
-        createElement(
-          "div",
-          { class: "stack" },
-          ...describeCollateral(receipts, currency),
-          amendment && createElement("small", {}, "Requested instead:"),
-          ...describeCollateral(amendment?.receipts ?? [], currency),
-        ),
-    ],
-    [
-      "Status",
-      (loan) =>
-        createElement(
-          "div",
-          { class: "stack" },
-          createBadge(
-            loan.status === "open" && hasPassed(loan.maturity, context.timeMs)
-              ? "overdue"
-              : loan.status,
-          ),
-          describeDispute(loan),
-        ),
-      "wrap",
-    ],
-    ["", (loan) => createLoanActions(context, loan)],
-  ];
+  const columns = createLoanColumns(context);
   const filters = { party: context.session.organization, bank: undefined, status: undefined };
   return [
     createHeader(
@@ -89,7 +50,7 @@ export async function renderLoans(context) {
 }
 
 /** @param {Schemas["Loan"]} loan */
-function describeAmounts({ status, principal, repayment, repaid, outstanding, currency }) {
+function describeAmounts({ status, principal, repayment, repaid, unpaid, outstanding, currency }) {
   /** @param {string} label @param {string | null | undefined} amount */
   const formatLine = (label, amount) =>
     amount !== undefined && `${label} ${formatMoney(amount, currency)}`;
@@ -99,6 +60,7 @@ function describeAmounts({ status, principal, repayment, repaid, outstanding, cu
     status === "open" && formatLine("Principal", principal),
     formatLine("With interest", repayment),
     status === "enforced" && formatLine("Repaid", repaid),
+    status === "enforced" && formatLine("Unpaid", unpaid),
   );
 }
 
@@ -141,5 +103,49 @@ function describeDispute({ dispute, arbiter }) {
       createElement("small", {}, `${member}: ${decision}`),
     ),
     arbiter && createElement("small", {}, `Arbiter: ${arbiter}`),
+  );
+}
+
+/** @param {PageContext} context @returns {import("../ui/tables.js").Column<Schemas["Loan"]>[]} */
+export function createLoanColumns(context) {
+  return [
+    [
+      "Loan",
+      (loan) =>
+        createStack(
+          loan.loan,
+          `From ${loan.bank}`,
+          `To ${formatParty(loan.borrower, loan.customer)}`,
+        ),
+    ],
+    ["Amount", describeAmounts, "secret"],
+    ["Maturity", describeDeadlines, "wrap"],
+    [
+      "Receipts",
+      ({ receipts, amendment, currency }) =>
+        createElement(
+          "div",
+          { class: "stack" },
+          ...describeCollateral(receipts, currency),
+          amendment && createElement("small", {}, "Requested instead:"),
+          ...describeCollateral(amendment?.receipts ?? [], currency),
+        ),
+    ],
+    ["Status", (loan) => describeLoanStatus(loan, context.timeMs), "wrap"],
+    ["", (loan) => createLoanActions(context, loan)],
+  ];
+}
+
+/** @param {Schemas["Loan"]} loan @param {number} timeMs */
+function describeLoanStatus(loan, timeMs) {
+  const isOverdue = loan.status === "open" && hasPassed(loan.maturity, timeMs);
+  const isLapsed = hasLapsed(loan, timeMs);
+  return createLines(
+    createBadge((isOverdue && "overdue") || (isLapsed && "lapsed") || loan.status),
+    loan.status === "requested" &&
+      !isLapsed &&
+      loan.lapses &&
+      createElement("small", {}, `Lapses ${formatTime(loan.lapses)}`),
+    describeDispute(loan),
   );
 }

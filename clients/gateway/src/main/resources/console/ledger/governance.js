@@ -1,7 +1,7 @@
 import { ApiError, fetchJson, postJson } from "../api.js";
 import { createConfirmationButton } from "../ui/confirmation.js";
 import { createButton, createElement } from "../ui/dom.js";
-import { downloadBase64, readBase64 } from "../ui/files.js";
+import { createFileChooser, downloadBase64, readBase64 } from "../ui/files.js";
 import { formatCount, truncateText } from "../ui/format.js";
 import { startPolling } from "../ui/polling.js";
 import { createTable } from "../ui/tables.js";
@@ -57,11 +57,6 @@ export async function renderGovernance({ session, signal }) {
     await view.refreshState(shownNumber);
   });
   await view.showSavedProposals();
-  const input = createElement("input", { type: "file", multiple: true });
-  input.addEventListener("change", () => {
-    view.openFiles([...(input.files ?? [])]);
-    input.value = "";
-  });
   return [
     createHeader(
       "Governance",
@@ -71,7 +66,7 @@ export async function renderGovernance({ session, signal }) {
       "Proposal",
       view.content,
       view.status,
-      createElement("label", {}, createElement("span", {}, "Open a proposal or approvals"), input),
+      createFileChooser("Open a proposal or approvals", (files) => view.openFiles(files)),
     ),
     view.savedList,
     members,

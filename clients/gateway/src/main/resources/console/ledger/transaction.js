@@ -15,6 +15,7 @@ import {
   createStack,
 } from "../ui/widgets.js";
 import { createBlockLink, fetchBlock, formatOperation } from "./blocks.js";
+import { createProofCard } from "./proof-export.js";
 
 /**
  * @param {PageContext} context
@@ -81,6 +82,7 @@ export async function renderTransaction(context) {
         describeChanges(content, false),
       ),
     ),
+    ...(flag === "VALID" ? [createProofCard(content)] : []),
   ];
 }
 

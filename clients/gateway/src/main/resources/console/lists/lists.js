@@ -1,8 +1,10 @@
-import { ApiError, fetchJson, GRAIN_PATH } from "../api.js";
+import { fetchJson, GRAIN_PATH } from "../api.js";
+import { offerCommodities } from "../titles/commodities.js";
 import { buildPageUrl, createButton, createElement } from "../ui/dom.js";
 import { createField, listMembers, readFields } from "../ui/fields.js";
 import { createPagedTable } from "../ui/tables.js";
 import { createAlert, createCard } from "../ui/widgets.js";
+import { AS_OF_SCHEMAS, getPosition } from "./as-of.js";
 import { exportReports } from "./report-export.js";
 
 /**
@@ -64,6 +66,20 @@ export async function createFilteredList(
   return createCard("", form, table);
 }
 
+/** @param {PageContext["operations"]} operations @param {string} name */
+export function hasReport({ openApi }, name) {
+  return `${GRAIN_PATH}/reports/${name}` in openApi.paths;
+}
+
+/**
+ * @template Row
+ * @param {PageContext} context @param {string} report @param {TextValues} filters
+ * @returns {import("../ui/tables.js").PageLoader<Row>}
+ */
+export function createReportLoader({ signal }, report, filters) {
+  return createLoader({ path: `reports/${report}`, filters }, signal);
+}
+
 /** @param {Pick<PageContext, "operations">} context @param {string} path of a report or a query */
 export function listParameters({ operations }, path) {
   return operations.openApi.paths[`${GRAIN_PATH}/${path}`]?.get?.parameters ?? [];
@@ -71,13 +87,18 @@ export function listParameters({ operations }, path) {
 
 /** @param {PageContext} context @param {Source} source */
 export function createFilterForm(context, source) {
-  const filters = getFilters(context, source.filters);
+  const filters = { ...context.parameters, ...getFilters(context, source.filters) };
   const parameters = listParameters(context, source.path);
-  const fields = Object.keys(filters).map((name) => {
+  // The contract version in force can lack a filter, and some reports have their own dates.
+  const names = Object.keys(source.filters).filter((name) =>
+    parameters.some((parameter) => parameter.name === name),
+  );
+  const hasOwnDates = names.includes("date") || names.includes("from");
+  const fields = [...names, ...(hasOwnDates ? [] : ["as_of"]), "height"].map((name) => {
     const parameter = parameters.find((candidate) => candidate.name === name);
     const field = {
       name,
-      schema: parameter?.schema ?? {},
+      schema: parameter?.schema ?? AS_OF_SCHEMAS[name] ?? {},
       isRequired: name === "party" || (parameter?.required ?? false),
       value: filters[name] ?? source.serverDefaults?.[name],
     };
@@ -89,6 +110,7 @@ export function createFilterForm(context, source) {
     ...fields,
     createElement("button", {}, "Apply"),
   );
+  offerCommodities(form, context.operations);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const { sort, descending } = context.parameters;
@@ -107,50 +129,15 @@ export function createFilterForm(context, source) {
 }
 
 /**
- * Every report also has the filter `height`.
- * @param {PageContext} context
- * @param {TextValues} defaults
+ * Returns the filters that the user has applied, or else `defaults`.
+ * @param {PageContext} context @param {TextValues} defaults
  * @returns {TextValues}
  */
 export function getFilters({ parameters }, defaults) {
   const filters = parameters.filtered
     ? Object.fromEntries(Object.keys(defaults).map((name) => [name, parameters[name]]))
     : defaults;
-  return { ...filters, height: getHeight(parameters) };
-}
-
-/** @param {TextValues} parameters */
-function getHeight({ height }) {
-  return height?.replace(/,(?=\d{3}(,|$))/g, "");
-}
-
-/**
- * Returns the time of the block that the filter `height` selects, and otherwise the present.
- * @param {TextValues} parameters @param {AbortSignal} signal
- */
-export async function fetchListTimeMs(parameters, signal) {
-  const height = getHeight(parameters);
-  if (!height) {
-    return Date.now();
-  }
-  if (Number(height) === 0) {
-    return 0;
-  }
-  try {
-    /** @type {Schemas["Block"]} */
-    const block = await fetchJson(
-      `/v1/blocks/${encodeURIComponent(height)}`,
-      { limit: "1" },
-      signal,
-    );
-    return Date.parse(block.time);
-  } catch (error) {
-    if (error instanceof ApiError && ["invalid_request", "not_found"].includes(error.code)) {
-      // The list reports a malformed or future height, below the form in which to correct it.
-      return Date.now();
-    }
-    throw error;
-  }
+  return { ...filters, ...getPosition(parameters) };
 }
 
 /**

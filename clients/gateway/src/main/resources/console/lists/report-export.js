@@ -14,7 +14,7 @@ export async function exportReports(openApi, paths, filters) {
   const rows = [];
   let { height } = filters;
   for (const path of paths) {
-    const query = { ...filters, height, limit: "1000" };
+    const query = { ...filters, ...(!filters.at && { height }), limit: "1000" };
     const origin = paths.length > 1 ? { report: getLastSegment(path) } : {};
     /** @type {string | undefined} */
     let cursor;

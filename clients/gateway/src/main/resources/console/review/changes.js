@@ -167,6 +167,7 @@ function describeTitle(title) {
     "tolerance" in title && `tolerance ${title.tolerance}%`,
     "outturn" in title && title.outturn && `outturn ${formatWeight(title.outturn, unit)}`,
     "loss" in title && title.loss && describeLoss(title.loss, unit),
+    title.documents && `documents ${title.documents.map(({ name }) => name).join(", ")}`,
     title.loan && `loan ${title.loan}`,
     title.credit && `credit ${title.credit}`,
   ]

@@ -1,5 +1,7 @@
 import { fetchJson, GRAIN_PATH } from "../api.js";
 import { findOwnCustomer } from "../session.js";
+import { offerCommodities } from "../titles/commodities.js";
+import { addDocumentChooser } from "../titles/documents.js";
 import { createElement } from "../ui/dom.js";
 import { findControl, readFields } from "../ui/fields.js";
 import { createNotice } from "../ui/widgets.js";
@@ -10,6 +12,8 @@ import { suggestAccounts } from "./account-suggestions.js";
 export function adaptGrainForm(form, functionName, operations, sharedValues = {}) {
   const { session } = operations;
   const { organization } = session;
+  addDocumentChooser(form);
+  offerCommodities(form, operations, functionName !== "issue_receipt");
   findControl(form, "quantities")
     ?.parentElement?.querySelector("small")
     ?.replaceChildren(

@@ -12,7 +12,7 @@ import {
 import { createLines, createSecret } from "../ui/widgets.js";
 
 /** The amounts that only the parties can read. A correspondent's limit is public. */
-const SECRET_FIELD_NAMES = new Set(
+export const SECRET_FIELD_NAMES = new Set(
   `amount balance price principal repayment repaid outstanding unpaid remainder
   release_amount`.split(/\s+/),
 );

@@ -1,5 +1,5 @@
 import { fetchJson, isAccessDenied } from "../api.js";
-import { fetchListTimeMs } from "../lists/lists.js";
+import { describePosition, fetchListTimeMs } from "../lists/as-of.js";
 import { Operations } from "../transactions/operations.js";
 import { createSubmissionList } from "../transactions/submission-list.js";
 import { Submissions } from "../transactions/submissions.js";
@@ -38,16 +38,9 @@ export function showConsole(session, openApi) {
     const parameters = Object.fromEntries(url.searchParams);
     navigation.showLinks(name, parameters);
     status.replaceChildren();
-    if (page?.label && parameters.height) {
-      status.append(
-        createElement(
-          "div",
-          { class: "page-notice" },
-          createNotice(
-            `The filtered list shows the ledger as it was after block ${parameters.height}.`,
-          ),
-        ),
-      );
+    const position = page?.label && describePosition(parameters);
+    if (position) {
+      status.append(createElement("div", { class: "page-notice" }, createNotice(position)));
     }
     view.showPage(
       async (signal) =>

@@ -31,6 +31,7 @@ export class Navigation {
         const link = createLink(label, name, {
           ...this.#parametersByPage.get(name),
           height: undefined,
+          as_of: undefined,
         });
         link.ariaCurrent = name === currentName ? "page" : null;
         const startsSection = section && section !== pages[index - 1]?.section;

@@ -1,5 +1,6 @@
 import { createElement } from "../ui/dom.js";
 import { createField, readFields } from "../ui/fields.js";
+import { createFileChooser } from "../ui/files.js";
 import { formatLabel } from "../ui/format.js";
 import { MAX_FILE_BYTES } from "./import-api.js";
 import { ImportReview } from "./import-review.js";
@@ -23,7 +24,6 @@ const COLUMNS_KEY = "wuhollow-import-columns";
 /** Imports a CSV file. The user can say what its headers mean, and supply the columns that it lacks. */
 export class TicketUpload {
   element = createElement("div", { class: "messages" });
-  #input = createElement("input", { type: "file", accept: ".csv,.tsv,.txt" });
   #optionForm = createElement("form", { class: "fields" });
   #columnForm = createElement("form", { class: "fields" });
   #constantForm = createElement("form", { class: "fields" });
@@ -56,7 +56,6 @@ export class TicketUpload {
         ),
       ),
     );
-    this.#input.addEventListener("change", () => this.#openFile());
     for (const form of [this.#optionForm, this.#columnForm, this.#constantForm]) {
       form.addEventListener("submit", (event) => event.preventDefault());
       form.addEventListener("input", () => this.#review.clearPlan());
@@ -64,7 +63,7 @@ export class TicketUpload {
     }
     this.#optionForm.hidden = true;
     this.#fieldset.append(
-      createElement("label", {}, createElement("span", {}, "CSV file"), this.#input),
+      createFileChooser("CSV file", ([file]) => file && this.#openFile(file), false),
       this.#fileName,
       this.#optionForm,
       this.#columnForm,
@@ -73,19 +72,16 @@ export class TicketUpload {
     this.element.append(this.#fieldset, this.#review.element);
   }
 
-  async #openFile() {
-    const [file] = this.#input.files ?? [];
-    if (file) {
-      this.#review.clearPlan();
-      this.#file = new Blob([await file.slice(0, MAX_FILE_BYTES + 1).arrayBuffer()]);
-      this.#fileName.textContent = file.name;
-      // Choosing the corrected file of the same name must count as a change.
-      this.#input.value = "";
-      this.#columnForm.replaceChildren();
-      this.#constantForm.replaceChildren();
-      this.#optionForm.hidden = false;
-      this.#reviewFile();
-    }
+  /** @param {File} file */
+  async #openFile(file) {
+    this.#review.clearPlan();
+    this.#file = new Blob([await file.slice(0, MAX_FILE_BYTES + 1).arrayBuffer()]);
+    this.#fileName.textContent = file.name;
+    this.#columnsByHeader.clear();
+    this.#columnForm.replaceChildren();
+    this.#constantForm.replaceChildren();
+    this.#optionForm.hidden = false;
+    this.#reviewFile();
   }
 
   #reviewFile() {

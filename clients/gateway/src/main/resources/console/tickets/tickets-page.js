@@ -1,3 +1,4 @@
+import { fetchCommodities } from "../titles/commodities.js";
 import { fetchSites } from "../titles/sites.js";
 import { listMembers } from "../ui/fields.js";
 import { createActions, createCard, createHeader, createPlaceholder } from "../ui/widgets.js";
@@ -12,7 +13,7 @@ export async function renderTickets({ session, operations, signal }) {
   );
   const [sites, commodities] = await Promise.all([
     fetchSites(session.organization, signal),
-    fetchIssuableCommodities(operations),
+    fetchCommodities(operations, false),
   ]);
   if (sites.length === 0) {
     return [
@@ -49,9 +50,4 @@ export async function renderTickets({ session, operations, signal }) {
     createCard("", grid.element),
     createCard("Upload a file", new TicketUpload(session).element),
   ];
-}
-
-/** @param {PageContext["operations"]} operations */
-async function fetchIssuableCommodities(operations) {
-  return operations.listFields("issue_receipt").commodity?.enum ?? [];
 }

@@ -71,6 +71,7 @@ export async function renderHoldings(context) {
     path: "reports/holdings",
     filters: {
       holder: isClerk ? undefined : session.organization,
+      customer: undefined,
       warehouse: isClerk ? session.organization : undefined,
       site: undefined,
       commodity: undefined,
@@ -105,7 +106,10 @@ async function loadHoldings(filters, signal) {
   );
   /** @type {import("../ui/tables.js").PageLoader<Title>} */
   const loadPage = createLoader(
-    { path: "reports/holdings", filters: { ...filters, height, limit: "1000" } },
+    {
+      path: "reports/holdings",
+      filters: { ...filters, ...(!filters.at && { height }), limit: "1000" },
+    },
     signal,
   );
   return { totals, height, ...(await loadAllPages(loadPage, MAX_LOADED_ROW_COUNT)) };

@@ -1,4 +1,4 @@
-import { fetchJson } from "../api.js";
+import { fetchJson, GRAIN_PATH } from "../api.js";
 import { createLoader } from "../lists/lists.js";
 import { listShortfallNotices } from "../review/shortfalls.js";
 import { createElement } from "../ui/dom.js";
@@ -21,6 +21,7 @@ import {
   createSecret,
   createTransactionLink,
 } from "../ui/widgets.js";
+import { createDocumentChecker } from "./documents.js";
 import { drawProvenance } from "./provenance.js";
 import { listReceiptActions } from "./title-actions.js";
 import { createStatusColumn, GOODS_COLUMNS, isInForce } from "./titles.js";
@@ -41,12 +42,11 @@ const HISTORY_COLUMNS = [
 /** @param {PageContext} context */
 export async function renderReceipt(context) {
   const filters = { warehouse: context.parameters.warehouse, serial: context.parameters.serial };
-  /** @type {{result: Schemas["Receipt"], height: string}} */
-  const { result: receipt, height } = await fetchJson(
-    "/v1/contracts/grain/queries/get_receipt",
-    filters,
-    context.signal,
-  );
+  /** @type {{rows: [Schemas["Receipt"]], height: string}} */
+  const {
+    rows: [receipt],
+    height,
+  } = await fetchJson(`${GRAIN_PATH}/reports/receipt`, filters, context.signal);
   const [shortfalls, successors, provenance, history] = await Promise.all([
     listShortfallNotices([receipt].filter(isInForce), context.signal),
     !isInForce(receipt) &&
@@ -70,6 +70,9 @@ export async function renderReceipt(context) {
     ),
     ...shortfalls,
     createCard("", describeReceipt(receipt)),
+    ...(receipt.documents
+      ? [createCard("Documents", createDocumentChecker(receipt.documents))]
+      : []),
     ...(successors ? [createCard("Replaced by", successors)] : []),
     createCard("Provenance", provenance),
     createCard("History", history),

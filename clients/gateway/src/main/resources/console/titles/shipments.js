@@ -2,19 +2,34 @@ import { createFilteredList } from "../lists/lists.js";
 import { createElement } from "../ui/dom.js";
 import { formatWeight } from "../ui/format.js";
 import { createHeader, createParty, createReceiptLink, createStack } from "../ui/widgets.js";
+import { createDocumentButton } from "./documents.js";
 import { createActionColumn } from "./title-actions.js";
 import { COMMODITY_COLUMN, createStatusColumn } from "./titles.js";
 
 /** @param {PageContext} context */
 export async function renderShipments(context) {
-  /** @type {import("../ui/tables.js").Column<Schemas["Shipment"]>[]} */
-  const columns = [
+  const filters = { party: context.session.organization, shipper: undefined, status: undefined };
+  return [
+    createHeader("Shipments", "Bills of lading that a member holds, carries or receives."),
+    await createFilteredList(
+      context,
+      { path: "reports/shipments", filters },
+      createShipmentColumns(context),
+      "No shipments match.",
+    ),
+  ];
+}
+
+/** @param {PageContext} context @returns {import("../ui/tables.js").Column<Schemas["Shipment"]>[]} */
+export function createShipmentColumns(context) {
+  return [
     [
       "Shipment",
       (bill) =>
         createStack(
           `${bill.shipper}/${bill.shipment}`,
           createElement("span", {}, "From ", createReceiptLink(bill)),
+          createDocumentButton(bill.documents),
         ),
       "wrap",
     ],
@@ -36,15 +51,5 @@ export async function renderShipments(context) {
     ["Holder", (bill) => createParty(bill.holder, bill.customer)],
     createStatusColumn(context),
     createActionColumn(context),
-  ];
-  const filters = { party: context.session.organization, shipper: undefined, status: undefined };
-  return [
-    createHeader("Shipments", "Bills of lading that a member holds, carries or receives."),
-    await createFilteredList(
-      context,
-      { path: "reports/shipments", filters },
-      columns,
-      "No shipments match.",
-    ),
   ];
 }

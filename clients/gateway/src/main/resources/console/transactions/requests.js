@@ -1,4 +1,4 @@
-import { ApiError, postJson } from "../api.js";
+import { postJson } from "../api.js";
 import { formatReceiptName } from "../ui/format.js";
 
 /**
@@ -30,8 +30,10 @@ export function postRequest(kind, { path, values, parts }, headers) {
   return postJson(`/v1/${kind}`, { operations }, headers);
 }
 
-/** Starts with the receipt of the call that was rejected. @param {Error} error @param {TransactionRequest["parts"]} parts */
-export function describeFailure(error, parts) {
-  const part = error instanceof ApiError ? parts?.[error.operationIndex ?? -1] : undefined;
-  return part ? `${formatReceiptName(part)}: ${error.message}` : error.message;
+/** Names a rejected call by its receipt instead of its index. @param {Error} error @param {TransactionRequest["parts"]} parts */
+export function describeFailure({ message }, parts) {
+  return message.replace(/^operations\[(\d+)\] \(\w+\)/, (prefix, index) => {
+    const part = parts?.[Number(index)];
+    return part ? formatReceiptName(part) : prefix;
+  });
 }

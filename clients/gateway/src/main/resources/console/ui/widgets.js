@@ -1,4 +1,4 @@
-import { createElement, createLink } from "./dom.js";
+import { createButton, createElement, createLink } from "./dom.js";
 import { formatReceiptName, truncateText } from "./format.js";
 
 export const SECRET_NOTE = "Confidential: only the parties can read it.";
@@ -73,6 +73,23 @@ export function createPlaceholder(text) {
 /** Marks text that only the parties can read. @param {string} text */
 export function createSecret(text) {
   return createElement("span", { class: "secret", title: SECRET_NOTE }, text);
+}
+
+/** @param {string} title @param {Content} content */
+export function showDialog(title, content) {
+  const dialog = createElement("dialog", { "aria-label": title });
+  dialog.append(
+    createElement(
+      "div",
+      { class: "messages" },
+      createElement("h2", {}, title),
+      content,
+      createActions(createButton("Close", () => dialog.close())),
+    ),
+  );
+  dialog.addEventListener("close", () => dialog.remove());
+  document.body.append(dialog);
+  dialog.showModal();
 }
 
 /** @param {unknown} error */

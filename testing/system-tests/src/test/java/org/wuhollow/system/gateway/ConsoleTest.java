@@ -54,6 +54,16 @@ class ConsoleTest {
         List.of("trader1", "warehouse1", "shipper1", "bank1", "bank2"),
         1,
         (cluster, gateways, environment) -> {
+          cluster
+              .runCommand("identity enroll farmer --roles trader --customer farm-7 --as trader1")
+              .assertSuccess();
+          environment.put(
+              "WUHOLLOW_CUSTOMER_TOKEN",
+              cluster
+                  .runCommand("token create farmer --as trader1")
+                  .assertSuccess()
+                  .output()
+                  .strip());
           try (var proxy = new TlsProxy(nginx, directory.resolve("proxy"), gateways)) {
             environment.put(
                 "WUHOLLOW_PROXY_URLS", Json.MAPPER.writeValueAsString(proxy.getUrlsByName()));
