@@ -67,9 +67,14 @@ class BenchmarkTest {
         assertThat(runBench(cluster, "part1", "--partition 1/2").at("/organizations")).hasSize(1);
         assertThat(first.get().at("/organizations")).hasSize(2);
       }
+      Files.writeString(Path.of(workload), WORKLOAD + "mix: {atomic_payment: 50}");
+      assertThat(runBench(cluster, "atomic", "--sdk-instances 3").toString())
+          .contains("atomic_payment");
+
       cluster
           .runCommand(
               "audit --history",
+              getPath("atomic"),
               getPath("whole"),
               getPath("http"),
               getPath("part0"),

@@ -87,10 +87,10 @@ public record Proposal(
 
   /** Returns the operations without their permits. */
   public List<Operation> listOperations() {
+    if (contractId != 0 || functionId != ATOMIC_FUNCTION_ID || rawArguments.isEmpty()) {
+      return List.of(new Operation(this, 0));
+    }
     try {
-      require(
-          contractId == 0 && functionId == ATOMIC_FUNCTION_ID && !rawArguments.isEmpty(),
-          "it is plain");
       return readDirectory(new Decoder(rawArguments.getFirst().toByteArray()));
     } catch (BadDataException e) {
       return List.of(new Operation(this, 0));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.format.Digest;
@@ -39,37 +40,61 @@ record Request(ByteString encoded) implements SpillFile.Encodable {
   }
 
   static Request ofCall(int contractId, HistoryEvent.Call call) {
-    FieldWriter writer =
-        new FieldWriter()
-            .writeUvarint(Integer.toUnsignedLong(contractId))
-            .writeUvarint(Integer.toUnsignedLong(call.getFunctionId()));
-    for (int index = 0; index < call.getArgumentsCount(); index++) {
-      if (!call.getArguments(index).isEmpty()) {
-        writeArgument(writer, index, Kind.TEXT, ByteString.copyFromUtf8(call.getArguments(index)));
+    FieldWriter writer = new FieldWriter();
+    for (int operation = 0; operation <= call.getFurtherOperationsCount(); operation++) {
+      writeFunction(writer, operation, contractId, call.getFunctionId());
+      List<String> arguments =
+          operation == 0
+              ? call.getArgumentsList()
+              : call.getFurtherOperations(operation - 1).getValuesList();
+      for (int index = 0; index < arguments.size(); index++) {
+        if (!arguments.get(index).isEmpty()) {
+          writeArgument(writer, index, Kind.TEXT, ByteString.copyFromUtf8(arguments.get(index)));
+        }
       }
     }
     return new Request(writer.toByteString());
   }
 
   static Request ofTransaction(Transaction transaction, SecretOpener opener) {
-    Proposal proposal = transaction.proposal();
-    FieldWriter writer =
-        new FieldWriter().writeUvarint(proposal.contractId()).writeUvarint(proposal.functionId());
-    for (int index = 0; index < proposal.arguments().size(); index++) {
-      String argument = proposal.arguments().get(index);
-      Optional<SecretValue> secret = transaction.getSecrets().findArgument(index);
-      if (secret.isPresent()) {
-        Optional<ByteString> text = opener.findPlaintext(secret.get());
-        writeArgument(
-            writer,
-            index,
-            text.isPresent() ? Kind.DECRYPTED : Kind.UNREADABLE,
-            text.orElse(ByteString.EMPTY));
-      } else if (argument != null && !argument.isEmpty()) {
-        writeArgument(writer, index, Kind.TEXT, ByteString.copyFromUtf8(argument));
+    FieldWriter writer = new FieldWriter();
+    int operationIndex = 0;
+    for (Proposal.Operation operation : transaction.proposal().listOperations()) {
+      Proposal proposal = operation.proposal();
+      writeFunction(writer, operationIndex++, proposal.contractId(), proposal.functionId());
+      for (int index = 0; index < proposal.arguments().size(); index++) {
+        String argument = proposal.arguments().get(index);
+        Optional<SecretValue> secret =
+            transaction.getSecrets().findArgument(operation.firstArgumentIndex() + index);
+        if (secret.isPresent()) {
+          Optional<ByteString> text = opener.findPlaintext(secret.get());
+          writeArgument(
+              writer,
+              index,
+              text.isPresent() ? Kind.DECRYPTED : Kind.UNREADABLE,
+              text.orElse(ByteString.EMPTY));
+        } else if (argument != null && !argument.isEmpty()) {
+          writeArgument(writer, index, Kind.TEXT, ByteString.copyFromUtf8(argument));
+        }
       }
     }
     return new Request(writer.toByteString());
+  }
+
+  /** A further operation starts with an argument at an index that no parameter has. */
+  private static void writeFunction(
+      FieldWriter writer, int operationIndex, int contractId, int functionId) {
+    if (operationIndex == 0) {
+      writer
+          .writeUvarint(Integer.toUnsignedLong(contractId))
+          .writeUvarint(Integer.toUnsignedLong(functionId));
+    } else {
+      writeArgument(
+          writer,
+          Integer.MAX_VALUE,
+          Kind.TEXT,
+          ByteString.copyFromUtf8(contractId + "/" + functionId));
+    }
   }
 
   /** This request must be a transaction's, and {@code call} a client's. */

@@ -1,5 +1,6 @@
 package org.wuhollow.bench.history;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
@@ -60,10 +61,26 @@ public final class HistoryWriter implements AutoCloseable {
   /** Records a call, given with everything but its function and arguments. */
   public CallHistory recordCall(
       HistoryEvent.Call.Builder call, String function, Map<String, String> arguments) {
+    return recordCall(call, function, arguments, List.of());
+  }
+
+  /** Records an atomic call, with the arguments of its further operations. */
+  public CallHistory recordCall(
+      HistoryEvent.Call.Builder call,
+      String function,
+      Map<String, String> arguments,
+      List<Map<String, String>> furtherOperations) {
     int functionId = functionNames.indexOf(function);
     call.setFunctionId(functionId);
     for (String parameter : contract.getFunctions(functionId).getParameterNamesList()) {
       call.addArguments(arguments.getOrDefault(parameter, ""));
+    }
+    for (Map<String, String> further : furtherOperations) {
+      call.addFurtherOperationsBuilder()
+          .addAllValues(
+              Lists.transform(
+                  contract.getFunctions(functionId).getParameterNamesList(),
+                  parameter -> further.getOrDefault(parameter, "")));
     }
     long callId = lastCallId.incrementAndGet();
     writeMessage(HistoryEvent.newBuilder().setCallId(callId).setCall(call).build());

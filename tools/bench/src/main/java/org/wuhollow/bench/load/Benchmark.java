@@ -28,6 +28,7 @@ import org.wuhollow.bench.report.Outcome;
 import org.wuhollow.bench.report.Report;
 import org.wuhollow.bench.report.RunDescription;
 import org.wuhollow.bench.report.RunStatistics;
+import org.wuhollow.bench.workload.Procedure;
 import org.wuhollow.bench.workload.Workload;
 import org.wuhollow.bench.workload.WorkloadParser;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -117,6 +118,10 @@ public final class Benchmark {
             organizations.size(),
             population.getMembers().getCount(),
             getInstanceCount()));
+    if (!gateways.isEmpty() && workload.mix().getWeight(Procedure.ATOMIC_PAYMENT) > 0) {
+      throw new BenchException(
+          "mix.atomic_payment cannot go into a gateway's batches; set it to 0, or omit --via");
+    }
     var source = new PeerBlockSource(organizations.firstEntry().getValue());
     try (var follower = new LedgerFollower(source, records, progress);
         var clients = new ClientPool(timeline)) {

@@ -14,6 +14,7 @@ import org.wuhollow.bench.workload.Procedure;
  * @param minHeight the height of the receipt's last change, which another client may have made
  * @param guards the indexes of the old and new guards of the keys that an operation changes
  * @param continuation null unless further steps of a procedure follow
+ * @param furtherOperations the arguments of further calls of the function in the same transaction
  */
 record Call(
     CallKind kind,
@@ -22,7 +23,8 @@ record Call(
     long minHeight,
     @Nullable Effect effect,
     List<Integer> guards,
-    @Nullable Continuation continuation) {
+    @Nullable Continuation continuation,
+    List<Map<String, String>> furtherOperations) {
   /** The remaining steps of a procedure. There is at least one. */
   record Continuation(Procedure procedure, List<Call> steps) {}
 
@@ -36,7 +38,7 @@ record Call(
       long minHeight,
       @Nullable Effect effect,
       List<Integer> guards) {
-    this(kind, organization, arguments, minHeight, effect, guards, null);
+    this(kind, organization, arguments, minHeight, effect, guards, null, List.of());
   }
 
   static Call createRead(

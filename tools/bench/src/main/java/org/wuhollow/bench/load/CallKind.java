@@ -28,6 +28,7 @@ enum CallKind {
   DELIVER_SHIPMENT,
   TRANSFER_CASH,
   REJECTED_PAYMENT("transfer_cash"),
+  ATOMIC_PAYMENT("transfer_cash"),
   GET_ACCOUNT,
   GET_RECEIPT,
   GET_BALANCE,

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.wuhollow.bench.preload.Accounts;
 import org.wuhollow.bench.preload.GrainRecords;
 import org.wuhollow.bench.preload.Members;
@@ -17,6 +18,8 @@ import org.wuhollow.grain.model.Money;
  */
 final class PaymentFactory {
   private static final long MAX_MINOR_UNITS = 1_000_000;
+
+  private static final int ATOMIC_OPERATION_COUNT = 10;
 
   private final Members members;
   private final boolean hasCustomers;
@@ -36,7 +39,28 @@ final class PaymentFactory {
 
   /** The payee has another member, and the same bank. */
   Call createPayment(CallKind kind) {
+    return createPayment(kind, accounts.drawAccount(random));
+  }
+
+  /** One account pays several payees in one transaction. */
+  Call createAtomicPayment() {
     int payer = accounts.drawAccount(random);
+    List<Call> calls =
+        Stream.generate(() -> createPayment(CallKind.ATOMIC_PAYMENT, payer))
+            .limit(ATOMIC_OPERATION_COUNT)
+            .toList();
+    return new Call(
+        CallKind.ATOMIC_PAYMENT,
+        accounts.getOwner(payer),
+        calls.getFirst().arguments(),
+        0,
+        null,
+        calls.stream().flatMap(call -> call.guards().stream()).distinct().toList(),
+        null,
+        calls.stream().skip(1).map(Call::arguments).toList());
+  }
+
+  private Call createPayment(CallKind kind, int payer) {
     int owner = accounts.getOwner(payer);
     int bank = accounts.getBank(payer);
     int recipient = accounts.getOwner(accounts.drawBuyerAccount(random, owner));

@@ -85,6 +85,7 @@ final class ProcedurePlanner {
               case SHIPMENT ->
                   startProcedure(procedure, CallKind.SHIP_LOT, factory::createShipment);
               case TRANSFER_CASH -> payments.createPayment(CallKind.TRANSFER_CASH);
+              case ATOMIC_PAYMENT -> payments.createAtomicPayment();
               case REJECTED_PAYMENT -> payments.createPayment(CallKind.REJECTED_PAYMENT);
             };
     return table.isLocal(call.organization()) ? call : null;
@@ -116,8 +117,7 @@ final class ProcedurePlanner {
         table.getHeight(Objects.requireNonNull(step.effect()).slot()),
         step.effect(),
         step.guards(),
-        steps.size() == 1
-            ? null
-            : new Call.Continuation(procedure, steps.subList(1, steps.size())));
+        steps.size() == 1 ? null : new Call.Continuation(procedure, steps.subList(1, steps.size())),
+        List.of());
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.bench.history.CallHistory;
 import org.wuhollow.bench.history.HistoryWriter;
@@ -106,7 +107,7 @@ final class SdkClient implements OrganizationClient {
     CallHistory callHistory = recordCall(call, reference, instance, identity);
     var listener = new TraceCapture(callHistory == null ? AttemptListener.NONE : callHistory);
     Operation operation =
-        Operation.of(identity, GrainContract.NAME, call.kind().getFunctionName(), call.arguments())
+        createOperation(call, identity)
             .withReference(reference)
             .withTimeout(timeout)
             .withMinHeight(call.minHeight())
@@ -123,6 +124,16 @@ final class SdkClient implements OrganizationClient {
                                 outcome.orderedAttemptCount(),
                                 callHistory)
                             .withTrace(listener.trace)));
+  }
+
+  private static Operation createOperation(Call call, ClientIdentity identity) {
+    String function = call.kind().getFunctionName();
+    return call.furtherOperations().isEmpty()
+        ? Operation.of(identity, GrainContract.NAME, function, call.arguments())
+        : Operation.ofAll(
+            Stream.concat(Stream.of(call.arguments()), call.furtherOperations().stream())
+                .map(arguments -> Operation.of(identity, GrainContract.NAME, function, arguments))
+                .toList());
   }
 
   @Override
@@ -185,7 +196,8 @@ final class SdkClient implements OrganizationClient {
             .setIdentity(identity.name())
             .setMinHeight(call.minHeight())
             .setReference(reference);
-    return history.recordCall(event, call.kind().getFunctionName(), call.arguments());
+    return history.recordCall(
+        event, call.kind().getFunctionName(), call.arguments(), call.furtherOperations());
   }
 
   private <T> T drawElement(List<T> elements) {

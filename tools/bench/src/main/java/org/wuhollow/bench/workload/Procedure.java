@@ -8,7 +8,8 @@ public enum Procedure {
   LETTER_OF_CREDIT(5),
   SHIPMENT(3),
   TRANSFER_CASH(1),
-  REJECTED_PAYMENT(1);
+  REJECTED_PAYMENT(1),
+  ATOMIC_PAYMENT(1);
 
   private final int stepCount;
 
