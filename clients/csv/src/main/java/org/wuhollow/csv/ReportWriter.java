@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 
@@ -24,46 +26,68 @@ public final class ReportWriter {
           Map.entry(
               "holdings",
               RECEIPT_COLUMNS
-                  + " bank loan credit parents shipper shipment destination destination_site note site_shortfall legacy_memo"),
+                  + " bank loan credit parents shipper shipment destination destination_site note site_shortfall legacy_memo customer documents"),
           Map.entry(
               "offers",
               RECEIPT_COLUMNS
-                  + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires note site_shortfall legacy_memo"),
+                  + " offer.buyer offer.price offer.currency offer.bank offer.account offer.expires note site_shortfall legacy_memo customer offer.buyer_customer price_per_bushel documents"),
           Map.entry(
               "collateral",
               RECEIPT_COLUMNS
-                  + " bank loan credit shipper shipment destination destination_site note site_shortfall legacy_memo"),
+                  + " bank loan credit shipper shipment destination destination_site note site_shortfall legacy_memo customer documents"),
           Map.entry(
               "receipt_history",
               "height index transaction_id time function organization identity arguments"
                   + " receipt.warehouse receipt.serial receipt.quantity receipt.unit receipt.holder"
-                  + " receipt.status receipt.bank receipt.memo receipt.note receipt.legacy_memo"),
+                  + " receipt.status receipt.bank receipt.memo receipt.note receipt.legacy_memo receipt.customer redeemed cancelled_offer"),
           Map.entry(
               "daily_position",
               "start end warehouse site commodity unit opening issued delivered redeemed shipped adjusted closing corrected receipted shortfall"),
-          Map.entry("accounts", "bank owner account currency balance"),
+          Map.entry("accounts", "bank owner account currency balance customer frozen"),
+          Map.entry("account_totals", "owner customer currency count balance"),
+          Map.entry(
+              "account_statement",
+              "bank owner customer account time function amount balance currency counterparty counterparty_customer"
+                  + " counterparty_bank counterparty_account memo subject organization identity height index transaction_id"),
+          Map.entry(
+              "pending_actions", "kind action name counterparty customer amount currency deadline"),
+          Map.entry(
+              "loan_exposure",
+              "bank borrower customer currency count principal outstanding overdue overdue_count disputed_count shortfall_count next_maturity"),
+          Map.entry(
+              "withdrawals",
+              "bank withdrawal owner customer account amount currency status reason"),
           Map.entry(
               "loans",
-              "bank loan borrower status overdue principal repayment repaid outstanding currency maturity account receipts grace_end dispute_end arbiter"),
+              "bank loan borrower status overdue principal repayment repaid outstanding currency maturity account receipts grace_end dispute_end arbiter customer lapses unpaid shortfall"),
           Map.entry(
               "credits",
-              "bank credit applicant beneficiary status expired amount currency commodity quantity unit tolerance expires account"),
+              "bank credit applicant beneficiary status expired amount currency commodity quantity unit tolerance expires account customer beneficiary_customer paid presentation.documents"),
           Map.entry(
               "shipments",
-              "shipper shipment warehouse serial site commodity grade quantity unit bushels holder status destination destination_site ticket outturn loss"),
-          Map.entry("holding_totals", "commodity count bushels shortfall_count"),
-          Map.entry("corrections", "warehouse correction serial holder status reason replacement"),
+              "shipper shipment warehouse serial site commodity grade quantity unit bushels holder status destination destination_site ticket outturn loss outturn_unit customer documents"),
+          Map.entry("holding_totals", "commodity count bushels shortfall_count customer"),
           Map.entry(
-              "reversals", "bank reversal owner account amount currency status reason deposit"),
+              "corrections",
+              "warehouse correction serial holder status reason replacement customer"),
+          Map.entry(
+              "reversals",
+              "bank reversal owner account amount currency status reason deposit customer"),
           Map.entry("correspondents", "bank correspondent account bank_account limit currency"),
-          Map.entry("receipt", RECEIPT_COLUMNS + " bank loan credit parents note legacy_memo"),
-          Map.entry("search", RECEIPT_COLUMNS + " legacy_memo"),
-          Map.entry("successors", RECEIPT_COLUMNS + " shipper shipment legacy_memo"),
+          Map.entry(
+              "receipt",
+              RECEIPT_COLUMNS
+                  + " bank loan credit parents note legacy_memo customer gross tare moisture crop_year documents"),
+          Map.entry(
+              "search",
+              RECEIPT_COLUMNS
+                  + " legacy_memo kind customer shipper shipment bank loan credit borrower applicant beneficiary"),
+          Map.entry("successors", RECEIPT_COLUMNS + " shipper shipment legacy_memo customer"),
           Map.entry(
               "provenance",
               "id kind sources "
                   + RECEIPT_COLUMNS
-                  + " shipper shipment gross tare net legacy_memo"));
+                  + " shipper shipment gross tare net legacy_memo customer moisture load_outs documents"));
 
   private static final Set<String> NUMBER_FIELDS =
       Set.of(
@@ -96,9 +120,24 @@ public final class ReportWriter {
           "limit",
           "gross",
           "tare",
-          "net");
+          "net",
+          "count",
+          "moisture",
+          "price_per_bushel",
+          "overdue",
+          "unpaid");
   private static final Set<String> TIME_FIELDS =
-      Set.of("time", "expires", "start", "end", "maturity", "grace_end", "dispute_end");
+      Set.of(
+          "time",
+          "expires",
+          "start",
+          "end",
+          "maturity",
+          "grace_end",
+          "dispute_end",
+          "deadline",
+          "lapses",
+          "next_maturity");
 
   /** Text that a spreadsheet keeps: a short integer, or a word that is no date or boolean. */
   private static final Pattern INERT_TEXT =
@@ -151,12 +190,28 @@ public final class ReportWriter {
     return path.equals("net") && row.has("gross") ? "quantity" : path;
   }
 
+  /** Gives documents in the form of the argument of that name. */
+  private static String formatText(String fieldName, JsonNode value) {
+    return switch (fieldName) {
+      case "documents" ->
+          joinItems(value, item -> item.path("name").asText() + ":" + item.path("sha256").asText());
+      case "load_outs" ->
+          joinItems(
+              value, item -> item.path("quantity").asText() + " at " + item.path("time").asText());
+      default -> value.isContainerNode() ? value.toString() : value.asText();
+    };
+  }
+
+  private static String joinItems(JsonNode array, Function<JsonNode, String> formatter) {
+    return array.valueStream().map(formatter).collect(Collectors.joining(", "));
+  }
+
   private String formatCell(String fieldName, JsonNode value) {
     if (value.isNull()) {
       // The member may not read this amount. A spreadsheet would show an empty cell's value as 0.
       return "confidential";
     }
-    String text = value.isContainerNode() ? value.toString() : value.asText();
+    String text = formatText(fieldName, value);
     if (NUMBER_FIELDS.contains(fieldName)) {
       return separator == DecimalSeparator.COMMA ? text.replace('.', ',') : text;
     }

@@ -52,7 +52,7 @@ final class ReportWriterTest {
   void marksAnUnreadableAmount() throws IOException {
     assertThat(
             writeRow("accounts", DecimalSeparator.COMMA, Collections.singletonMap("balance", null)))
-        .endsWith(";confidential\r\n");
+        .endsWith(";confidential;;\r\n");
   }
 
   @Test
@@ -65,14 +65,14 @@ final class ReportWriterTest {
   @Test
   void exportsShortfallOfOfferAndNetWeightOfLot() throws IOException {
     assertThat(writeRow("offers", DecimalSeparator.POINT, Map.of("site_shortfall", "40000.000")))
-        .contains(",site_shortfall,legacy_memo\r\n")
-        .endsWith(",40000.000,\r\n");
+        .contains(",site_shortfall,legacy_memo,")
+        .endsWith(",40000.000,,,,,\r\n");
     assertThat(
             writeRow(
                 "provenance",
                 DecimalSeparator.POINT,
                 Map.of("gross", "8.000", "tare", "3.000", "quantity", "5.000")))
-        .endsWith(",8.000,3.000,5.000,\r\n");
+        .endsWith(",8.000,3.000,5.000,,,,,\r\n");
   }
 
   @Test

@@ -4,33 +4,25 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.IntStream;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
-import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
-import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
 
 /**
- * Indexes the titles that are in force, and sums the movements of stock.
+ * Gives each record to the classes that define its terms and sums, and sums the movements of stock.
  *
  * <pre>
- * holding/WAREHOUSE/SITE/COMMODITY/HOLDER/BANK   a receipt; BANK is 0 unless one controls it
- * holding/~WAREHOUSE/SITE/COMMODITY/HOLDER/BANK   a bill of lading, by its origin
- * offer/BUYER/                                   a receipt with an offer
- * offer-party/MEMBER/                            the same, under its buyer and under its seller
- * collateral/BANK/HOLDER/                        a receipt or bill of lading that a bank controls
  * balance/WAREHOUSE/SITE/COMMODITY/MOVEMENT      a total
  * balance/WAREHOUSE/SITE/COMMODITY/UNKNOWN       the number of changes by an unknown amount
  * </pre>
  */
 final class GrainIndexer implements Indexer {
   static final String RECEIPT_PREFIX = "receipt/";
-  static final String HOLDING_PREFIX = "holding/";
-  static final String SHIPMENT_HOLDING_PREFIX = HOLDING_PREFIX + "~";
+  private static final String SHIPMENT_PREFIX = "shipment/";
+  private static final String ACCOUNT_PREFIX = "account/";
 
   /** The reasons for which a stock changes. */
   enum Movement {
@@ -42,81 +34,44 @@ final class GrainIndexer implements Indexer {
     CORRECTED
   }
 
-  /** The parts of a holding term. Bills of lading sort after all receipts. */
-  record HoldingTerm(
-      boolean isShipment,
-      int warehouseId,
-      String site,
-      String commodity,
-      int holderId,
-      int bankId) {
-    static HoldingTerm parse(String term) {
-      boolean isShipment = term.startsWith(SHIPMENT_HOLDING_PREFIX);
-      String[] parts = term.split("/", -1);
-      return new HoldingTerm(
-          isShipment,
-          Integer.parseInt(parts[1].substring(isShipment ? 1 : 0)),
-          parts[2],
-          parts[3],
-          Integer.parseInt(parts[4]),
-          Integer.parseInt(parts[5]));
-    }
-  }
-
   @Override
   public int getVersion() {
-    return 5;
+    return 6;
   }
 
   @Override
   public List<String> getTermKeyPrefixes() {
-    return List.of(RECEIPT_PREFIX, "shipment/");
+    return List.of(
+        RECEIPT_PREFIX,
+        SHIPMENT_PREFIX,
+        ACCOUNT_PREFIX,
+        "loan-terms/",
+        "dispute/",
+        "tender/",
+        "credit-terms/",
+        "credit/",
+        "correction/",
+        "reversal/",
+        "withdrawal/");
   }
 
   @Override
   public void addTerms(String key, byte[] value, Consumer<String> terms) {
     if (key.startsWith(RECEIPT_PREFIX)) {
-      if (!GrainKeys.hasPaddedSerial(key)) {
-        return;
+      if (GrainKeys.hasPaddedSerial(key)) {
+        Receipt receipt = Receipt.decode(value);
+        TitleIndex.addReceiptTerms(key, receipt, terms);
+        PendingAction.listReceiptActions(receipt).forEach(action -> action.addTerms(terms));
       }
-      Receipt receipt = Receipt.decode(value);
-      addHoldingTerms(
-          HOLDING_PREFIX + parseIssuerId(key), receipt.goods(), receipt.holding(), terms);
-      if (receipt.offer() != null && receipt.holding().status().isInForce()) {
-        terms.accept(buildOfferTerm(receipt.offer().buyerId()));
-        IntStream.of(receipt.offer().buyerId(), receipt.holding().holderId())
-            .distinct()
-            .mapToObj(GrainIndexer::buildOfferPartyTerm)
-            .forEach(terms);
+    } else if (key.startsWith(ACCOUNT_PREFIX)) {
+      AccountReports.addTerms(key, value, terms);
+    } else if (KeySegments.parse(key).hasOneName()) {
+      KeySegments segments = KeySegments.parse(key);
+      RecordListing.find(segments, value).ifPresent(listing -> listing.addTerms(segments, terms));
+      PendingAction.listActions(segments, value).forEach(action -> action.addTerms(terms));
+      if (key.startsWith(SHIPMENT_PREFIX)) {
+        TitleIndex.addShipmentTerms(Shipment.decode(value), terms);
       }
-    } else {
-      Shipment shipment = Shipment.decode(value);
-      addHoldingTerms(
-          SHIPMENT_HOLDING_PREFIX + shipment.origin().warehouseId(),
-          shipment.goods(),
-          shipment.holding(),
-          terms);
-    }
-  }
-
-  private static void addHoldingTerms(
-      String warehousePrefix, Goods goods, Holding holding, Consumer<String> terms) {
-    // The guards of a title can write any site together, and '/' would break the term for all.
-    if (!holding.status().isInForce() || goods.site().contains("/")) {
-      return;
-    }
-    terms.accept(
-        warehousePrefix
-            + "/"
-            + goods.site()
-            + "/"
-            + goods.commodity().getName()
-            + "/"
-            + holding.holderId()
-            + "/"
-            + holding.bankId());
-    if (holding.bankId() != 0) {
-      terms.accept(buildCollateralPrefix(holding.bankId()) + holding.holderId() + "/");
     }
   }
 
@@ -161,24 +116,23 @@ final class GrainIndexer implements Indexer {
 
   @Override
   public List<String> getInvariantKeyPrefixes() {
-    return Shortfalls.KEY_PREFIXES;
+    return List.of(Shortfalls.BALANCE_PREFIX, RECEIPT_PREFIX, SHIPMENT_PREFIX);
   }
 
   @Override
   public void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {
-    Shortfalls.addInvariants(entry, sums);
-  }
-
-  static String buildOfferTerm(int buyerId) {
-    return "offer/" + buyerId + "/";
-  }
-
-  static String buildOfferPartyTerm(int partyId) {
-    return "offer-party/" + partyId + "/";
-  }
-
-  static String buildCollateralPrefix(int bankId) {
-    return "collateral/" + bankId + "/";
+    String key = entry.key();
+    if (key.startsWith(RECEIPT_PREFIX)) {
+      if (GrainKeys.hasPaddedSerial(key)) {
+        Receipt receipt = GrainState.decodeReceipt(entry);
+        Shortfalls.addReceiptSums(key, receipt, sums);
+        TitleIndex.addReceiptSums(key, receipt, sums);
+      }
+    } else if (key.startsWith(Shortfalls.BALANCE_PREFIX)) {
+      Shortfalls.addBalanceSums(entry, sums);
+    } else if (KeySegments.parse(key).hasOneName()) {
+      TitleIndex.addShipmentSums(GrainState.decodeShipment(entry), sums);
+    }
   }
 
   static String buildTotalName(String balanceKey, Movement movement) {

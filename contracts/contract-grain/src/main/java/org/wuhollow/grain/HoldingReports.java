@@ -1,191 +1,132 @@
 package org.wuhollow.grain;
 
-import java.math.BigInteger;
-import java.util.Comparator;
-import java.util.EnumMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
-import org.wuhollow.grain.model.Commodity;
-import org.wuhollow.grain.model.Goods;
+import org.wuhollow.contract.report.TermRange;
+import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Offer;
 import org.wuhollow.grain.model.Receipt;
-import org.wuhollow.grain.model.Shipment;
-import org.wuhollow.grain.model.WeightUnit;
-import org.wuhollow.grain.model.Weights;
 
-/** Reports on the titles in force. They omit a record that lacks its holder's guard. */
+/** Lists of the titles in force. They omit a record that lacks its holder's guard. */
 final class HoldingReports {
-  private enum Flag {
-    TRUE,
-    FALSE
-  }
-
-  private enum Kind {
-    RECEIPT,
-    SHIPMENT
-  }
-
-  private record TermQuery(String prefix, Predicate<String> filter) {}
-
-  private record Load(Goods goods, long quantity, boolean isInForce) {
-    static Load decode(StateEntry entry) {
-      if (entry.key().startsWith(GrainIndexer.RECEIPT_PREFIX)) {
-        Receipt receipt = GrainState.decodeReceipt(entry);
-        return new Load(
-            receipt.goods(), receipt.quantity(), receipt.holding().status().isInForce());
-      }
-      Shipment shipment = GrainState.decodeShipment(entry);
-      return new Load(
-          shipment.goods(), shipment.quantity(), shipment.holding().status().isInForce());
-    }
-  }
-
-  private static final class CommodityTotal {
-    private final Map<WeightUnit, BigInteger> weights = new EnumMap<>(WeightUnit.class);
-    private int titleCount;
-    private int shortReceiptCount;
-
-    void addLoad(Load load, BigInteger excess) {
-      titleCount++;
-      shortReceiptCount += excess.signum() > 0 ? 1 : 0;
-      weights.merge(load.goods().unit(), BigInteger.valueOf(load.quantity()), BigInteger::add);
-    }
-  }
-
   private HoldingReports() {}
 
   static void listHoldings(Request request, ReportSource source, JsonObject json) {
-    writeTitles(request, source, parseQuery(request.arguments()), _ -> true, json);
+    var rows = new RecordRows(request, source);
+    var filter = HoldingFilter.parse(request, rows.getShortfalls());
+    String prefix =
+        filter.scope().isOneCustomer()
+            ? TitleIndex.buildCustomerHoldingPrefix(filter.holderId(), filter.scope().customer())
+            : TitleIndex.HOLDING_PREFIX;
+    rows.writePage(
+        source.findEntries(
+            prefix + buildGroupPrefix(request),
+            term ->
+                filter.predicate().test(HoldingGroup.parse(term.substring(prefix.length()), "/")),
+            HoldingReports::isInForce),
+        json);
   }
 
-  static void listTotals(Request request, ReportSource source, JsonObject json) {
-    TermQuery query = parseQuery(request.arguments());
-    var shortfalls = new Shortfalls(source);
-    Map<Commodity, CommodityTotal> totals =
-        source.reduceEntries(
-            query.prefix(),
-            query.filter(),
-            new TreeMap<Commodity, CommodityTotal>(Comparator.comparing(Commodity::name)),
-            (sums, entry) -> {
-              Load load = Load.decode(entry);
-              if (load.isInForce()) {
-                // This can end the request, so it precedes every change of the sums.
-                BigInteger excess = shortfalls.computeExcessOfTitle(entry);
-                sums.computeIfAbsent(load.goods().commodity(), _ -> new CommodityTotal())
-                    .addLoad(load, excess);
-              }
-            });
-    json.putObjects(
-        "rows",
-        List.copyOf(totals.entrySet()),
-        (total, row) -> {
-          row.putText("commodity", total.getKey().getName());
-          row.putNumber("count", total.getValue().titleCount, 0);
-          row.putText(
-              "bushels",
-              Weights.sumBushels(total.getValue().weights, total.getKey()).toPlainString());
-          row.putNumber("shortfall_count", total.getValue().shortReceiptCount, 0);
-        });
-  }
-
-  static void listOffers(Request request, ReportSource source, JsonObject json) {
-    Optional<Integer> buyerId = findOrganizationId(request.arguments(), "buyer");
-    Optional<Integer> sellerId = findOrganizationId(request.arguments(), "seller");
-    Optional<Integer> partyId = findOrganizationId(request.arguments(), "party");
-    String term =
-        sellerId
-            .or(() -> partyId)
-            .map(GrainIndexer::buildOfferPartyTerm)
-            .orElseGet(
-                () ->
-                    GrainIndexer.buildOfferTerm(
-                        GrainReports.getOrganizationIdOrCaller(request, "buyer")));
-    Predicate<StateEntry> filter =
-        entry -> {
-          Receipt receipt = Receipt.decode(entry.value());
-          Offer offer = Objects.requireNonNull(receipt.offer());
-          int holderId = receipt.holding().holderId();
-          return !request.hasPassed(offer.expiryMs())
-              && buyerId.map(id -> id == offer.buyerId()).orElse(true)
-              && sellerId.map(id -> id == holderId).orElse(true)
-              && partyId.map(id -> id == offer.buyerId() || id == holderId).orElse(true);
-        };
-    writeTitles(request, source, new TermQuery(term, _ -> true), filter, json);
-  }
-
-  private static Optional<Integer> findOrganizationId(GrainArguments arguments, String name) {
-    return Optional.of(name).filter(arguments::isPresent).map(arguments::getOrganizationId);
+  private static String buildGroupPrefix(Request request) {
+    GrainArguments arguments = request.arguments();
+    if (arguments.isPresent("warehouse")) {
+      return arguments.getOrganizationId("warehouse")
+          + "/"
+          + (arguments.isPresent("site") ? arguments.getIdentifier("site") + "/" : "");
+    }
+    return ReportArguments.findConstant(request, "kind", HoldingFilter.Kind.class)
+        .filter(HoldingFilter.Kind.SHIPMENT::equals)
+        .map(_ -> HoldingGroup.SHIPMENT_MARKER)
+        .orElse("");
   }
 
   static void listCollateral(Request request, ReportSource source, JsonObject json) {
-    String prefix =
-        GrainIndexer.buildCollateralPrefix(GrainReports.getOrganizationIdOrCaller(request, "bank"))
-            + (request.arguments().isPresent("holder")
-                ? request.arguments().getOrganizationId("holder") + "/"
-                : "");
-    writeTitles(request, source, new TermQuery(prefix, _ -> true), _ -> true, json);
+    var rows = new RecordRows(request, source);
+    int bankId = ReportArguments.getOrganizationIdOrCaller(request, "bank");
+    if (!request.arguments().isPresent("shortfall")) {
+      String prefix =
+          TitleIndex.buildCollateralPrefix(bankId)
+              + (request.arguments().isPresent("holder")
+                  ? request.arguments().getOrganizationId("holder") + "/"
+                  : "");
+      rows.writePage(source.findEntries(prefix, _ -> true, HoldingReports::isInForce), json);
+      return;
+    }
+    boolean isShort = ReportArguments.getFlag(request, "shortfall");
+    IntPredicate holderFilter = ReportArguments.parseOrganizationFilter(request, "holder");
+    Predicate<String> termFilter =
+        term -> {
+          var group = HoldingGroup.parse(term.substring(TitleIndex.HOLDING_PREFIX.length()), "/");
+          return group.bankId() == bankId
+              && holderFilter.test(group.holderId())
+              && rows.getShortfalls().isShort(group) == isShort;
+        };
+    List<TermRange> ranges =
+        isShort
+            ? rows.getShortfalls().listShortStocks().stream()
+                .map(
+                    stock ->
+                        TermRange.ofPrefix(TitleIndex.HOLDING_PREFIX + stock.buildName() + "/"))
+                .toList()
+            : List.of(TermRange.ofPrefix(TitleIndex.HOLDING_PREFIX));
+    rows.writePage(source.findEntriesIn(ranges, termFilter, HoldingReports::isInForce), json);
   }
 
-  private static TermQuery parseQuery(GrainArguments arguments) {
-    String prefix = GrainIndexer.HOLDING_PREFIX;
-    Predicate<GrainIndexer.HoldingTerm> filter = _ -> true;
-    if (arguments.isPresent("warehouse")) {
-      prefix += arguments.getOrganizationId("warehouse") + "/";
+  /** Lists the offers to a member before those by it. The ranges skip the expired ones. */
+  static void listOffers(Request request, ReportSource source, JsonObject json) {
+    GrainArguments arguments = request.arguments();
+    String role =
+        Stream.of("party", "seller").filter(arguments::isPresent).findFirst().orElse("buyer");
+    int memberId = ReportArguments.getOrganizationIdOrCaller(request, role);
+    var scope = CustomerScope.parse(request, memberId);
+    long nowMs = request.context().getTimestampMs();
+    List<TermRange> ranges = new ArrayList<>();
+    if (!role.equals("seller")) {
+      ranges.addAll(PendingAction.Kind.OFFER.listRanges(memberId, scope, nowMs));
     }
-    if (arguments.isPresent("site")) {
-      String site = arguments.getIdentifier("site");
-      prefix += arguments.isPresent("warehouse") ? site + "/" : "";
-      filter = filter.and(term -> !term.isShipment() && term.site().equals(site));
+    if (!role.equals("buyer")) {
+      for (String segment : scope.listSegments()) {
+        ranges.add(
+            TimeTerms.buildRange(
+                TitleIndex.buildSalePrefix(memberId, segment), nowMs + 1, Long.MAX_VALUE));
+      }
     }
-    if (arguments.isPresent("kind")) {
-      boolean isShipment = arguments.getConstant("kind", Kind.class) == Kind.SHIPMENT;
-      filter = filter.and(term -> term.isShipment() == isShipment);
-    }
-    if (arguments.isPresent("commodity")) {
-      String commodity = arguments.getCommodity().getName();
-      filter = filter.and(term -> term.commodity().equals(commodity));
-    }
-    if (arguments.isPresent("holder")) {
-      int holderId = arguments.getOrganizationId("holder");
-      filter = filter.and(term -> term.holderId() == holderId);
-    }
-    if (arguments.isPresent("pledged")) {
-      boolean isPledged = arguments.getConstant("pledged", Flag.class) == Flag.TRUE;
-      filter = filter.and(term -> (term.bankId() != 0) == isPledged);
-    }
-    if (arguments.isPresent("bank")) {
-      int bankId = arguments.getOrganizationId("bank");
-      filter = filter.and(term -> term.bankId() == bankId);
-    }
-    Predicate<GrainIndexer.HoldingTerm> termFilter = filter;
-    return new TermQuery(prefix, term -> termFilter.test(GrainIndexer.HoldingTerm.parse(term)));
+    IntPredicate buyerFilter = ReportArguments.parseOrganizationFilter(request, "buyer");
+    IntPredicate sellerFilter = ReportArguments.parseOrganizationFilter(request, "seller");
+    Predicate<StateEntry> entryFilter =
+        entry -> {
+          Receipt receipt = GrainState.decodeReceipt(entry);
+          Offer offer = receipt.offer();
+          return offer != null
+              && buyerFilter.test(offer.buyerId())
+              && sellerFilter.test(receipt.holding().holderId());
+        };
+    new RecordRows(request, source)
+        .writePage(
+            source.findEntriesIn(
+                ranges, term -> !role.equals("party") || !isSaleToScope(term, scope), entryFilter),
+            json);
   }
 
-  private static void writeTitles(
-      Request request,
-      ReportSource source,
-      TermQuery query,
-      Predicate<StateEntry> entryFilter,
-      JsonObject json) {
-    var shortfalls = new Shortfalls(source);
-    json.putRows(
-        source,
-        source.findEntries(
-            query.prefix(),
-            query.filter(),
-            entryFilter.and(entry -> Load.decode(entry).isInForce())),
-        (entry, row) -> {
-          RecordQueries.writeTitleEntry(request.state(), entry, row);
-          BigInteger shortfall = shortfalls.computeExcessOfTitle(entry);
-          if (shortfall.signum() > 0) {
-            row.putWeight("site_shortfall", shortfall);
-          }
-        });
+  /**
+   * An offer between a member's own customers, or one and itself, is in the ranges of both sides.
+   */
+  private static boolean isSaleToScope(String term, CustomerScope scope) {
+    int markerIndex = term.indexOf(TitleIndex.INTERNAL_SALE_MARKER);
+    return markerIndex >= 0
+        && scope.includes(term.substring(markerIndex + TitleIndex.INTERNAL_SALE_MARKER.length()));
+  }
+
+  private static boolean isInForce(StateEntry entry) {
+    Holding holding =
+        entry.key().startsWith(GrainIndexer.RECEIPT_PREFIX)
+            ? GrainState.decodeReceipt(entry).holding()
+            : GrainState.decodeShipment(entry).holding();
+    return holding.status().isInForce();
   }
 }

@@ -29,6 +29,22 @@ record KeySegments(List<String> segments) {
     return Integer.parseInt(getText(index));
   }
 
+  /**
+   * Returns whether the key has just the IDs of its type and a name. Its guards can write others,
+   * which a report would show as a second record of that name.
+   */
+  boolean hasOneName() {
+    int idCount =
+        switch (getType()) {
+          case "shipment", "credit" -> 1;
+          case "credit-terms" -> 3;
+          default -> 2;
+        };
+    return segments.size() == idCount + 2
+        && segments.subList(1, idCount + 1).stream()
+            .allMatch(id -> GrainArguments.isOrganizationId(id) && !id.startsWith("0"));
+  }
+
   Title.OfReceipt toReceiptTitle() {
     return new Title.OfReceipt(getOrganizationId(1), Long.parseLong(getName()));
   }

@@ -1,25 +1,33 @@
 package org.wuhollow.grain;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.wuhollow.contract.ContractRejection;
-import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
-import org.wuhollow.grain.model.Account;
+import org.wuhollow.contract.report.TermRange;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Correspondent;
-import org.wuhollow.grain.model.GrainKeys;
-import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Reversal;
-import org.wuhollow.grain.model.Shipment;
+import org.wuhollow.grain.model.Withdrawal;
 
 /** Reports on the records that concern one member in any role, across all banks and shippers. */
 final class PartyReports {
-  private static final int ACCOUNTS_PER_PAGE = 10_000;
+  private enum LoanOrder {
+    NAME,
+    MATURITY
+  }
+
+  private enum CreditOrder {
+    NAME,
+    EXPIRY
+  }
+
   private static final List<String> LOAN_STATUSES =
       List.of(
           "requested",
@@ -44,191 +52,238 @@ final class PartyReports {
       List.of("requested", "cancelled", "live", "presented", "delivered");
   private static final List<String> CONSENT_STATUSES =
       List.of("requested", "approved", "cancelled");
+  private static final List<String> WITHDRAWAL_STATUSES =
+      List.of("requested", "confirmed", "declined", "cancelled");
+  private static final List<String> OPEN_PHASE_STATUSES =
+      List.of("open", "overdue", "disputed", "enforced", "live", "presented");
 
-  private PartyReports() {}
+  private final Request request;
+  private final ReportSource source;
+  private final RecordRows rows;
+  private final int partyId;
+  private final CustomerScope scope;
 
-  static void listAccounts(Request request, ReportSource source, JsonObject json) {
-    GrainArguments arguments = request.arguments();
-    int partyId = GrainReports.getOrganizationIdOrCaller(request, "party");
-    List<String> prefixes = new ArrayList<>();
-    for (Organization bank : Parties.listParties(request.context())) {
-      int ownerId = arguments.isPresent("owner") ? arguments.getOrganizationId("owner") : partyId;
-      if (!matchesArgument(request, "bank", bank.id())
-          || (bank.id() != partyId && ownerId != partyId)) {
-        continue;
-      }
-      prefixes.add(
-          bank.id() == partyId && !arguments.isPresent("owner")
-              ? "account/" + partyId + "/"
-              : GrainKeys.buildAccountPrefix(bank.id(), ownerId));
-    }
-    List<StateEntry> accounts = new ArrayList<>(source.listEntries(prefixes, ACCOUNTS_PER_PAGE));
-    accounts.removeIf(
-        entry ->
-            entry.value().length != Long.BYTES
-                || request
-                    .state()
-                    .findRecord(entry.key(), _ -> Account.parseKey(entry.key()))
-                    .isEmpty());
-    if (arguments.isPresent("currency")) {
-      String currency = arguments.getCurrency();
-      accounts.removeIf(entry -> !Account.parseKey(entry.key()).currency().equals(currency));
-    }
-    json.putObjects(
-        "rows",
-        accounts,
-        (entry, row) -> RecordQueries.writeAccount(request.state(), entry.key(), row));
+  private PartyReports(Request request, ReportSource source) {
+    this.request = request;
+    this.source = source;
+    rows = new RecordRows(request, source);
+    partyId = ReportArguments.getOrganizationIdOrCaller(request, "party");
+    scope = CustomerScope.parse(request, partyId);
   }
 
   static void listLoans(Request request, ReportSource source, JsonObject json) {
+    var report = new PartyReports(request, source);
+    Predicate<LoanId> filter = report.createLoanFilter();
     // Every member can vote on a dispute.
-    boolean includesAllParties =
-        !request.arguments().isPresent("party")
-            && request
-                .context()
-                .getArguments()
-                .findText("status")
-                .filter("disputed"::equalsIgnoreCase)
-                .isPresent();
-    json.putRows(
-        source,
-        source.scanEntries(
-            buildIssuerPrefix(request, "loan-terms/", "bank"),
-            includesAllParties ? _ -> true : createPartyFilter(request, 2),
-            createStatusFilter(
-                request,
-                LOAN_STATUSES,
-                entry -> FinanceQueries.listStatuses(request, parseKey(entry).toLoanId()))),
-        (entry, row) -> FinanceQueries.writeLoan(request, parseKey(entry).toLoanId(), row));
+    if (report.findStatus().equals(Optional.of("disputed"))
+        && report.scope.equals(CustomerScope.ALL)
+        && Stream.of("party", "order", "due_from", "due_before")
+            .noneMatch(request.arguments()::isPresent)) {
+      json.putRows(
+          source,
+          source.findEntriesIn(
+              PendingAction.Kind.DISPUTE.listRanges(report.partyId, report.scope, 0),
+              _ -> true,
+              RecordRows.skipMalformed(
+                  entry ->
+                      PendingAction.findDisputedLoan(request, entry)
+                          .filter(filter)
+                          .map(LoanId::buildTermsKey)
+                          .filter(report.rows::isWritable)
+                          .isPresent())),
+          (entry, row) ->
+              report.rows.writeLoan(
+                  PendingAction.findDisputedLoan(request, entry).orElseThrow(), row));
+      return;
+    }
+    report.writeRecords(
+        "loan-terms",
+        ReportArguments.findConstant(request, "order", LoanOrder.class)
+            .map(LoanOrder.MATURITY::equals),
+        entry -> filter.test(parseKey(entry).toLoanId()),
+        json);
+  }
+
+  private Predicate<LoanId> createLoanFilter() {
+    IntPredicate bankFilter = ReportArguments.parseOrganizationFilter(request, "bank");
+    IntPredicate borrowerFilter = ReportArguments.parseOrganizationFilter(request, "borrower");
+    Predicate<List<String>> statusFilter = createStatusFilter(LOAN_STATUSES);
+    Predicate<LoanId> filter =
+        id ->
+            bankFilter.test(id.bankId())
+                && borrowerFilter.test(id.borrowerId())
+                && statusFilter.test(FinanceQueries.listStatuses(request, id));
+    if (!request.arguments().isPresent("shortfall")) {
+      return filter;
+    }
+    boolean isShort = ReportArguments.getFlag(request, "shortfall");
+    return filter.and(id -> rows.hasShortCollateral(id) == isShort);
   }
 
   static void listCredits(Request request, ReportSource source, JsonObject json) {
-    json.putRows(
-        source,
-        source.scanEntries(
-            buildIssuerPrefix(request, "credit-terms/", "bank"),
-            createPartyFilter(request, 3),
-            createStatusFilter(
-                request,
-                CREDIT_STATUSES,
-                entry -> FinanceQueries.listStatuses(request, parseKey(entry).toCreditId()))),
-        (entry, row) -> FinanceQueries.writeCredit(request, parseKey(entry).toCreditId(), row));
+    var report = new PartyReports(request, source);
+    IntPredicate bankFilter = ReportArguments.parseOrganizationFilter(request, "bank");
+    Predicate<List<String>> statusFilter = report.createStatusFilter(CREDIT_STATUSES);
+    report.writeRecords(
+        "credit-terms",
+        ReportArguments.findConstant(request, "order", CreditOrder.class)
+            .map(CreditOrder.EXPIRY::equals),
+        entry -> {
+          CreditId id = parseKey(entry).toCreditId();
+          return bankFilter.test(id.bankId())
+              && statusFilter.test(FinanceQueries.listStatuses(request, id));
+        },
+        json);
   }
 
   static void listShipments(Request request, ReportSource source, JsonObject json) {
-    int partyId = GrainReports.getOrganizationIdOrCaller(request, "party");
-    Predicate<StateEntry> filter =
-        createStatusFilter(
-            request,
+    IntPredicate shipperFilter = ReportArguments.parseOrganizationFilter(request, "shipper");
+    new PartyReports(request, source)
+        .writeByName(
+            "shipment",
             SHIPMENT_STATUSES,
-            entry -> {
-              Shipment shipment = GrainState.decodeShipment(entry);
-              Holding holding = shipment.holding();
-              return List.of(
-                          parseKey(entry).getOrganizationId(1),
-                          holding.holderId(),
-                          holding.bankId(),
-                          shipment.origin().warehouseId(),
-                          shipment.destinationId())
-                      .contains(partyId)
-                  ? List.of(GrainState.formatConstant(holding.status()))
-                  : List.of();
-            });
-    json.putRows(
-        source,
-        source.scanEntries(buildIssuerPrefix(request, "shipment/", "shipper"), _ -> true, filter),
-        (entry, row) -> RecordQueries.writeTitleEntry(request.state(), entry, row));
+            entry -> GrainState.decodeShipment(entry).holding().status(),
+            shipperFilter,
+            json);
   }
 
   static void listCorrections(Request request, ReportSource source, JsonObject json) {
-    json.putRows(
-        source,
-        source.scanEntries(
-            "correction/",
-            createPartyFilter(request, 2),
-            createStatusFilter(
-                request,
-                CONSENT_STATUSES,
-                entry ->
-                    List.of(GrainState.formatConstant(Correction.decode(entry.value()).status())))),
-        (entry, row) ->
-            new RecordJson(request.state(), row)
-                .writeCorrection(parseKey(entry), Correction.decode(entry.value())));
+    new PartyReports(request, source)
+        .writeByName(
+            "correction",
+            CONSENT_STATUSES,
+            entry -> Correction.decode(entry.value()).status(),
+            _ -> true,
+            json);
   }
 
   static void listReversals(Request request, ReportSource source, JsonObject json) {
-    json.putRows(
-        source,
-        source.scanEntries(
-            "reversal/",
-            createPartyFilter(request, 2),
-            createStatusFilter(
-                request,
-                CONSENT_STATUSES,
-                entry ->
-                    List.of(GrainState.formatConstant(Reversal.decode(entry.value()).status())))),
-        (entry, row) ->
-            new RecordJson(request.state(), row)
-                .writeReversal(parseKey(entry), Reversal.decode(entry.value())));
+    new PartyReports(request, source)
+        .writeByName(
+            "reversal",
+            CONSENT_STATUSES,
+            entry -> Reversal.decode(entry.value()).status(),
+            _ -> true,
+            json);
   }
 
+  static void listWithdrawals(Request request, ReportSource source, JsonObject json) {
+    new PartyReports(request, source)
+        .writeByName(
+            "withdrawal",
+            WITHDRAWAL_STATUSES,
+            entry -> Withdrawal.decode(entry.value()).status(),
+            _ -> true,
+            json);
+  }
+
+  /** Banks are few, so their agreements need no index. */
   static void listCorrespondents(Request request, ReportSource source, JsonObject json) {
+    String partyId = Integer.toString(ReportArguments.getOrganizationIdOrCaller(request, "party"));
     json.putRows(
         source,
         source.scanEntries(
             "correspondent/",
-            createPartyFilter(request, 2),
+            key ->
+                KeySegments.parse(key).segments().stream()
+                    .skip(1)
+                    .limit(2)
+                    .anyMatch(partyId::equals),
             entry -> request.state().findRecord(entry.key(), Correspondent::decode).isPresent()),
         (entry, row) ->
             new RecordJson(request.state(), row)
                 .writeCorrespondent(parseKey(entry), Correspondent.decode(entry.value())));
   }
 
-  private static KeySegments parseKey(StateEntry entry) {
-    return KeySegments.parse(entry.key());
+  private void writeByName(
+      String type,
+      List<String> allStatuses,
+      Function<StateEntry, Enum<?>> statusReader,
+      IntPredicate issuerFilter,
+      JsonObject json) {
+    Predicate<List<String>> statusFilter = createStatusFilter(allStatuses);
+    writeInKeyOrder(
+        type,
+        entry ->
+            issuerFilter.test(parseKey(entry).getOrganizationId(1))
+                && statusFilter.test(List.of(GrainState.formatConstant(statusReader.apply(entry)))),
+        json);
   }
 
-  private static boolean matchesArgument(Request request, String name, int organizationId) {
-    return !request.arguments().isPresent(name)
-        || request.arguments().getOrganizationId(name) == organizationId;
+  /** Without {@code isDueOrder}, a period selects that order. */
+  private void writeRecords(
+      String type, Optional<Boolean> isDueOrder, Predicate<StateEntry> filter, JsonObject json) {
+    long startMs = ReportArguments.getTimeMs(request, "due_from", 0);
+    long endMs = ReportArguments.getTimeMs(request, "due_before", Long.MAX_VALUE);
+    boolean hasPeriod =
+        Stream.of("due_from", "due_before").anyMatch(request.arguments()::isPresent);
+    Predicate<StateEntry> periodFilter =
+        entry -> {
+          long dueMs = getListing(entry).dueMs().orElseThrow();
+          return dueMs >= startMs && (dueMs < endMs || endMs == Long.MAX_VALUE);
+        };
+    Predicate<StateEntry> fullFilter = hasPeriod ? periodFilter.and(filter) : filter;
+    if (!isDueOrder.orElse(hasPeriod)) {
+      writeInKeyOrder(type, fullFilter, json);
+      return;
+    }
+    TermRange range =
+        TimeTerms.buildRange(
+            RecordListing.buildDuePrefix(type, partyId, scope.customer(), getPhase()),
+            startMs,
+            endMs);
+    rows.writePage(
+        source.findEntriesIn(List.of(range), _ -> true, restrictToParty(fullFilter)), json);
   }
 
-  private static String buildIssuerPrefix(Request request, String typePrefix, String name) {
-    return request.arguments().isPresent(name)
-        ? typePrefix + request.arguments().getOrganizationId(name) + "/"
-        : typePrefix;
+  private void writeInKeyOrder(String type, Predicate<StateEntry> filter, JsonObject json) {
+    rows.writePage(
+        source.hasIndexes()
+            ? source.findEntries(
+                RecordListing.buildTerm(type, partyId, scope.customer(), getPhase()),
+                _ -> true,
+                restrictToParty(filter))
+            : source.scanEntries(type + "/", _ -> true, restrictToParty(filter)),
+        json);
   }
 
-  /** Accepts the keys that name the party in one of their first {@code partyCount} IDs. */
-  private static Predicate<String> createPartyFilter(Request request, int partyCount) {
-    String partyId = Integer.toString(GrainReports.getOrganizationIdOrCaller(request, "party"));
-    return key ->
-        KeySegments.parse(key).segments().stream()
-            .skip(1)
-            .limit(partyCount)
-            .anyMatch(partyId::equals);
+  private Predicate<StateEntry> restrictToParty(Predicate<StateEntry> filter) {
+    return RecordRows.skipMalformed(
+        entry -> getListing(entry).isInScope(partyId, scope) && filter.test(entry));
   }
 
-  /** Also refuses a malformed record, with which its guards could break every member's report. */
-  private static Predicate<StateEntry> createStatusFilter(
-      Request request, List<String> allStatuses, Function<StateEntry, List<String>> statusReader) {
-    List<String> accepted =
-        request
-            .context()
-            .getArguments()
-            .findText("status")
-            .map(status -> List.of(status.toLowerCase(Locale.ROOT)))
-            .orElse(allStatuses);
+  private RecordListing.Phase getPhase() {
+    String status = findStatus().orElse("");
+    if (status.equals("requested")) {
+      return RecordListing.Phase.REQUESTED;
+    }
+    return OPEN_PHASE_STATUSES.contains(status)
+        ? RecordListing.Phase.OPEN
+        : RecordListing.Phase.ANY;
+  }
+
+  private Optional<String> findStatus() {
+    return request
+        .context()
+        .getArguments()
+        .findText("status")
+        .map(status -> status.toLowerCase(Locale.ROOT));
+  }
+
+  private Predicate<List<String>> createStatusFilter(List<String> allStatuses) {
+    List<String> accepted = findStatus().map(List::of).orElse(allStatuses);
     if (!allStatuses.containsAll(accepted)) {
       throw new ContractRejection(
           "argument status is '" + accepted.getFirst() + "', but must be one of " + allStatuses);
     }
-    return entry -> {
-      try {
-        return statusReader.apply(entry).stream().anyMatch(accepted::contains);
-      } catch (IllegalArgumentException _) {
-        return false;
-      }
-    };
+    return statuses -> statuses.stream().anyMatch(accepted::contains);
+  }
+
+  private static RecordListing getListing(StateEntry entry) {
+    return RecordListing.find(parseKey(entry), entry.value()).orElseThrow();
+  }
+
+  private static KeySegments parseKey(StateEntry entry) {
+    return KeySegments.parse(entry.key());
   }
 }

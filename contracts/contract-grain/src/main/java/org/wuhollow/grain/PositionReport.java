@@ -1,14 +1,12 @@
 package org.wuhollow.grain;
 
 import java.math.BigInteger;
-import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
@@ -19,14 +17,12 @@ import org.wuhollow.grain.model.GrainKeys;
 final class PositionReport {
   private static final int MAX_BALANCE_COUNT = 1_000;
 
-  private record Day(long startMs, long endMs) {}
-
   private PositionReport() {}
 
   static void listPositions(Request request, ReportSource source, JsonObject json) {
     GrainArguments arguments = request.arguments();
-    int warehouseId = GrainReports.getOrganizationIdOrCaller(request, "warehouse");
-    Day day = parseDay(request);
+    int warehouseId = ReportArguments.getOrganizationIdOrCaller(request, "warehouse");
+    ReportArguments.Day day = parseDay(request);
     String prefix =
         "balance/"
             + warehouseId
@@ -84,35 +80,11 @@ final class PositionReport {
     }
   }
 
-  private static Day parseDay(Request request) {
-    Arguments arguments = request.context().getArguments();
-    String zoneText = arguments.findText("time_zone").orElse("UTC");
-    ZoneId zone;
-    try {
-      zone = ZoneId.of(zoneText);
-    } catch (DateTimeException e) {
-      throw new ContractRejection(
-          "argument time_zone is '"
-              + zoneText
-              + "', but must be a zone such as America/Chicago, or an offset such as -06:00");
-    }
-    String dateText =
-        arguments
-            .findText("date")
-            .orElseGet(
-                () ->
-                    LocalDate.ofInstant(
-                            Instant.ofEpochMilli(request.context().getTimestampMs()), zone)
-                        .toString());
-    try {
-      LocalDate date = LocalDate.parse(dateText);
-      return new Day(
-          date.atStartOfDay(zone).toInstant().toEpochMilli(),
-          date.plusDays(1).atStartOfDay(zone).toInstant().toEpochMilli());
-    } catch (DateTimeException e) {
-      throw new ContractRejection(
-          "argument date is '" + dateText + "', but must be a date such as 2030-11-30");
-    }
+  private static ReportArguments.Day parseDay(Request request) {
+    ZoneId zone = ReportArguments.getZone(request);
+    Instant now = Instant.ofEpochMilli(request.context().getTimestampMs());
+    return ReportArguments.findDay(request, "date")
+        .orElseGet(() -> ReportArguments.Day.of(LocalDate.ofInstant(now, zone), zone));
   }
 
   private static BigInteger sumMovements(Map<String, BigInteger> totals, String balanceKey) {

@@ -59,6 +59,9 @@ final class ProvenanceReport {
               "sources",
               row.sources().stream().map(node -> formatId(request.state(), node)).toList());
           row.fields().accept(item);
+          if (pageNode instanceof ReceiptNode(Title.OfReceipt title)) {
+            ReceiptReports.writeLoadOuts(source, title, request.state().getReceipt(title), item);
+          }
         });
   }
 

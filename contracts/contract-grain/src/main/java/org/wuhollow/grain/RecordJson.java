@@ -96,6 +96,14 @@ record RecordJson(MemberView names, JsonObject json) {
     writeTitle(new Title.OfReceipt(KeySegments.parse(key).getOrganizationId(1), lot.serial()));
     json.putText("ticket", Lots.getTicket(key, lot));
     writeGoods(lot.goods(), lot.net());
+    writeWeighing(lot);
+    writeParty("owner", lot.getOwner());
+    if (lot.shipment() != null) {
+      writeTitle(lot.shipment());
+    }
+  }
+
+  void writeWeighing(Lot lot) {
     json.putWeight("gross", lot.gross());
     json.putWeight("tare", lot.tare());
     if (lot.moistureBasisPoints() != 0) {
@@ -103,10 +111,6 @@ record RecordJson(MemberView names, JsonObject json) {
     }
     if (lot.cropYear() != 0) {
       json.putNumber("crop_year", lot.cropYear(), 0);
-    }
-    writeParty("owner", lot.getOwner());
-    if (lot.shipment() != null) {
-      writeTitle(lot.shipment());
     }
   }
 

@@ -1,6 +1,8 @@
 package org.wuhollow.grain;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,22 +15,23 @@ import org.wuhollow.grain.model.Receipt;
 
 /**
  * Computes by how much a site's receipts exceed its stock. A key with the receipts' total would be
- * written by every issue and load-out. But only adjust_stock changes the difference, so the
- * difference plus the recorded adjustments is an invariant, which the peer keeps in an index.
+ * written by every issue and load-out, so the peer keeps the difference in an index.
  */
 final class Shortfalls {
   /** One commodity at one site. */
   record Stock(int warehouseId, String site, String commodity) {
-    /** Returns the part of its balance and adjustment keys that follows their type. */
+    static Stock of(int warehouseId, Goods goods) {
+      return new Stock(warehouseId, goods.site(), goods.commodity().name());
+    }
+
+    /** Returns the part of its balance key that follows the type. */
     String buildName() {
       return warehouseId + "/" + site + "/" + commodity;
     }
   }
 
-  private static final String ADJUSTMENT_PREFIX = "adjustment/";
-  private static final String BALANCE_PREFIX = "balance/";
-  static final List<String> KEY_PREFIXES =
-      List.of(ADJUSTMENT_PREFIX, BALANCE_PREFIX, GrainIndexer.RECEIPT_PREFIX);
+  static final String BALANCE_PREFIX = "balance/";
+  private static final String SUM_PREFIX = "excess/";
 
   private final ReportSource source;
   private final Map<Stock, BigInteger> excessByStock = new HashMap<>();
@@ -40,50 +43,52 @@ final class Shortfalls {
   /** Returns the weight of the receipts in force less the stock. A surplus is negative. */
   BigInteger computeExcess(Stock stock) {
     return excessByStock.computeIfAbsent(
-        stock, _ -> source.getInvariant(stock.buildName()).subtract(readAdjustments(stock)));
+        stock, _ -> source.getInvariant(SUM_PREFIX + stock.buildName()));
   }
 
-  /** Returns the excess of the stock that backs a receipt, and 0 for a bill of lading. */
-  BigInteger computeExcessOfTitle(StateEntry title) {
-    if (!title.key().startsWith(GrainIndexer.RECEIPT_PREFIX)) {
-      return BigInteger.ZERO;
-    }
-    Goods goods = Receipt.decode(title.value()).goods();
-    return computeExcess(
-        new Stock(
-            KeySegments.parse(title.key()).getOrganizationId(1),
-            goods.site(),
-            goods.commodity().name()));
+  /** No stock backs a bill of lading, or a group without a site. */
+  boolean isShort(HoldingGroup group) {
+    return !group.isShipment()
+        && !group.site().isEmpty()
+        && computeExcess(group.toStock()).signum() > 0;
   }
 
-  /** Adds an entry's part of its stock's receipts, less its balance, plus its adjustments. */
-  static void addInvariants(StateEntry entry, ObjLongConsumer<String> sums) {
-    String key = entry.key();
-    if (key.startsWith(GrainIndexer.RECEIPT_PREFIX)) {
-      Receipt receipt = GrainState.decodeReceipt(entry);
-      if (receipt.holding().status().isInForce()) {
-        var stock =
-            new Stock(
-                GrainIndexer.parseIssuerId(key),
-                receipt.goods().site(),
-                receipt.goods().commodity().name());
-        sums.accept(stock.buildName(), receipt.quantity());
-      }
-    } else if (entry.value().length == Long.BYTES) {
-      long amount = IntegerValues.decode(entry.value());
+  /** Returns them in the order of the terms that start with their names. */
+  List<Stock> listShortStocks() {
+    List<Stock> stocks = new ArrayList<>();
+    source
+        .listInvariants(SUM_PREFIX)
+        .forEach(
+            (name, excess) -> {
+              if (excess.signum() > 0) {
+                KeySegments segments = KeySegments.parse(name);
+                var stock =
+                    new Stock(
+                        segments.getOrganizationId(1), segments.getText(2), segments.getName());
+                excessByStock.put(stock, excess);
+                stocks.add(stock);
+              }
+            });
+    stocks.sort(Comparator.comparing(stock -> stock.buildName() + "/"));
+    return stocks;
+  }
+
+  static void addReceiptSums(String key, Receipt receipt, ObjLongConsumer<String> sums) {
+    if (receipt.holding().status().isInForce()
+        && GrainArguments.isIdentifier(receipt.goods().site())) {
       sums.accept(
-          key.substring(key.indexOf('/') + 1),
-          key.startsWith(BALANCE_PREFIX) ? Math.negateExact(amount) : amount);
+          SUM_PREFIX + Stock.of(GrainIndexer.parseIssuerId(key), receipt.goods()).buildName(),
+          receipt.quantity());
     }
   }
 
-  private BigInteger readAdjustments(Stock stock) {
-    return BigInteger.valueOf(
-        source
-            .findEntry(ADJUSTMENT_PREFIX + stock.buildName())
-            .map(StateEntry::value)
-            .filter(value -> value.length == Long.BYTES)
-            .map(IntegerValues::decode)
-            .orElse(0L));
+  static void addBalanceSums(StateEntry balance, ObjLongConsumer<String> sums) {
+    KeySegments key = KeySegments.parse(balance.key());
+    if (balance.value().length == Long.BYTES && key.segments().size() == 4) {
+      sums.accept(
+          SUM_PREFIX
+              + new Stock(key.getOrganizationId(1), key.getText(2), key.getName()).buildName(),
+          Math.negateExact(IntegerValues.decode(balance.value())));
+    }
   }
 }

@@ -6,7 +6,6 @@ parameters:
   shipper: {x-member: shipper}
   owner: {x-member: any}
   holder: {x-member: any}
-  to: {x-member: any}
   buyer: {x-member: any}
   borrower: {x-member: any}
   applicant: {x-member: any}
@@ -60,7 +59,11 @@ parameters:
   withdrawal: {description: Name of the withdrawal.}
   new_holder: {x-member: any, description: "Default: the current holder."}
   kind: {enum: [receipt, shipment]}
-  text: {description: A serial or a ticket.}
+  text: {description: "The start of a serial or a ticket, or of a word in the name of a shipment, loan or credit."}
+  own: {enum: ["true", "false"], description: "Only the member's own records, or only its customers'."}
+  shortfall: {enum: ["true", "false"], description: Whether the receipts of the site exceed its stock.}
+  due_from: {format: date-time}
+  due_before: {format: date-time}
   presentation: {description: "Number of the examined presentation. Default: 1."}
   amendment: {description: Number of the examined amendment.}
   correction: {description: Name of the correction.}
@@ -107,6 +110,8 @@ functions:
     summary: Transfer a receipt
     role: owner
     required: [warehouse, serial, to]
+    parameters:
+      to: {x-member: any}
   split_receipt:
     summary: Split a receipt
     role: owner
@@ -142,6 +147,7 @@ functions:
     role: owner
     required: [bank, account, to, to_account, amount]
     parameters:
+      to: {x-member: any}
       to_account: {description: "Name of the recipient's account."}
       to_bank: {x-member: bank, description: "The recipient's bank. Default: the payer's."}
   request_withdrawal:
@@ -400,17 +406,20 @@ functions:
 reports:
   holdings:
     summary: Titles in force
-    optional: [holder, warehouse, site, commodity, pledged, bank, kind]
+    optional: [holder, warehouse, site, commodity, pledged, bank, kind, customer, own, shortfall]
+    parameters:
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
     row: {$ref: "#/components/schemas/Title"}
   offers:
     summary: Open offers, by default those to the caller
-    optional: [buyer, seller, party]
+    optional: [buyer, seller, party, customer, own]
     parameters:
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
       seller: {x-member: any}
     row: {$ref: "#/components/schemas/Receipt"}
   collateral:
     summary: Titles that a bank controls
-    optional: [bank, holder]
+    optional: [bank, holder, shortfall]
     row: {$ref: "#/components/schemas/Title"}
   receipt:
     summary: A receipt, also at an earlier height
@@ -430,50 +439,102 @@ reports:
     row: {$ref: "#/components/schemas/DailyPosition"}
   holding_totals:
     summary: Count and bushels of the titles in force, per commodity
-    optional: [holder, warehouse, site, commodity, pledged, bank, kind]
+    optional: [holder, warehouse, site, commodity, pledged, bank, kind, customer, own, shortfall, by]
+    parameters:
+      by: {enum: [commodity, customer], description: "Default: commodity."}
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
     row: {$ref: "#/components/schemas/HoldingTotal"}
   search:
-    summary: Receipts with a serial or a ticket
+    summary: Receipts, shipments, loans and credits by a part of their names
     required: [text]
-    row: {$ref: "#/components/schemas/Receipt"}
+    optional: [kind]
+    parameters:
+      kind: {enum: [receipt, shipment, loan, credit]}
+    row: {$ref: "#/components/schemas/SearchMatch"}
   successors:
     summary: The titles that replaced a receipt
     required: [warehouse, serial]
     row: {$ref: "#/components/schemas/Title"}
   accounts:
     summary: A member's accounts, and a bank's customers'
-    optional: [party, bank, owner, currency]
+    optional: [party, bank, owner, currency, customer, own]
+    parameters:
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
     row: {$ref: "#/components/schemas/Account"}
   loans:
     summary: A member's loans and requests
-    optional: [party, bank, status]
+    optional: [party, bank, status, borrower, customer, own, due_from, due_before, order, shortfall]
     parameters:
+      order: {enum: [name, maturity], description: "Default: name, or maturity for a period."}
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
       status: {enum: [requested, withdrawn, declined, open, overdue, disputed, repaid, enforced]}
     row: {$ref: "#/components/schemas/Loan"}
   credits:
     summary: A member's letters of credit and requests
-    optional: [party, bank, status]
+    optional: [party, bank, status, customer, own, due_from, due_before, order]
     parameters:
+      order: {enum: [name, expiry], description: "Default: name, or expiry for a period."}
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
       status: {enum: [requested, withdrawn, declined, open, presented, expired, honored, closed]}
     row: {$ref: "#/components/schemas/Credit"}
   shipments:
     summary: A member's bills of lading and requests
-    optional: [party, shipper, status]
+    optional: [party, shipper, status, customer, own]
     parameters:
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
       status: {enum: [requested, cancelled, live, presented, delivered]}
     row: {$ref: "#/components/schemas/Shipment"}
   corrections:
     summary: A member's corrections of receipts
-    optional: [party, status]
+    optional: [party, status, customer, own]
     parameters:
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
       status: {enum: [requested, approved, cancelled]}
     row: {$ref: "#/components/schemas/Correction"}
   reversals:
     summary: A member's reversals of deposits
-    optional: [party, status]
+    optional: [party, status, customer, own]
     parameters:
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
       status: {enum: [requested, approved, cancelled]}
     row: {$ref: "#/components/schemas/Reversal"}
+  withdrawals:
+    summary: A member's requests to withdraw cash, and those to a bank
+    optional: [party, status, customer, own]
+    parameters:
+      status: {enum: [requested, confirmed, declined, cancelled]}
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
+    row: {$ref: "#/components/schemas/Withdrawal"}
+  account_totals:
+    summary: The cash of each customer, per currency
+    optional: [owner, customer, currency]
+    parameters:
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
+    row: {$ref: "#/components/schemas/AccountTotal"}
+  account_statement:
+    summary: An account's postings, with running balances
+    required: [bank, owner, account]
+    optional: [currency, customer, from, to, time_zone, order]
+    parameters:
+      from: {format: date, description: The first day.}
+      to: {format: date, description: The last day.}
+      order: {enum: [oldest, newest], description: "Which posting is first. Default: oldest."}
+    row: {$ref: "#/components/schemas/Posting"}
+    page: {$ref: "#/components/schemas/Statement"}
+  pending_actions:
+    summary: What waits for the caller's member
+    optional: [kind, customer, own]
+    parameters:
+      kind: {enum: [offer, correction, reversal, withdrawal, shipment_request, delivery, loan_request, collateral_change, overdue_loan, credit_request, open_credit, presentation, dispute]}
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
+    row: {$ref: "#/components/schemas/PendingAction"}
+    page: {$ref: "#/components/schemas/PendingSummary"}
+  loan_exposure:
+    summary: Totals of the caller's open loans, per bank, borrower and currency
+    optional: [bank, borrower, customer, own, currency]
+    parameters:
+      customer: {description: "Only those of this customer. Default: all, or those of a confined identity's customer."}
+    row: {$ref: "#/components/schemas/LoanExposure"}
   correspondents:
     summary: The banks at which a bank pays sellers, or that pay at it
     optional: [party]
@@ -539,6 +600,11 @@ schemas:
       - $ref: "#/components/schemas/Holding"
     required: [serial]
     properties:
+      price_per_bushel: {type: [string, "null"], description: Of the offer. Only in reports.}
+      gross: {type: string, description: Of its lot. Only in the report receipt.}
+      tare: {type: string, description: Of its lot. Only in the report receipt.}
+      moisture: {type: string, description: Of its lot. Only in the report receipt.}
+      crop_year: {type: string, description: Of its lot. Only in the report receipt.}
       documents: {type: array, items: {$ref: "#/components/schemas/Document"}}
       serial: {type: string}
       partly_redeemed: {type: boolean}
@@ -661,6 +727,7 @@ schemas:
     type: object
     required: [bank, loan, borrower, status, principal, repayment, currency, maturity, account, receipts]
     properties:
+      shortfall: {type: boolean, description: One of its receipts is at a site with a shortfall. Only in reports.}
       lapses: {type: string, description: From then on a request cannot be opened.}
       lapsed: {type: boolean}
       unpaid: {type: [string, "null"], description: What was outstanding at the enforcement.}
@@ -769,6 +836,8 @@ schemas:
     type: object
     required: [height, receipt]
     properties:
+      redeemed: {type: string, description: The weight of this load-out.}
+      cancelled_offer: {type: boolean}
       height: {type: string}
       receipt: {$ref: "#/components/schemas/Receipt"}
       index: {type: string}
@@ -784,6 +853,10 @@ schemas:
       - $ref: "#/components/schemas/Goods"
     required: [id, kind, sources]
     properties:
+      load_outs: {type: array, items: {$ref: "#/components/schemas/LoadOut"}}
+      documents: {type: array, items: {$ref: "#/components/schemas/Document"}}
+      gross: {type: string}
+      tare: {type: string}
       id: {type: string}
       kind: {type: string, enum: [receipt, lot, shipment]}
       sources: {type: array, items: {type: string}}
@@ -797,6 +870,126 @@ schemas:
       destination: {type: string}
       moisture: {type: string}
       customer: {type: string}
+  AccountTotal:
+    type: object
+    required: [owner, customer, currency, count, balance]
+    properties:
+      owner: {type: string}
+      customer: {type: string}
+      currency: {type: string}
+      count: {type: string}
+      balance: {type: [string, "null"]}
+  Statement:
+    type: object
+    required: [bank, owner, account, currency, opening_balance, closing_balance]
+    properties:
+      bank: {type: string}
+      owner: {type: string}
+      account: {type: string}
+      currency: {type: string}
+      opening_balance: {type: string}
+      closing_balance: {type: string}
+      customer: {type: string}
+  Posting:
+    type: object
+    required: [height, index, transaction_id, time, function, organization, identity, amount, balance, currency]
+    properties:
+      height: {type: string}
+      index: {type: string}
+      transaction_id: {type: string}
+      time: {type: string}
+      function: {type: string}
+      organization: {type: string}
+      identity: {type: string}
+      balance: {type: string}
+      currency: {type: string}
+      counterparty: {type: string}
+      counterparty_customer: {type: string}
+      counterparty_bank: {type: string}
+      counterparty_account: {type: string}
+      memo: {type: string}
+      subject: {type: string}
+      amount: {type: string, description: Negative for a debit.}
+  PendingAction:
+    type: object
+    required: [kind, action, name, counterparty]
+    properties:
+      name: {type: string}
+      counterparty: {type: string}
+      customer: {type: string}
+      amount: {type: [string, "null"]}
+      currency: {type: string}
+      deadline: {type: string}
+      kind: {type: string, enum: [offer, correction, reversal, withdrawal, shipment_request, delivery, loan_request, collateral_change, overdue_loan, credit_request, open_credit, presentation, dispute]}
+      action: {type: string, description: The function to call.}
+      receipt: {$ref: "#/components/schemas/Receipt"}
+      shipment: {$ref: "#/components/schemas/Shipment"}
+      loan: {$ref: "#/components/schemas/Loan"}
+      credit: {$ref: "#/components/schemas/Credit"}
+      correction: {$ref: "#/components/schemas/Correction"}
+      reversal: {$ref: "#/components/schemas/Reversal"}
+      withdrawal: {$ref: "#/components/schemas/Withdrawal"}
+  PendingSummary:
+    type: object
+    required: [counts]
+    properties:
+      counts: {type: object, additionalProperties: {type: string}, description: "By kind, up to 1000."}
+  LoanExposure:
+    type: object
+    required: [bank, borrower, currency, count, principal, outstanding, overdue, overdue_count, disputed_count, shortfall_count]
+    properties:
+      bank: {type: string}
+      borrower: {type: string}
+      currency: {type: string}
+      count: {type: string}
+      principal: {type: [string, "null"]}
+      outstanding: {type: [string, "null"]}
+      overdue: {type: [string, "null"]}
+      overdue_count: {type: string}
+      disputed_count: {type: string}
+      shortfall_count: {type: string}
+      customer: {type: string}
+      next_maturity: {type: string}
+  LoadOut:
+    type: object
+    required: [time, quantity]
+    properties:
+      time: {type: string}
+      quantity: {type: string}
+  LoanMatch:
+    type: object
+    allOf:
+      - $ref: "#/components/schemas/Loan"
+    required: [kind]
+    properties:
+      kind: {type: string, enum: [loan]}
+  CreditMatch:
+    type: object
+    allOf:
+      - $ref: "#/components/schemas/Credit"
+    required: [kind]
+    properties:
+      kind: {type: string, enum: [credit]}
+  ShipmentMatch:
+    type: object
+    allOf:
+      - $ref: "#/components/schemas/Shipment"
+    required: [kind]
+    properties:
+      kind: {type: string, enum: [shipment]}
+  ReceiptMatch:
+    type: object
+    allOf:
+      - $ref: "#/components/schemas/Receipt"
+    required: [kind]
+    properties:
+      kind: {type: string, enum: [receipt]}
+  SearchMatch:
+    anyOf:
+      - $ref: "#/components/schemas/LoanMatch"
+      - $ref: "#/components/schemas/CreditMatch"
+      - $ref: "#/components/schemas/ShipmentMatch"
+      - $ref: "#/components/schemas/ReceiptMatch"
   DailyPosition:
     type: object
     required: [warehouse, site, commodity, unit, opening, issued, delivered, redeemed, shipped, adjusted, closing]
@@ -832,6 +1025,7 @@ schemas:
     type: object
     required: [commodity, count, bushels, shortfall_count]
     properties:
+      customer: {type: string}
       commodity: {type: string}
       count: {type: string}
       bushels: {type: string}

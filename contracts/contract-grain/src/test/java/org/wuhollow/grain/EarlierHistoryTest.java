@@ -25,7 +25,7 @@ class EarlierHistoryTest extends GrainTestBase {
     invoke(seller, shipping + "B1");
     invoke(seller, shipping + "B2");
     invoke(barge, "accept_shipment shipment=B2");
-    var sourceWithoutTransactions = new MemoryReportSource(harness);
+    var sourceWithoutTransactions = new MemoryReportSource(harness, new GrainIndexer());
 
     for (String serial : List.of("serial=1", "serial=2")) {
       assertThat(

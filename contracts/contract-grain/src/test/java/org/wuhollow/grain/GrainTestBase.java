@@ -34,7 +34,8 @@ abstract class GrainTestBase {
   final Caller port = harness.addOrganization("port", Roles.WAREHOUSE, Roles.TRADER);
   final Caller barge = harness.addOrganization("barge", Roles.SHIPPER);
 
-  final MemoryReportSource reportSource = new MemoryReportSource(harness);
+  final MemoryReportSource reportSource =
+      new MemoryReportSource(harness, createContract().getIndexer());
 
   Contract createContract() {
     return new GrainContract();

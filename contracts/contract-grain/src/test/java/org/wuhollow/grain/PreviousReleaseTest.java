@@ -2,16 +2,16 @@ package org.wuhollow.grain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.StateEntry;
-import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.spi.ContractVersions;
+import org.wuhollow.contract.testing.ContractHarness;
 
 /** The previous release's JAR runs on this contract API, with this release's indexer. */
 class PreviousReleaseTest extends GrainTestBase {
@@ -72,10 +72,26 @@ class PreviousReleaseTest extends GrainTestBase {
   }
 
   @Test
-  void currentIndexerKeepsAllPostingsOfEarlierRecords() {
-    List<String> expected = listPostings(PREVIOUS.getIndexer());
-    assertThat(expected).isNotEmpty();
-    assertThat(listPostings(CURRENT.getIndexer())).containsAll(expected);
+  void currentReportsListAllEarlierRecords() {
+    invoke(seller, "tender_repayment bank=bank loan=L1");
+    var current = new ContractHarness(CURRENT);
+    for (Caller caller : List.of(elevator, seller, buyer, bank, otherBank, port, barge)) {
+      current.addOrganization(
+          caller.organization().name(), caller.organization().roles().toArray(String[]::new));
+    }
+    harness.listEntries().forEach(current::putEntry);
+    var source = new MemoryReportSource(current, CURRENT.getIndexer());
+
+    assertThat(current.runReport(seller, source, "holdings"))
+        .contains(formatFields("serial=1", "serial=2", "shipment=B1"));
+    assertThat(current.runReport(buyer, source, "offers")).contains(formatFields("price=10.00"));
+    assertThat(current.runReport(bank, source, "collateral")).contains(formatFields("serial=2"));
+    assertThat(current.runReport(seller, source, "accounts"))
+        .contains(formatFields("balance=100.00"));
+    assertThat(current.runReport(bank, source, "loan_exposure"))
+        .contains(formatFields("outstanding=100.00", "disputed_count=1"));
+    assertThat(current.runReport(port, source, "pending_actions"))
+        .contains(formatFields("kind=delivery", "kind=dispute"));
   }
 
   @Test
@@ -91,19 +107,5 @@ class PreviousReleaseTest extends GrainTestBase {
         .getRecordFormatter()
         .formatValue(entry.key(), entry.value(), Integer::toString)
         .isPresent();
-  }
-
-  private List<String> listPostings(Indexer indexer) {
-    List<String> postings = new ArrayList<>();
-    for (StateEntry entry : harness.listEntries()) {
-      String key = entry.key();
-      if (indexer.getTermKeyPrefixes().stream().anyMatch(key::startsWith)) {
-        indexer.addTerms(key, entry.value(), term -> postings.add(key + " " + term));
-      }
-      if (indexer.getInvariantKeyPrefixes().stream().anyMatch(key::startsWith)) {
-        indexer.addInvariants(entry, (name, amount) -> postings.add(key + " " + name + amount));
-      }
-    }
-    return postings;
   }
 }

@@ -89,8 +89,12 @@ final class ContractOperations {
     Stream.of("required", "optional")
         .flatMap(kind -> annotation.path(kind).valueStream())
         .forEach(parameter -> addQueryParameter(operation, parameter.asText(), annotation));
+    ObjectNode response = putResponse(operation, "ReportPage");
+    if (annotation.has("page")) {
+      response.withArrayProperty("allOf").add(annotation.get("page"));
+    }
     putRequiredProperty(
-        putResponse(operation, "ReportPage"),
+        response,
         "rows",
         Json.createObject().put("type", "array").set("items", annotation.get("row")));
   }

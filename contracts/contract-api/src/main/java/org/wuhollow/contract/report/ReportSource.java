@@ -25,6 +25,12 @@ public interface ReportSource {
    */
   void truncatePage(int rowCount);
 
+  /**
+   * Returns false for a proof, in which a method that reads terms, sums or postings rejects the
+   * report.
+   */
+  boolean hasIndexes();
+
   Optional<StateEntry> findEntry(String key);
 
   /**
@@ -42,50 +48,35 @@ public interface ReportSource {
       String termPrefix, Predicate<String> termFilter, Predicate<StateEntry> entryFilter);
 
   /** Like {@link #findEntries}, for the terms of each of {@code ranges} in turn. */
-  default List<StateEntry> findEntriesIn(
-      List<TermRange> ranges, Predicate<String> termFilter, Predicate<StateEntry> entryFilter) {
-    throw new UnsupportedOperationException();
-  }
+  List<StateEntry> findEntriesIn(
+      List<TermRange> ranges, Predicate<String> termFilter, Predicate<StateEntry> entryFilter);
 
   /** Returns the first entries that have a term in {@code range}. This is not a page. */
-  default List<StateEntry> readEntries(TermRange range, int maxCount) {
-    throw new UnsupportedOperationException();
-  }
+  List<StateEntry> readEntries(TermRange range, int maxCount);
 
   /** Returns the value that {@code key} had just before the transaction of {@code origin}. */
-  default Optional<StateEntry> findEntryBefore(String key, Revision.Origin origin) {
-    throw new UnsupportedOperationException();
-  }
+  Optional<StateEntry> findEntryBefore(String key, Revision.Origin origin);
 
   /**
    * Returns a page of the sums of {@link #listInvariants} in name order. A row has the adjacent
    * sums whose names are equal up to their last '/'.
    */
-  default List<Map<String, BigInteger>> findInvariantGroups(String namePrefix) {
-    throw new UnsupportedOperationException();
-  }
+  List<Map<String, BigInteger>> findInvariantGroups(String namePrefix);
 
   /** Returns the sums of {@link Indexer#addInvariants} that have the prefix and are not 0. */
-  default Map<String, BigInteger> listInvariants(String namePrefix) {
-    throw new UnsupportedOperationException();
-  }
+  Map<String, BigInteger> listInvariants(String namePrefix);
 
   /**
    * Returns a page of an account's postings in the blocks from {@code startMs} up to but excluding
    * {@code endMs}. Rejects the report unless the caller's member guards the account.
    */
-  default List<Posting> listPostings(
-      String accountKey, long startMs, long endMs, boolean isNewestFirst) {
-    throw new UnsupportedOperationException();
-  }
+  List<Posting> listPostings(String accountKey, long startMs, long endMs, boolean isNewestFirst);
 
   /**
    * Returns an account's balance before {@code timeMs}, or at the report's height if that is
    * earlier. Returns nothing unless the account existed then and the caller's member guards it.
    */
-  default Optional<BigInteger> findBalanceBefore(String accountKey, long timeMs) {
-    throw new UnsupportedOperationException();
-  }
+  Optional<BigInteger> findBalanceBefore(String accountKey, long timeMs);
 
   /** Returns a page of the entries with {@code keyPrefix} that pass both filters, in key order. */
   List<StateEntry> scanEntries(
@@ -107,9 +98,7 @@ public interface ReportSource {
   List<Revision> listRevisions(String key);
 
   /** Returns the newest values that {@code key} has had. This is not a page. */
-  default List<Revision> readRevisions(String key, int maxCount) {
-    throw new UnsupportedOperationException();
-  }
+  List<Revision> readRevisions(String key, int maxCount);
 
   /** Returns a page of {@code rows}, which must depend only on the arguments and the state. */
   <T> List<T> selectPage(List<T> rows);

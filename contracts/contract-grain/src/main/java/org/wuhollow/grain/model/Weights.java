@@ -74,6 +74,15 @@ public final class Weights {
         BigDecimal.valueOf(weight, excessDecimals), getBushelWeight(commodity, unit));
   }
 
+  /**
+   * Returns the price of a bushel with four decimals, for display. {@code weight} must not be 0.
+   */
+  public static BigDecimal computePricePerBushel(BigDecimal price, long weight, Goods goods) {
+    return price
+        .multiply(getBushelWeight(goods.commodity(), goods.unit()))
+        .divide(BigDecimal.valueOf(weight), 4, RoundingMode.HALF_UP);
+  }
+
   /** Returns whether {@code weight} differs from {@code expected} by at most the tolerance. */
   public static boolean isWithinTolerance(long weight, long expected, int toleranceBasisPoints) {
     BigDecimal maxDifference =

@@ -42,6 +42,10 @@ final class Page {
     return Optional.ofNullable(nextCursor);
   }
 
+  boolean hasIndexes() {
+    return !isAttested;
+  }
+
   /** Any member may ask for an attestation, and peers of two releases can index differently. */
   void requireIndexes() {
     if (isAttested) {

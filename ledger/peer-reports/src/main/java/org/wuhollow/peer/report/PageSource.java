@@ -42,6 +42,11 @@ record PageSource(
   }
 
   @Override
+  public boolean hasIndexes() {
+    return page.hasIndexes();
+  }
+
+  @Override
   public Optional<StateEntry> findEntry(String key) {
     return Optional.ofNullable(view.findRow(ByteString.copyFromUtf8(key))).map(HistoryRow::toEntry);
   }

@@ -33,6 +33,8 @@ class SettlementScenarioTest {
           " warehouse=warehouse1",
           "serial",
           " serial=2",
+          "account",
+          " bank=bank1 owner=trader1 account=main",
           "text",
           " text=12",
           "status",
@@ -209,6 +211,12 @@ class SettlementScenarioTest {
     commitCall(
         "trader1",
         "request_credit bank=bank1 credit=K1 beneficiary=warehouse1 amount=200 commodity=corn quantity=1000 account=main expires=2099-01-01T00:00:00Z");
+    commitCall("trader1", "request_withdrawal bank=bank1 withdrawal=W1 account=main amount=1");
+    commitCall(
+        "trader1",
+        "request_loan bank=bank1 loan=L2 receipts=warehouse1/4 principal=1 maturity=2099-01-01T00:00:00Z account=main");
+    commitCall("bank1", "open_loan borrower=trader1 loan=L2 bank_account=main");
+    commitCall("bank1", "open_account owner=bank1 customer=F1 account=main");
     assertThat(readReport("holdings holder=trader1", "shipment")).containsExactly("B1");
     assertThat(readReport("search text=T4", "serial")).containsExactly("4");
     long height = maxHeight.get();

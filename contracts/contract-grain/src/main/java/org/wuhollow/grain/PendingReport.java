@@ -1,0 +1,211 @@
+package org.wuhollow.grain;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.wuhollow.contract.StateEntry;
+import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.contract.report.TermRange;
+import org.wuhollow.grain.model.Credit;
+import org.wuhollow.grain.model.CreditTerms;
+import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Offer;
+import org.wuhollow.grain.model.Receipt;
+import org.wuhollow.grain.model.Reversal;
+import org.wuhollow.grain.model.SecretMoney;
+import org.wuhollow.grain.model.TitleStatus;
+import org.wuhollow.grain.model.Withdrawal;
+
+/** Lists and counts the {@link PendingAction}s of the caller's member that the state confirms. */
+final class PendingReport {
+  private static final int MAX_COUNT = 1_000;
+
+  /** Bounds the work for records that have ended under another key, such as enforced loans. */
+  private static final int MAX_READ_COUNT = 16 * MAX_COUNT;
+
+  /** An action, and the key of the record that its row shows. */
+  private record Row(PendingAction action, String recordKey) {}
+
+  private final Request request;
+  private final ReportSource source;
+  private final int memberId;
+  private final CustomerScope scope;
+  private final RecordRows rows;
+
+  private PendingReport(Request request, ReportSource source) {
+    this.request = request;
+    this.source = source;
+    memberId = ReportArguments.getCallerId(request);
+    scope = CustomerScope.parse(request, memberId);
+    rows = new RecordRows(request, source);
+  }
+
+  static void listActions(Request request, ReportSource source, JsonObject json) {
+    var report = new PendingReport(request, source);
+    List<TermRange> ranges =
+        ReportArguments.findConstant(request, "kind", PendingAction.Kind.class)
+            .map(Stream::of)
+            .orElseGet(() -> Stream.of(PendingAction.Kind.values()))
+            .flatMap(kind -> report.listRanges(kind).stream())
+            .toList();
+    List<StateEntry> page = source.findEntriesIn(ranges, _ -> true, report.createFilter());
+    json.putObject(
+        "counts",
+        counts -> {
+          for (PendingAction.Kind kind : PendingAction.Kind.values()) {
+            counts.putNumber(GrainState.formatConstant(kind), report.countActions(kind), 0);
+          }
+        });
+    json.putRows(
+        source, page, (entry, row) -> report.writeRow(report.findRow(entry).orElseThrow(), row));
+  }
+
+  private List<TermRange> listRanges(PendingAction.Kind kind) {
+    return kind.listRanges(memberId, scope, request.context().getTimestampMs());
+  }
+
+  private Predicate<StateEntry> createFilter() {
+    return RecordRows.skipMalformed(entry -> findRow(entry).isPresent());
+  }
+
+  private long countActions(PendingAction.Kind kind) {
+    long count = 0;
+    for (TermRange range : listRanges(kind)) {
+      if (count < MAX_COUNT) {
+        List<StateEntry> entries = source.readEntries(range, MAX_COUNT);
+        long rangeCount = countPending(entries);
+        count +=
+            entries.size() == MAX_COUNT && rangeCount < MAX_COUNT
+                ? countPending(source.readEntries(range, MAX_READ_COUNT))
+                : rangeCount;
+      }
+    }
+    return Math.min(count, MAX_COUNT);
+  }
+
+  private long countPending(List<StateEntry> entries) {
+    return entries.stream().filter(createFilter()).limit(MAX_COUNT).count();
+  }
+
+  private Optional<Row> findRow(StateEntry entry) {
+    return PendingAction.listActions(KeySegments.parse(entry.key()), entry.value()).stream()
+        .filter(action -> action.isFor(memberId))
+        .findFirst()
+        .flatMap(action -> findPendingRecordKey(action, entry).map(key -> new Row(action, key)));
+  }
+
+  /** Returns nothing if the record's guards or other keys show that the action is not open. */
+  private Optional<String> findPendingRecordKey(PendingAction action, StateEntry entry) {
+    KeySegments key = KeySegments.parse(entry.key());
+    Optional<String> ownKey = Optional.of(entry.key());
+    return switch (action.kind()) {
+      case CORRECTION, REVERSAL, WITHDRAWAL, LOAN_REQUEST, CREDIT_REQUEST -> ownKey;
+      case OFFER -> ownKey.filter(_ -> GrainState.decodeReceipt(entry).offer() != null);
+      case SHIPMENT_REQUEST, DELIVERY ->
+          ownKey.filter(
+              _ -> GrainState.decodeShipment(entry).holding().status() != TitleStatus.UNGUARDED);
+      case COLLATERAL_CHANGE, OVERDUE_LOAN ->
+          ownKey.filter(_ -> isLoanPending(action, key.toLoanId()));
+      case OPEN_CREDIT ->
+          ownKey.filter(
+              _ -> FinanceQueries.listStatuses(request, key.toCreditId()).contains("open"));
+      case PRESENTATION -> {
+        Credit credit = Credit.decode(entry.value());
+        var id =
+            new CreditId(
+                key.getOrganizationId(1),
+                credit.applicantId(),
+                credit.beneficiaryId(),
+                key.getName());
+        yield Optional.of(id.buildTermsKey())
+            .filter(_ -> FinanceQueries.listStatuses(request, id).contains("presented"));
+      }
+      case DISPUTE ->
+          PendingAction.findDisputedLoan(request, entry)
+              .filter(this::awaitsVote)
+              .map(LoanId::buildTermsKey)
+              .filter(rows::isWritable);
+    };
+  }
+
+  private boolean isLoanPending(PendingAction action, LoanId id) {
+    List<String> statuses = FinanceQueries.listStatuses(request, id);
+    if (!statuses.contains("open") || action.function().equals("repay_loan")) {
+      return statuses.contains("open");
+    }
+    if (action.kind() == PendingAction.Kind.COLLATERAL_CHANGE) {
+      return !id.isReleased(request.state());
+    }
+    LoanTerms terms = id.getTerms(request.state());
+    return new LoanDispute(request, id, terms)
+        .findStatus()
+        .map(
+            status ->
+                List.of(LoanDispute.Status.EXPIRED, LoanDispute.Status.LIFTED).contains(status)
+                    && request.hasPassed(terms.computeDisputeEndMs()))
+        .orElse(true);
+  }
+
+  private boolean awaitsVote(LoanId id) {
+    GrainState state = request.state();
+    LoanTerms terms = id.getTerms(state);
+    return id.formatStatus(state, terms).equals("open")
+        && new LoanDispute(request, id, terms)
+            .findStatus()
+            .equals(Optional.of(LoanDispute.Status.PENDING))
+        && id.getRuling(state).votes().stream().noneMatch(vote -> vote.voterId() == memberId);
+  }
+
+  private void writeRow(Row row, JsonObject json) {
+    PendingAction action = row.action();
+    StateEntry entry = request.context().get(row.recordKey()).orElseThrow();
+    KeySegments key = KeySegments.parse(entry.key());
+    GrainState state = request.state();
+    json.putConstant("kind", action.kind());
+    json.putText("action", action.function());
+    json.putText(
+        "name",
+        state.getName(key.getOrganizationId(1))
+            + "/"
+            + (action.kind() == PendingAction.Kind.OFFER
+                ? Long.toString(key.toReceiptTitle().serial())
+                : key.getName()));
+    json.putText("counterparty", state.getName(action.counterpartyId()));
+    json.putNonEmptyText("customer", action.waiter().customer());
+    findAmount(action, key, entry.value())
+        .ifPresent(
+            money -> {
+              new RecordJson(state, json)
+                  .writeAmount(
+                      "amount",
+                      money.currency(),
+                      state.getSecretReader(action.waiter()).findAmount(money.amount()));
+              json.putText("currency", money.currency());
+            });
+    if (action.kind().hasTime()) {
+      json.putTime("deadline", action.timeMs());
+    } else if (action.kind() == PendingAction.Kind.DISPUTE) {
+      json.putTime("deadline", LoanTerms.decode(entry.value()).computeDisputeEndMs());
+    }
+    json.putObject(key.getType().replace("-terms", ""), item -> rows.writeRecord(entry, item));
+  }
+
+  private static Optional<SecretMoney> findAmount(
+      PendingAction action, KeySegments key, byte[] value) {
+    return switch (key.getType()) {
+      case "receipt" -> Optional.ofNullable(Receipt.decode(value).offer()).map(Offer::price);
+      case "reversal" -> Optional.of(Reversal.decode(value).amount());
+      case "withdrawal" -> Optional.of(Withdrawal.decode(value).amount());
+      case "credit-terms" -> Optional.of(CreditTerms.decode(value).amount());
+      case "loan-terms" -> {
+        LoanTerms terms = LoanTerms.decode(value);
+        yield Optional.of(
+            action.kind() == PendingAction.Kind.LOAN_REQUEST
+                ? terms.principal()
+                : terms.principal().withAmount(terms.computeOutstanding()));
+      }
+      default -> Optional.empty();
+    };
+  }
+}

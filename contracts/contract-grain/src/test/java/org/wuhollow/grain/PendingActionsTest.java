@@ -1,0 +1,153 @@
+package org.wuhollow.grain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.grain.model.Credit;
+import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.LoanTerms;
+
+class PendingActionsTest extends ReportTestBase {
+  private List<String> listActions(Caller caller) {
+    return listValues(caller, "pending_actions", "action");
+  }
+
+  @Test
+  void offerWaitsForItsBuyerUntilItExpires() {
+    issueReceipt(2, "corn", "1000bu");
+    String offer =
+        "offer_trade warehouse=elevator buyer=buyer bank=bank account=main price=4472.50";
+    invoke(seller, offer + " serial=1 expires=" + JUNE);
+    invoke(seller, offer + " serial=2 expires=2030-02-01T00:00:00Z");
+    assertThat(listValues(buyer, "pending_actions", "name"))
+        .containsExactly("elevator/2", "elevator/1");
+    assertReport(
+        buyer,
+        "pending_actions",
+        "offer=2",
+        "delivery=0",
+        "counterparty=seller",
+        "amount=4472.50",
+        "deadline=" + JUNE,
+        "price_per_bushel=4.4725");
+    assertThat(listActions(seller)).isEmpty();
+    assertThat(listValues(buyer, "pending_actions kind=delivery", "name")).isEmpty();
+    harness.setTime(Instant.parse("2030-02-01T00:00:00Z"));
+    assertThat(listValues(buyer, "pending_actions", "name")).containsExactly("elevator/1");
+    assertReport(buyer, "pending_actions", "offer=1");
+    assertThat(listValues(seller, "offers seller=seller", "serial")).containsExactly("1");
+  }
+
+  @Test
+  void requestsWaitForWhoeverConsents() {
+    issueReceipt(2, "corn", "1000");
+    invoke(elevator, "request_correction correction=K1 serial=2 reason=typo");
+    invoke(bank, "request_reversal reversal=R1 owner=buyer account=main amount=5 reason=typo");
+    invoke(buyer, "request_withdrawal bank=bank withdrawal=W1 account=main amount=6");
+    invoke(
+        seller,
+        "ship_lot destination=port destination_site=gulf shipper=barge shipment=B1" + RECEIPT);
+    assertThat(listActions(seller)).containsExactly("approve_correction");
+    assertReport(buyer, "pending_actions", "action=approve_reversal", "amount=5.00");
+    assertReport(bank, "pending_actions", "action=confirm_withdrawal", "amount=6.00");
+    assertThat(listValues(bank, "withdrawals status=requested", "withdrawal"))
+        .containsExactly("W1");
+    assertThat(listActions(barge)).containsExactly("accept_shipment");
+    assertThat(listActions(port)).isEmpty();
+
+    invoke(seller, "approve_correction warehouse=elevator correction=K1");
+    invoke(buyer, "cancel_reversal bank=bank owner=buyer reversal=R1");
+    invoke(bank, "confirm_withdrawal owner=buyer withdrawal=W1");
+    invoke(barge, "accept_shipment shipment=B1");
+    assertThat(Stream.of(seller, buyer, bank, barge).map(this::listActions))
+        .allMatch(List::isEmpty);
+    assertThat(listActions(port)).containsExactly("deliver_shipment");
+  }
+
+  @Test
+  void loanWaitsForEachPartyInTurn() {
+    requestLoan("L0", 2, "corn", "principal=1 maturity=" + JUNE);
+    openLoan("L1", 3, "corn", "principal=100 interest=5 maturity=" + JUNE);
+    assertReport(bank, "pending_actions", "name=bank/L0", "deadline=2030-05-18T00:00:00Z");
+    invoke(seller, "request_collateral_change bank=bank loan=L1 receipts=elevator/1");
+    assertThat(listActions(bank)).containsExactly("open_loan", "approve_collateral_change");
+    invoke(bank, "approve_collateral_change borrower=seller loan=L1 amendment=1");
+    harness.setTime(Instant.parse(JUNE));
+    assertThat(listActions(bank)).isEmpty();
+    assertThat(query("get_loan bank=bank loan=L0 borrower=seller")).contains("\"lapsed\":true");
+    assertReport(seller, "pending_actions", "action=repay_loan", "amount=105.00");
+    harness.setTime(Instant.parse("2030-06-04T00:00:00Z"));
+    assertThat(listActions(bank)).containsExactly("enforce_loan");
+
+    invoke(seller, "dispute_loan bank=bank loan=L1");
+    assertThat(listActions(bank)).containsExactly("decide_dispute");
+    assertThat(runReport(barge, "pending_actions")).contains("decide_dispute", "\"amount\":null");
+    invoke(barge, "decide_dispute bank=bank borrower=seller loan=L1 decision=bar");
+    assertThat(listActions(barge)).isEmpty();
+
+    harness.setTime(Instant.parse("2030-07-01T00:00:00Z"));
+    assertThat(listActions(bank)).containsExactly("enforce_loan");
+    invoke(seller, "repay_loan bank=bank loan=L1 amount=30");
+    invoke(bank, "enforce_loan loan=L1");
+    assertThat(Stream.of(seller, bank, port).map(this::listActions)).allMatch(List::isEmpty);
+    assertFields(bank, "get_loan bank=bank loan=L1", "repaid=30.00", "unpaid=75.00");
+  }
+
+  @Test
+  void creditWaitsForEachPartyInTurn() {
+    requestCredit("C1", JUNE);
+    assertThat(listActions(bank)).containsExactly("open_credit");
+    invoke(bank, "open_credit applicant=buyer beneficiary=seller credit=C1");
+    assertThat(listActions(seller)).containsExactly("present_documents");
+    invoke(seller, "present_documents bank=bank credit=C1 account=main" + RECEIPT);
+    assertThat(listActions(seller)).isEmpty();
+    assertReport(bank, "pending_actions", "action=decide_credit", "amount=7.00", "presentation=1");
+    requestCredit("C2", JUNE);
+    harness.setTime(Instant.parse(JUNE));
+    assertThat(listActions(bank)).containsExactly("decide_credit");
+    invoke(seller, "reclaim_documents bank=bank credit=C1");
+    assertThat(Stream.of(seller, bank).map(this::listActions)).allMatch(List::isEmpty);
+  }
+
+  @Test
+  void recordsWithoutTermsOrGuardsWaitForNobody() {
+    forgeRecord("dispute/4/2/L9", new byte[0]);
+    forgeRecord("credit/4/C9", new Credit(Credit.Status.PRESENTED, 3, 2, null, List.of()).encode());
+    invoke(seller, "offer_trade buyer=buyer bank=bank account=main price=1" + RECEIPT);
+    forgeRecord(
+        RECEIPT_KEY,
+        harness.findEntry(RECEIPT_KEY).orElseThrow().value(),
+        port.organization().id());
+    assertThat(Stream.of(buyer, bank).map(this::listActions)).allMatch(List::isEmpty);
+    assertReport(buyer, "pending_actions", "offer=0", "dispute=0");
+    assertThat(listValues(buyer, "loans status=disputed", "loan")).isEmpty();
+  }
+
+  @Test
+  void disputedLoanWhoseSharesOverflowFailsNoOtherMembersReport() {
+    openLoan("L1", 2, "corn", "principal=1 maturity=" + JUNE);
+    invoke(seller, "dispute_loan bank=bank loan=L1");
+    String key = GrainKeys.buildLoanTermsKey(4, 2, "L1");
+    LoanTerms terms = LoanTerms.decode(harness.findEntry(key).orElseThrow().value());
+    LoanTerms.Collateral item = terms.collateral().getFirst().withShare(Long.MAX_VALUE);
+    forgeRecord(key, terms.withCollateral(List.of(item, item, item), List.of()).encode());
+    for (String command : List.of("pending_actions", "loans status=disputed", "search text=L1")) {
+      assertThat(listValues(barge, command, "loan")).isEmpty();
+    }
+  }
+
+  @Test
+  void countEndsAtOneThousand() {
+    invoke(seller, "offer_trade buyer=buyer bank=bank account=main price=1" + RECEIPT);
+    byte[] offered = harness.findEntry(RECEIPT_KEY).orElseThrow().value();
+    for (int serial = 2; serial <= 1_200; serial++) {
+      Caller guard = serial < 100 ? port : seller;
+      forgeRecord(GrainKeys.buildReceiptKey(1, serial), offered, guard.organization().id());
+    }
+    assertReport(buyer, "pending_actions kind=dispute", "offer=1000");
+  }
+}
