@@ -71,6 +71,7 @@ public final class ImportPlanner {
     this.kind = options.kind();
     this.warehouse = warehouse;
     this.numbers = new NumberParser(options);
+    harness.setCommodities(warehouse.commodityChanges());
     this.caller = harness.addOrganization(warehouse.name(), "warehouse");
     warehouse.organizationNames().stream()
         .filter(name -> !name.equals(warehouse.name()))

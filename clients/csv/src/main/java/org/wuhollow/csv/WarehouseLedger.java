@@ -19,6 +19,9 @@ import org.wuhollow.client.Query;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ReportPage;
 import org.wuhollow.client.reader.ReportQuery;
+import org.wuhollow.contract.CommodityDefinition;
+import org.wuhollow.core.config.CommodityRules;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.protocol.Organization;
 
@@ -71,11 +74,19 @@ public final class WarehouseLedger {
           warehouseName
               + " has no sites; import as the warehouse, after 'wuhollow invoke grain register_site'");
     }
+    NetworkConfiguration configuration = client.refreshConfiguration().join();
     return new Warehouse(
         warehouseName,
         unitsBySite,
-        client.refreshConfiguration().join().getOrganizations().stream()
-            .map(Organization::getName)
+        configuration.getOrganizations().stream().map(Organization::getName).toList(),
+        CommodityRules.listEntriesInForce(configuration.getMessage()).stream()
+            .map(
+                entry ->
+                    new CommodityDefinition(
+                        entry.getName(),
+                        entry.getPoundsPerBushel(),
+                        entry.getBaseMoistureBasisPoints(),
+                        entry.getIsRetired()))
             .toList());
   }
 

@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @SuppressWarnings("NullAway.Init") // JUnit injects the directory.
 final class ImportPlannerTest {
   private static final Warehouse WAREHOUSE =
-      new Warehouse("warehouse1", Map.of("ames", "lb"), List.of("trader1", "warehouse1", "bank1"));
+      new Warehouse(
+          "warehouse1", Map.of("ames", "lb"), List.of("trader1", "warehouse1", "bank1"), List.of());
   private static final Map<String, String> CONSTANTS =
       Map.of("site", "Ames", "owner", "TRADER1", "commodity", "Corn", "grade", "2");
   private static final ReadOptions OPTIONS =

@@ -11,7 +11,6 @@ import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Offer;
-import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Reversal;
 import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.TitleStatus;
@@ -173,7 +172,7 @@ final class PendingReport {
                 : key.getName()));
     json.putText("counterparty", state.getName(action.counterpartyId()));
     json.putNonEmptyText("customer", action.waiter().customer());
-    findAmount(action, key, entry.value())
+    findAmount(action, entry)
         .ifPresent(
             money -> {
               new RecordJson(state, json)
@@ -191,10 +190,11 @@ final class PendingReport {
     json.putObject(key.getType().replace("-terms", ""), item -> rows.writeRecord(entry, item));
   }
 
-  private static Optional<SecretMoney> findAmount(
-      PendingAction action, KeySegments key, byte[] value) {
-    return switch (key.getType()) {
-      case "receipt" -> Optional.ofNullable(Receipt.decode(value).offer()).map(Offer::price);
+  private static Optional<SecretMoney> findAmount(PendingAction action, StateEntry entry) {
+    byte[] value = entry.value();
+    return switch (KeySegments.parse(entry.key()).getType()) {
+      case "receipt" ->
+          Optional.ofNullable(GrainState.decodeReceipt(entry).offer()).map(Offer::price);
       case "reversal" -> Optional.of(Reversal.decode(value).amount());
       case "withdrawal" -> Optional.of(Withdrawal.decode(value).amount());
       case "credit-terms" -> Optional.of(CreditTerms.decode(value).amount());

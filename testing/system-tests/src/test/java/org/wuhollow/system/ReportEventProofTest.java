@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -226,11 +227,11 @@ class ReportEventProofTest {
       String[] parts = step.split(" ", 2);
       commit(parts[0], parts[1]);
       for (String call : calls) {
-        JsonNode page = runReport(WAREHOUSE, call);
+        JsonNode page = readAllPages(WAREHOUSE, call);
         String repeatedCall = call + " --height " + page.get("height").asText();
         expectedByCall.put(repeatedCall, page);
         if (call.startsWith("accounts")) {
-          JsonNode bankPage = runReport(BANK, call);
+          JsonNode bankPage = readAllPages(BANK, call);
           assertThat(removeBalances(bankPage)).isEqualTo(removeBalances(page));
           bankPagesByCall.put(
               repeatedCall, ((ObjectNode) bankPage).set("height", page.get("height")));
@@ -239,8 +240,9 @@ class ReportEventProofTest {
     }
 
     for (Map.Entry<String, JsonNode> expected : expectedByCall.entrySet()) {
-      assertThat(runReport(WAREHOUSE, expected.getKey())).isEqualTo(expected.getValue());
-      assertThat(runReport(BANK, expected.getKey().replace("site=", "warehouse=warehouse1 site=")))
+      assertThat(readAllPages(WAREHOUSE, expected.getKey())).isEqualTo(expected.getValue());
+      assertThat(
+              readAllPages(BANK, expected.getKey().replace("site=", "warehouse=warehouse1 site=")))
           .isEqualTo(bankPagesByCall.getOrDefault(expected.getKey(), expected.getValue()));
     }
     assertThat(
@@ -248,6 +250,18 @@ class ReportEventProofTest {
                 .flatMap(page -> page.findValuesAsText("balance").stream())
                 .distinct())
         .contains("70.00", "100.00");
+  }
+
+  /** Returns the first page with the rows of all. */
+  private static JsonNode readAllPages(String organization, String call) throws IOException {
+    JsonNode first = runReport(organization, call + " --limit 1000");
+    for (JsonNode page = first; page.has("next_cursor"); ) {
+      page =
+          runReport(
+              organization, call + " --limit 1000 --cursor " + page.get("next_cursor").asText());
+      first.<ArrayNode>withArray("/value/rows").addAll(page.<ArrayNode>withArray("/value/rows"));
+    }
+    return ((ObjectNode) first).without("next_cursor");
   }
 
   /** Each member reads the balances of other accounts. */

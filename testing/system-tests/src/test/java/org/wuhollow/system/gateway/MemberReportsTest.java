@@ -89,7 +89,7 @@ class MemberReportsTest {
           .runCommand(
               "config propose commodity " + name + " --pounds-per-bushel 30 --as bank1 --out",
               directory.resolve(name + "-30.proposal").toString())
-          .assertFailure("must keep its");
+          .assertInvalidRequest("must keep its");
     }
   }
 

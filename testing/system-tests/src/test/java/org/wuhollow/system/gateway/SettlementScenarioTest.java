@@ -114,7 +114,7 @@ class SettlementScenarioTest {
     assertThat(listSerialsInPagesOfOne(unsoldHeight)).containsExactly("1", "2", "3", "4");
     assertThat(exportReport("holdings holder=trader1", maxHeight.get())).hasSize(3);
     assertThat(exportReport("accounts party=warehouse1", unsoldHeight))
-        .containsExactly("shipper1,warehouse1,main,USD,5000.00");
+        .containsExactly("shipper1,warehouse1,main,USD,5000.00,,");
     assertThat(
             readEarlierReport("accounts party=shipper1 owner=shipper1", unsoldHeight)
                 .findValuesAsText("balance"))
