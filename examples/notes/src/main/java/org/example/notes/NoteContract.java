@@ -9,6 +9,10 @@ import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.RecordFormatter;
+import org.wuhollow.contract.report.CommittedEffects;
+import org.wuhollow.contract.report.Indexer;
+import org.wuhollow.contract.report.Report;
 
 /** Notes that an organization writes once and every member can read. */
 public final class NoteContract implements Contract {
@@ -26,6 +30,29 @@ public final class NoteContract implements Contract {
         List.of(
             ContractFunction.ofTransaction("add_note", NoteContract::addNote, "id", "text"),
             ContractFunction.ofQuery("get_note", NoteContract::getNote, "author", "id")));
+  }
+
+  @Override
+  public List<Report> getReports() {
+    return List.of(new Report("tagged_notes", List.of("tag"), NoteTags::listTaggedNotes));
+  }
+
+  @Override
+  public Indexer getIndexer() {
+    return new NoteTags();
+  }
+
+  @Override
+  public RecordFormatter getRecordFormatter() {
+    return new NoteFormatter();
+  }
+
+  @Override
+  public void checkEffects(ContractContext context, CommittedEffects effects) {
+    String key = createKey(context, context.getCaller().organization().id());
+    if (!effects.changedKeys().equals(List.of(key))) {
+      throw new ContractRejection("it must change " + key + " and no other key");
+    }
   }
 
   private static void addNote(ContractContext context) {
@@ -50,22 +77,10 @@ public final class NoteContract implements Contract {
             .orElseThrow(() -> new ContractRejection(author + " has no note with this id"))
             .value();
     context.setReturnValue(
-        ("{\"text\":" + quoteJson(new String(text, UTF_8)) + "}").getBytes(UTF_8));
+        ("{\"text\":" + NoteFormatter.quoteJson(new String(text, UTF_8)) + "}").getBytes(UTF_8));
   }
 
   private static String createKey(ContractContext context, int authorId) {
     return "note/" + authorId + "/" + context.getArguments().getText("id", MAX_ID_BYTES);
-  }
-
-  private static String quoteJson(String text) {
-    StringBuilder json = new StringBuilder("\"");
-    for (char character : text.toCharArray()) {
-      if (character < ' ' || character == '"' || character == '\\') {
-        json.append("\\u%04x".formatted((int) character));
-      } else {
-        json.append(character);
-      }
-    }
-    return json.append('"').toString();
   }
 }

@@ -3,9 +3,11 @@ package org.example.notes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.report.BatchIndexer;
 import org.wuhollow.contract.testing.ContractHarness;
 
 class NoteContractTest {
@@ -26,6 +28,16 @@ class NoteContractTest {
 
     assertThat(harness.query(bank, "get_note", "author=elevator", "id=1"))
         .isEqualTo("{\"text\":\"Bin \\u00224\\u0022\"}");
+  }
+
+  @Test
+  void indexesEachTagOnce() {
+    harness.invoke(elevator, "add_note", "id=1", "text=#wet corn in #bin4, very #wet");
+
+    List<BatchIndexer.IndexedEntry> indexed =
+        BatchIndexer.of(new NoteTags()).indexEntries(harness.listEntries());
+
+    assertThat(indexed.getFirst().terms()).containsExactly("wet/", "bin4/");
   }
 
   @Test

@@ -45,6 +45,7 @@ import org.wuhollow.peer.reference.OrganizationReferences;
 import org.wuhollow.peer.report.AccessPolicy;
 import org.wuhollow.peer.report.CustomerSecrets;
 import org.wuhollow.peer.report.InspectionService;
+import org.wuhollow.peer.report.InstalledReports;
 import org.wuhollow.peer.report.ReportCatalog;
 import org.wuhollow.peer.report.SecretService;
 import org.wuhollow.peer.run.IndexFactory;
@@ -230,7 +231,9 @@ public final class PeerNode implements AutoCloseable {
     resources.push(sessions);
     var contractStore = new ContractStore(context.getDirectory());
     var installedCode = new InstalledCodeRegistry(contractStore);
-    var catalog = new ReportCatalog(ServiceLoader.load(Contract.class), (_, _) -> Optional.empty());
+    var catalog =
+        new ReportCatalog(
+            ServiceLoader.load(Contract.class), InstalledReports.createResolver(installedCode));
     History history =
         PeerHistory.startHistory(
             context, self, ledger, blocks, openedIndexes.getBalances(), catalog);

@@ -17,6 +17,9 @@ public final class Threads {
     void run() throws InterruptedException;
   }
 
+  /** A worker nests a batch of contract calls on its stack. Only the used pages take memory. */
+  private static final long LOOP_STACK_BYTES = 8 << 20;
+
   private Threads() {}
 
   public static ThreadFactory createFactory(String name) {
@@ -42,6 +45,7 @@ public final class Threads {
     return Thread.ofPlatform()
         .daemon()
         .name(name)
+        .stackSize(LOOP_STACK_BYTES)
         .unstarted(
             () -> {
               try {

@@ -8,8 +8,8 @@ import java.time.Duration;
  * one. Thread-safe.
  */
 final class BatchLimit {
-  /** Each call of a batch occupies part of the worker's stack. */
-  static final int MAX_CALL_COUNT = 64;
+  /** Each call of a batch occupies about 2 KiB of the worker's stack. */
+  static final int MAX_CALL_COUNT = 256;
 
   /** A tenth of a call's CPU time. A busy machine stretches a batch of quick calls to far less. */
   private static final long TARGET_NANOS = Duration.ofMillis(100).toNanos();

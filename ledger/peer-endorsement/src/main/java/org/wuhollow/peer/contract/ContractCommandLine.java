@@ -46,6 +46,8 @@ final class ContractCommandLine {
             "-XX:MaxDirectMemorySize=16m",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseSerialGC",
+            // As in the peer, less inlining shortens the compilation after a start.
+            "-XX:InlineSmallCode=1000",
             // All virtual threads then share one carrier.
             "-XX:ActiveProcessorCount=1",
             "-Djdk.virtualThreadScheduler.maxPoolSize=1",

@@ -100,11 +100,6 @@ public final class ContractStore {
     }
   }
 
-  /** Does not check the file's contents. */
-  public boolean hasJar(Hash hash) {
-    return Files.exists(getFile(hash));
-  }
-
   /** Returns the file with {@code hash}, after checking its contents. */
   Path verifyJar(Hash hash) throws IOException {
     Path file = getFile(hash);

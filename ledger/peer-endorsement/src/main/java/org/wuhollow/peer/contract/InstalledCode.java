@@ -27,8 +27,15 @@ import org.wuhollow.protocol.ContractDefinition;
  * ContractFailedException} if the JAR's code fails.
  */
 public final class InstalledCode {
+  /** One more process is available, for attestations. */
+  public static final int MAX_CONCURRENT_REPORTS = 2;
+
   private static final Watchdog.Limits LIMITS =
       new Watchdog.Limits(Duration.ofSeconds(5), Duration.ofSeconds(30));
+
+  /** A client's events wait for the formatter, so its failure must come within their timeout. */
+  private static final Watchdog.Limits FORMATTER_LIMITS =
+      new Watchdog.Limits(Duration.ofSeconds(5), Duration.ofSeconds(10));
 
   /** Bounds the peer's heap for the JSON of one call. */
   private static final int MAX_FORMATTED_BYTES = 16 << 20;
@@ -39,7 +46,7 @@ public final class InstalledCode {
     Processes(ContractStore store) {
       this(
           new ProcessPool(store, /* keepsOldest= */ false),
-          new Semaphore(2, true),
+          new Semaphore(MAX_CONCURRENT_REPORTS + 1, true),
           new Semaphore(1, true),
           new Semaphore(1, true));
     }
@@ -141,8 +148,9 @@ public final class InstalledCode {
   }
 
   private <T> T runCall(ChildCall<T> call, Semaphore permits) {
+    Watchdog.Limits limits = permits.equals(processes.formatPermits()) ? FORMATTER_LIMITS : LIMITS;
     return processes
         .pool()
-        .useProcess(definition, permits, process -> process.runCall(call, LIMITS));
+        .useProcess(definition, permits, process -> process.runCall(call, limits));
   }
 }

@@ -146,7 +146,8 @@ final class ProcessPool implements AutoCloseable {
         }
       }
     } catch (IOException | ContractFailedException e) {
-      throw new ContractUnavailableException(
+      requireOpen();
+      throw new ContractUnavailableException.StartFailedException(
           String.format(
               Locale.ROOT,
               "the peer cannot start version %d of contract %s: %s",

@@ -10,6 +10,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.contract.ContractFailedException;
 import org.wuhollow.peer.contract.ContractStore;
+import org.wuhollow.peer.contract.ContractUnavailableException;
 import org.wuhollow.peer.contract.InstalledCodeRegistry;
 import org.wuhollow.protocol.ApiAnnotations;
 import org.wuhollow.protocol.ApiAnnotationsRequest;
@@ -42,7 +43,7 @@ public final class ContractService extends ContractServiceGrpc.ContractServiceIm
       Supplier<NetworkConfiguration> configuration) {
     this.organizationId = organizationId;
     this.store = store;
-    formatting = new RecordFormatting(store, registry, configuration);
+    formatting = new RecordFormatting(registry, configuration);
   }
 
   @Override
@@ -97,6 +98,8 @@ public final class ContractService extends ContractServiceGrpc.ContractServiceIm
       responses.onCompleted();
     } catch (StatusRuntimeException e) {
       responses.onError(e);
+    } catch (ContractUnavailableException.StartFailedException e) {
+      responses.onError(Status.NOT_FOUND.withDescription(e.getMessage()).asRuntimeException());
     } catch (ContractFailedException e) {
       responses.onError(
           Status.INTERNAL

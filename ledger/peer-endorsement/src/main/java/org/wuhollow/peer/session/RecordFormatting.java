@@ -11,8 +11,6 @@ import java.util.function.Supplier;
 import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.host.ContractInspector;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.peer.contract.ContractStore;
 import org.wuhollow.peer.contract.InstalledCode;
 import org.wuhollow.peer.contract.InstalledCodeRegistry;
 import org.wuhollow.protocol.ContractDefinition;
@@ -25,16 +23,11 @@ import org.wuhollow.protocol.RecordTypes;
 final class RecordFormatting {
   private record MemberNames(long configurationNumber, Map<Integer, String> namesById) {}
 
-  private final ContractStore store;
   private final InstalledCodeRegistry registry;
   private final Supplier<NetworkConfiguration> configuration;
   private volatile MemberNames cachedNames = new MemberNames(-1, Map.of());
 
-  RecordFormatting(
-      ContractStore store,
-      InstalledCodeRegistry registry,
-      Supplier<NetworkConfiguration> configuration) {
-    this.store = store;
+  RecordFormatting(InstalledCodeRegistry registry, Supplier<NetworkConfiguration> configuration) {
     this.registry = registry;
     this.configuration = configuration;
   }
@@ -72,10 +65,9 @@ final class RecordFormatting {
                   .formatted(selector.getMinVersion(), selector.getContract()))
           .asRuntimeException();
     }
-    if (definition.getCodeHash().isEmpty()
-        || !store.hasJar(Hash.fromBytes(definition.getCodeHash()))) {
+    if (definition.getCodeHash().isEmpty()) {
       throw Status.NOT_FOUND
-          .withDescription("the JAR of contract " + definition.getName() + " is not installed")
+          .withDescription("contract " + definition.getName() + " has no JAR")
           .asRuntimeException();
     }
     return registry.getCode(definition);

@@ -108,8 +108,8 @@ final class Attester {
     TransactionResult result = TransactionResult.decode(proposal, entry.result());
     for (ExecutedCall call : result.listCalls(proposal)) {
       runner
-          .findContract(configuration, call.function().contractId())
-          .ifPresent(
+          .listEffectsCheckers(configuration, call.function().contractId())
+          .forEach(
               contract ->
                   EffectsVerifier.verifyEffects(
                       configuration,

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.wuhollow.contract.report.BatchIndexer;
+import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.StateReader;
@@ -25,4 +26,7 @@ public interface ContractReports {
 
   /** Returns UTF-8 JSON. {@code state} and {@code source} are for the calling thread only. */
   byte[] runReport(String name, Invocation invocation, StateReader state, ReportSource source);
+
+  /** Runs {@code Contract.checkEffects}, unless the code lacks the function of {@code effects}. */
+  void checkEffects(CommittedEffects effects, Invocation invocation, StateReader state);
 }

@@ -2,17 +2,13 @@ package org.wuhollow.peer.report;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Caller;
-import org.wuhollow.contract.Contract;
-import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
-import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -20,7 +16,7 @@ import org.wuhollow.core.transaction.ExecutedCall;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
-import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.FunctionDefinition;
 
 /** Asks a contract whether a valid transaction did what its function and arguments say. */
 final class EffectsVerifier {
@@ -45,24 +41,17 @@ final class EffectsVerifier {
   static void verifyEffects(
       NetworkConfiguration configuration,
       OrganizationDirectory organizations,
-      Contract contract,
+      ContractReports contract,
       Proposal proposal,
       TransactionResult result,
       ExecutedCall call) {
-    List<ContractFunction> functions = contract.getDescriptor().functions();
-    ContractDefinition definition =
-        Objects.requireNonNull(configuration.findContract(call.function().contractId()));
-    if (call.function().functionId()
-        >= Math.min(functions.size(), definition.getFunctionsCount())) {
-      return;
-    }
-    ContractFunction function = functions.get(call.function().functionId());
-    if (!function.name().equals(definition.getFunctions(call.function().functionId()).getName())) {
+    FunctionDefinition function = call.function().findDefinition(configuration);
+    if (function == null) {
       return;
     }
     var effects =
         new CommittedEffects(
-            function.name(),
+            function.getName(),
             call.keyIndexes().stream()
                 .distinct()
                 .map(
@@ -71,41 +60,28 @@ final class EffectsVerifier {
                             .toStringUtf8())
                 .toList(),
             Set.copyOf(result.requiredOrganizations().toList()));
-    Map<String, String> arguments =
-        call.function().getNamedArguments(definition.getFunctions(call.function().functionId()));
+    Map<String, String> arguments = call.function().getNamedArguments(function);
     var invocation =
         new Invocation(
             new Caller(
                 organizations.findById(proposal.organizationId()).orElseThrow(),
                 proposal.identity(),
                 Set.of()),
-            function.parameterNames().stream().<@Nullable String>map(arguments::get).toList(),
+            function.getParameterNamesList().stream()
+                .<@Nullable String>map(arguments::get)
+                .toList(),
             proposal.timestampMs(),
             new byte[Hash.BYTES],
             organizations,
             0);
     try {
-      Simulation.run(
-          new ContractFunction(
-              function.name(),
-              function.parameterNames(),
-              true,
-              context -> contract.checkEffects(context, effects)),
-          invocation,
-          EMPTY_STATE);
+      contract.checkEffects(effects, invocation, EMPTY_STATE);
     } catch (ContractRejection e) {
       throw new ContractRejection(
           "the transaction's result is not that of "
-              + function.name()
+              + function.getName()
               + ", so it has no proof: "
               + e.getMessage());
     }
-  }
-
-  static List<String> listChangedKeys(TransactionResult result) {
-    return result.keys().stream()
-        .filter(entry -> entry.change() != null)
-        .map(entry -> StateKeys.getContractKey(entry.stateKey()).toStringUtf8())
-        .toList();
   }
 }

@@ -23,6 +23,9 @@ import org.wuhollow.core.secret.MissingKeyException;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.peer.contract.ContractFailedException;
+import org.wuhollow.peer.contract.ContractUnavailableException;
+import org.wuhollow.peer.contract.InstalledCode;
 import org.wuhollow.peer.history.History;
 import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.HistoryUnavailableException;
@@ -34,6 +37,7 @@ import org.wuhollow.protocol.Attestation;
 import org.wuhollow.protocol.AttestationRequest;
 import org.wuhollow.protocol.ConfigurationRequest;
 import org.wuhollow.protocol.ConfigurationResponse;
+import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.InspectionServiceGrpc;
 import org.wuhollow.protocol.ReferenceRequest;
@@ -69,6 +73,10 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   private final ReportRunner runner;
   private final Attester attester;
   private final ExecutorService reportExecutor = Threads.createPool("report", REPORT_THREAD_COUNT);
+
+  /** By contract ID, so that a slow JAR delays no other contract's reports. */
+  private final Map<Integer, ExecutorService> installedReportExecutors = new ConcurrentHashMap<>();
+
   private final ExecutorService scanExecutor = Threads.createPool("state-scan", 2);
   private final ExecutorService lookupExecutor = Threads.createPool("lookup", 1);
 
@@ -112,9 +120,10 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   public void runReport(ReportRequest request, StreamObserver<ReportResponse> responses) {
     if (checkOwnCaller(responses)) {
       Optional<Confinement> confinement = AccessPolicy.findCurrentConfinement();
+      Executor executor = selectReportExecutor(request.getCall().getContract());
       startCall(
           task ->
-              reportExecutor.execute(
+              executor.execute(
                   () -> {
                     awaitHeight(request.getMinHeight());
                     task.run();
@@ -169,9 +178,19 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   public void close() {
     isClosed = true;
     reportExecutor.close();
+    installedReportExecutors.values().forEach(ExecutorService::close);
     lookupExecutor.close();
     scanExecutor.close();
     attestExecutor.close();
+  }
+
+  private Executor selectReportExecutor(String contractName) {
+    ContractDefinition contract = ledger.getConfiguration().findContract(contractName);
+    return contract == null || contract.getCodeHash().isEmpty()
+        ? reportExecutor
+        : installedReportExecutors.computeIfAbsent(
+            contract.getId(),
+            _ -> Threads.createPool("contract-report", InstalledCode.MAX_CONCURRENT_REPORTS));
   }
 
   private void awaitHeight(long height) {
@@ -291,9 +310,12 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
       responses.onError(e);
     } catch (ContractRejection e) {
       sendError(responses, Status.FAILED_PRECONDITION, e.getMessage());
+    } catch (ContractFailedException e) {
+      // Another peer would run the same code, so the client must not retry.
+      sendError(responses, Status.FAILED_PRECONDITION, "the contract failed: " + e.getMessage());
     } catch (IndexNotReadyException e) {
       sendError(responses, Status.ABORTED, e.getMessage());
-    } catch (HistoryUnavailableException | MissingKeyException e) {
+    } catch (ContractUnavailableException | HistoryUnavailableException | MissingKeyException e) {
       sendError(responses, Status.UNAVAILABLE, e.getMessage());
     } catch (RuntimeException e) {
       LOG.warn("A report or an attestation failed", e);

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.report;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.report.BatchIndexer;
+import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.Report;
 import org.wuhollow.contract.report.ReportSource;
@@ -27,7 +29,7 @@ public final class ReportCatalog {
   private final Map<String, Contract> contractsByName = new HashMap<>();
   private final ContractReports.Resolver installedContracts;
 
-  private record BundledReports(Contract contract) implements ContractReports {
+  record BundledReports(Contract contract) implements ContractReports {
     @Override
     public BatchIndexer getIndexer() {
       return BatchIndexer.of(contract.getIndexer());
@@ -56,6 +58,28 @@ public final class ReportCatalog {
               context -> report.handler().invoke(context, source));
       return Simulation.run(function, invocation, state).returnValue();
     }
+
+    @Override
+    public void checkEffects(CommittedEffects effects, Invocation invocation, StateReader state) {
+      ContractFunction function =
+          contract.getDescriptor().findFunction(effects.function()).orElse(null);
+      if (function == null) {
+        return;
+      }
+      // An installed upgrade can append parameters, which this code does not ask for.
+      List<String> parameterNames = new ArrayList<>(function.parameterNames());
+      while (parameterNames.size() < invocation.arguments().size()) {
+        parameterNames.add("appended_" + parameterNames.size());
+      }
+      Simulation.run(
+          new ContractFunction(
+              function.name(),
+              parameterNames,
+              true,
+              context -> contract.checkEffects(context, effects)),
+          invocation,
+          state);
+    }
   }
 
   public ReportCatalog(
@@ -78,24 +102,49 @@ public final class ReportCatalog {
    */
   Optional<ContractReports> findReports(
       NetworkConfiguration configuration, ContractDefinition definition) {
-    return findCurrentContract(configuration, definition.getId())
-        .<ContractReports>map(BundledReports::new)
-        .or(() -> installedContracts.findReports(configuration, definition));
+    return selectReports(
+        findCurrentContract(configuration, definition.getId()),
+        installedContracts.findReports(configuration, definition));
   }
 
   /** Like {@link #findReports}, but with the code of {@link #findContract}. */
   Optional<ContractReports> findAttestedReports(
       NetworkConfiguration configuration, ContractDefinition definition) {
-    return findContract(configuration, definition.getId())
-        .<ContractReports>map(BundledReports::new)
-        .or(() -> installedContracts.findReports(configuration, definition));
+    return selectReports(
+        findContract(configuration, definition.getId()),
+        findAttestingJar(configuration, definition));
+  }
+
+  /** An installed upgrade of a bundled contract must pass the checks of both. */
+  List<ContractReports> listEffectsCheckers(NetworkConfiguration configuration, int contractId) {
+    ContractDefinition definition = Objects.requireNonNull(configuration.findContract(contractId));
+    return Stream.concat(
+            findContract(configuration, contractId).map(BundledReports::new).stream(),
+            findAttestingJar(configuration, definition).stream())
+        .toList();
+  }
+
+  /** Peers of the previous release ask no JAR, and all signers must attest the same. */
+  private Optional<ContractReports> findAttestingJar(
+      NetworkConfiguration configuration, ContractDefinition definition) {
+    return configuration.getRulesVersion() < NetworkConfiguration.RULES_VERSION
+        ? Optional.empty()
+        : installedContracts.findReports(configuration, definition);
+  }
+
+  /** A JAR without reports keeps those of the bundled contract that it upgrades. Can block. */
+  private static Optional<ContractReports> selectReports(
+      Optional<Contract> bundled, Optional<ContractReports> installed) {
+    return installed
+        .filter(reports -> bundled.isEmpty() || !reports.getParameterNamesByReport().isEmpty())
+        .or(() -> bundled.map(BundledReports::new));
   }
 
   /**
    * Returns the version in force of a bundled contract, so that peers of two releases attest equal
    * answers. An installed JAR numbers its versions independently, so the rules version decides.
    */
-  Optional<Contract> findContract(NetworkConfiguration configuration, int contractId) {
+  private Optional<Contract> findContract(NetworkConfiguration configuration, int contractId) {
     ContractDefinition definition = configuration.findContract(contractId);
     int version =
         definition == null || configuration.getRulesVersion() < NetworkConfiguration.RULES_VERSION

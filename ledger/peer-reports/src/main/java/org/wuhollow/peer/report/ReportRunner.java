@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Caller;
-import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.SecretReader;
@@ -256,8 +255,8 @@ final class ReportRunner {
     }
   }
 
-  Optional<Contract> findContract(NetworkConfiguration configuration, int contractId) {
-    return catalog.findContract(configuration, contractId);
+  List<ContractReports> listEffectsCheckers(NetworkConfiguration configuration, int contractId) {
+    return catalog.listEffectsCheckers(configuration, contractId);
   }
 
   static void requireHeight(LedgerSnapshot snapshot, long height) {

@@ -191,7 +191,7 @@ class ReportHeightTest {
     EffectsVerifier.verifyEffects(
         configuration,
         OrganizationDirectories.createDirectory(configuration, configuration.getNumber()),
-        new ReportingContract(),
+        new ReportCatalog.BundledReports(new ReportingContract()),
         proposal,
         result,
         result.listCalls(proposal).getFirst());

@@ -2,6 +2,7 @@ package org.wuhollow.system.contracts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,7 @@ import java.util.function.IntFunction;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.client.ClientIdentity;
@@ -25,6 +27,9 @@ import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.ReportPage;
+import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.gateway.Gateway;
 import org.wuhollow.gateway.GatewaySettings;
@@ -36,6 +41,9 @@ import org.wuhollow.system.TestCluster;
 class InstalledContractTest {
   private static final String BANK = "bank1";
   private static final List<String> ORGANIZATIONS = List.of(BANK, "trader1", "warehouse1");
+
+  /** Four for functions on a large machine, three for reports, and one each to index and format. */
+  private static final int MAX_CHILD_COUNT = 9;
 
   @TempDir private Path directory;
   private final AtomicBoolean isLoadStopped = new AtomicBoolean();
@@ -64,6 +72,7 @@ class InstalledContractTest {
         approveAndInstall(client);
         waitForAnnotationsAtGateway();
         assertFailuresAreIsolated(client);
+        assertBlockedReportsDelayNothingElse(client, bankPath);
         upgradeUnderLoad(client);
         assertThat(grainLoad.join()).isPositive();
         assertBlockedCallsLeaveWorkersFree(client, loadClient);
@@ -78,11 +87,11 @@ class InstalledContractTest {
     Path jarFile = createJar(SampleContract.class);
     Path textFile = Files.writeString(directory.resolve("text.jar"), "text");
     runOnPeer(peers.getFirst(), "install", textFile.toString()).assertFailure("is not a JAR");
-    approveJar(jarFile);
+    ContractDeployment.approveJar(cluster, jarFile, ORGANIZATIONS);
     client.refreshConfiguration().join();
     assertThat(submitSample(client, "create", "id", "a", Duration.ofSeconds(2)).join())
         .isInstanceOf(Outcome.Refused.class);
-    installJar(jarFile);
+    ContractDeployment.installJar(cluster, jarFile);
     assertThat(runOnPeer(peers.getFirst(), "list").output()).containsPattern("sample.* installed");
 
     for (String id : List.of("a", "b")) {
@@ -138,15 +147,48 @@ class InstalledContractTest {
     assertThat(outcome.orderedAttemptCount()).isZero();
   }
 
+  /** There are more blocked reports than threads for reports, and than processes for functions. */
+  private void assertBlockedReportsDelayNothingElse(LedgerClient client, Path bankPath)
+      throws IOException {
+    ReportQuery sampleReport =
+        ReportQuery.of("sample", "misbehave", Map.of("mode", "exit"))
+            .withTimeout(TestCluster.TIMEOUT);
+    try (LedgerReader reader = LedgerReader.open(bankPath, client)) {
+      assertThatThrownBy(() -> reader.runReport(sampleReport))
+          .hasMessageContaining("exited with code 42");
+      ReportQuery blockedReport =
+          ReportQuery.of("sample", "misbehave", Map.of("mode", "block"))
+              .withTimeout(TestCluster.TIMEOUT);
+      List<CompletableFuture<ReportPage>> blocked =
+          Stream.generate(
+                  () ->
+                      CompletableFuture.supplyAsync(
+                          () -> reader.runReport(blockedReport), Thread::startVirtualThread))
+              .limit(8)
+              .toList();
+
+      assertThat(invokeSample(client, "create", "id", "with-report"))
+          .isInstanceOf(Outcome.Committed.class);
+      assertThat(
+              reader
+                  .runReport(
+                      ReportQuery.of("grain", "holdings", Map.of())
+                          .withTimeout(TestCluster.TIMEOUT))
+                  .json())
+          .contains("rows");
+      assertThat(blocked).noneMatch(CompletableFuture::isDone);
+    }
+  }
+
   private void upgradeUnderLoad(LedgerClient client) throws IOException {
     var load =
         startLoad(
             client, index -> createOperation("sample", "create", Map.of("id", "load" + index)));
     Path jarFile = createJar(SampleContract.Version2.class);
-    installJar(jarFile);
+    ContractDeployment.installJar(cluster, jarFile);
     // Installed code does not run before its approval.
     assertThat(invokeSample(client, "create", "id", "old")).isInstanceOf(Outcome.Committed.class);
-    approveJar(jarFile);
+    ContractDeployment.approveJar(cluster, jarFile, ORGANIZATIONS);
     assertThat(invokeSample(client, "create", "id", "new")).isInstanceOf(Outcome.Committed.class);
     assertThat(querySample("get id=old")).isEqualTo(1);
     assertThat(querySample("get id=new")).isEqualTo(2);
@@ -176,7 +218,8 @@ class InstalledContractTest {
         .hasSizeLessThan(8);
     for (NodeDirectory peer : peers) {
       long pid = cluster.getProcesses().findPid(peer.loadSettings().name()).orElseThrow();
-      assertThat(ProcessHandle.of(pid).orElseThrow().children().count()).isLessThanOrEqualTo(2);
+      assertThat(ProcessHandle.of(pid).orElseThrow().children().count())
+          .isLessThanOrEqualTo(MAX_CHILD_COUNT);
     }
   }
 
@@ -193,21 +236,6 @@ class InstalledContractTest {
                     })
                 .sum(),
         Thread::startVirtualThread);
-  }
-
-  private void approveJar(Path jarFile) {
-    String proposal = jarFile + ".proposal";
-    cluster
-        .runCommand("config propose contract --as " + BANK, jarFile.toString(), "--out", proposal)
-        .assertSuccess();
-    for (String organization : ORGANIZATIONS) {
-      cluster.runCommand("config sign --as " + organization, proposal).assertSuccess();
-    }
-    cluster.runCommand("config submit --as " + BANK, proposal).assertSuccess();
-  }
-
-  private void installJar(Path jarFile) {
-    peers.forEach(peer -> runOnPeer(peer, "install", jarFile.toString()).assertSuccess());
   }
 
   private static CommandResult runOnPeer(NodeDirectory peer, String... words) {

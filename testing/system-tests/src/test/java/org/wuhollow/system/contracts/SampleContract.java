@@ -13,6 +13,7 @@ import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.IntegerValues;
+import org.wuhollow.contract.report.Report;
 
 /** Uses every kind of state access, and misbehaves on request. */
 public class SampleContract implements Contract {
@@ -43,6 +44,11 @@ public class SampleContract implements Contract {
         "AnyOf(2)",
         List.of(GuardRule.of("item")),
         functions.subList(0, 3 + getVersion()));
+  }
+
+  @Override
+  public List<Report> getReports() {
+    return List.of(new Report("misbehave", List.of("mode"), (context, _) -> misbehave(context)));
   }
 
   private void createItem(ContractContext context) {

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.client.ClientIdentity;
@@ -23,15 +22,13 @@ import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.gateway.http.Json;
-import org.wuhollow.node.NodeRole;
-import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
+import org.wuhollow.system.contracts.ContractDeployment;
 
 /** trader1 sells to trader2, and both bank at bank1. */
 class AtomicTransactionTest {
   private static final int RECEIPT_COUNT = 100;
   private static final String GOODS = "quantity=56000 unit=lb commodity=corn grade=2 site=ames";
-  private static final Path FORWARD_SOURCES = Path.of("../../examples/forward/src/main");
 
   @TempDir Path directory;
   private final AtomicLong maxHeight = new AtomicLong();
@@ -184,56 +181,9 @@ class AtomicTransactionTest {
   }
 
   private void installForwardContract() throws IOException {
-    Path classes = Files.createDirectory(directory.resolve("classes"));
-    Path sources = FORWARD_SOURCES.resolve("java/org/example/forward");
-    assertThat(
-            ToolProvider.getSystemJavaCompiler()
-                .run(
-                    null,
-                    null,
-                    null,
-                    "-proc:none",
-                    "-d",
-                    classes.toString(),
-                    sources.resolve("Forward.java").toString(),
-                    sources.resolve("ForwardContract.java").toString()))
-        .isZero();
-    String jar = directory.resolve("forward.jar").toString();
-    assertThat(
-            java.util.spi.ToolProvider.findFirst("jar")
-                .orElseThrow()
-                .run(
-                    System.out,
-                    System.err,
-                    "cf",
-                    jar,
-                    "-C",
-                    classes.toString(),
-                    ".",
-                    "-C",
-                    FORWARD_SOURCES.resolve("resources").toString(),
-                    "."))
-        .isZero();
-    for (String name : cluster.getDirectory().listNodeNames()) {
-      if (cluster.getDirectory().getNode(name).loadSettings().role() == NodeRole.PEER) {
-        CommandResult.runCommand(
-                List.of(
-                    "contract",
-                    "install",
-                    jar,
-                    "--dir",
-                    cluster.getDirectory().getNode(name).path().toString()))
-            .assertSuccess();
-      }
-    }
-    String proposal = jar + ".proposal";
-    cluster
-        .runCommand("config propose contract --as bank1", jar, "--out", proposal)
-        .assertSuccess();
-    for (String organization : gateways.keySet()) {
-      cluster.runCommand("config sign --as " + organization, proposal).assertSuccess();
-    }
-    cluster.runCommand("config submit --as bank1", proposal).assertSuccess();
+    Path jarFile = ContractDeployment.buildExample("forward", directory);
+    ContractDeployment.installJar(cluster, jarFile);
+    ContractDeployment.approveJar(cluster, jarFile, gateways.keySet());
   }
 
   private void settleForward() throws IOException {
