@@ -51,7 +51,7 @@ final class NoteTags implements Indexer {
             .flatMap(entry -> formatter.formatValue(entry.key(), entry.value(), names).stream())
             .collect(joining(","));
     context.setReturnValue(
-        "{\"count\":%d,\"rows\":[%s]}".formatted(source.getInvariant(term), rows).getBytes(UTF_8));
+        "{\"count\":%s,\"rows\":[%s]}".formatted(source.getInvariant(term), rows).getBytes(UTF_8));
   }
 
   private static Stream<String> streamTerms(byte[] text) {

@@ -73,7 +73,7 @@ public final class LedgerReader implements AutoCloseable {
     this.caller = caller;
     this.genesis = genesis;
     this.onClose = onClose;
-    records = new RecordDecoders(client::getConfiguration);
+    records = new RecordDecoders(client::getConfiguration, caller);
     feeds = new BlockFeeds(records);
   }
 
@@ -165,11 +165,20 @@ public final class LedgerReader implements AutoCloseable {
         .readPage(query, () -> fetchHeight(query.timeout()));
   }
 
-  /** Returns the types that the contract's latest known version declares. */
+  /**
+   * Returns the types that the contract's latest known version declares.
+   *
+   * @throws LedgerException with {@code UNAVAILABLE} until an own peer can run an installed JAR
+   */
   public List<RecordType> listRecordTypes(String contract) {
-    return records.listLayouts(getContract(contract).getName()).stream()
-        .map(RecordLayout::getType)
-        .toList();
+    String name = getContract(contract).getName();
+    try {
+      return records.listLayouts(name).stream().map(RecordLayout::getType).toList();
+    } catch (LedgerException e) {
+      throw e.getCode() == ErrorCode.REJECTED
+          ? new LedgerException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()))
+          : e;
+    }
   }
 
   /** Returns the latest configuration verified so far, which covers every block that was read. */

@@ -12,6 +12,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.contract.RecordFormatter;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -44,19 +46,20 @@ final class RecordDecoders {
   private final Map<String, Version> versionsByContract = new ConcurrentHashMap<>();
   private final Map<FormerMember, String> formerNames = new ConcurrentHashMap<>();
 
-  /** Uses the formatters on the class path. */
+  /** Uses only the formatters on the class path. */
   RecordDecoders(Supplier<NetworkConfiguration> configuration) {
+    this.configuration = configuration;
+    decoderFactory = this::createLocalDecoder;
+  }
+
+  /** Decodes the records of installed contracts at the peers of {@code caller}. */
+  RecordDecoders(Supplier<NetworkConfiguration> configuration, PeerCaller caller) {
     this.configuration = configuration;
     decoderFactory =
         contract ->
-            new LocalRecordDecoder(RecordFormatter.load(contract.getName()), this::getMemberName);
-  }
-
-  RecordDecoders(
-      Supplier<NetworkConfiguration> configuration,
-      Function<ContractDefinition, RecordDecoder> decoderFactory) {
-    this.configuration = configuration;
-    this.decoderFactory = decoderFactory;
+            contract.getCodeHash().isEmpty()
+                ? createLocalDecoder(contract)
+                : new RemoteRecordDecoder(caller, contract, createLocalDecoder(contract));
   }
 
   /** Returns one result for each group of changes, with one call of each contract's decoder. */
@@ -111,13 +114,27 @@ final class RecordDecoders {
     return layouts;
   }
 
+  /** Returns nothing if the contract's types are invalid, which must not stop an event stream. */
   Optional<RecordLayout> findLayout(String contract, String key) {
-    for (RecordLayout layout : listLayouts(contract)) {
+    List<RecordLayout> layouts;
+    try {
+      layouts = listLayouts(contract);
+    } catch (LedgerException e) {
+      if (e.getCode() != ErrorCode.REJECTED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+    for (RecordLayout layout : layouts) {
       if (key.startsWith(layout.getType().keyPrefix())) {
         return Optional.of(layout);
       }
     }
     return Optional.empty();
+  }
+
+  private RecordDecoder createLocalDecoder(ContractDefinition contract) {
+    return new LocalRecordDecoder(RecordFormatter.load(contract.getName()), this::getMemberName);
   }
 
   private Optional<Version> findVersion(String contract) {

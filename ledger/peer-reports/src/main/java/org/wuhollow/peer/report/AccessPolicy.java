@@ -44,6 +44,8 @@ public final class AccessPolicy implements ServerInterceptor {
       Set.of(
           SessionServiceGrpc.getOpenSessionMethod().getFullMethodName(),
           ContractServiceGrpc.getGetApiAnnotationsMethod().getFullMethodName(),
+          ContractServiceGrpc.getGetRecordTypesMethod().getFullMethodName(),
+          ContractServiceGrpc.getFormatRecordsMethod().getFullMethodName(),
           DeliveryServiceGrpc.getGetHeadMethod().getFullMethodName(),
           SecretServiceGrpc.getListEncryptionKeysMethod().getFullMethodName(),
           InspectionServiceGrpc.getListConfigurationUpdatesMethod().getFullMethodName());

@@ -7,15 +7,25 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.client.reader.EventCursor;
+import org.wuhollow.client.reader.EventFilter;
+import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ReportPage;
 import org.wuhollow.client.reader.ReportQuery;
+import org.wuhollow.client.reader.StatePage;
+import org.wuhollow.client.reader.StateQuery;
+import org.wuhollow.client.reader.TransactionContent;
+import org.wuhollow.contract.RecordType;
 import org.wuhollow.system.TestCluster;
 
 /** Reads an installed contract as grain is read, while its code is only in the peers' sandboxes. */
@@ -58,6 +68,10 @@ class NotesExampleTest {
         assertReportHasPagesAndHeights(reader, query, first.height());
         assertThatThrownBy(() -> lateReader.runReport(query.withTimeout(Duration.ofSeconds(5))))
             .hasMessageContaining("is not installed");
+        assertRecordsAreDecoded(reader, lastHeight);
+        assertThat(readFirstChange(lateReader, EventFilter.ALL).record()).isNull();
+        assertThatThrownBy(() -> lateReader.listRecordTypes("notes"))
+            .hasMessageContaining("is not installed");
 
         installJar(LATE_MEMBER, jarFile);
         assertThat(lateReader.runReport(query).json()).isEqualTo(reader.runReport(query).json());
@@ -77,6 +91,33 @@ class NotesExampleTest {
         .isEqualTo(formatPage(2, formatNote("3", "#wet corn")));
     assertThat(reader.runReport(query.withHeight(firstHeight)).json())
         .isEqualTo(formatPage(1, firstNote));
+  }
+
+  private static void assertRecordsAreDecoded(LedgerReader reader, long height) {
+    assertThat(readFirstChange(reader, EventFilter.ALL.withParties(Set.of(AUTHOR))).record())
+        .isEqualTo(formatNote("1", "Bin 4 is #wet"));
+    assertThat(reader.listRecordTypes("notes"))
+        .extracting(RecordType::name)
+        .containsExactly("note");
+    assertThat(reader.readState(StateQuery.of("notes").withHeight(height)).rows())
+        .extracting(StatePage.Row::record)
+        .hasSize(3)
+        .endsWith(formatNote("3", "#wet corn"));
+  }
+
+  private static TransactionContent.KeyChange readFirstChange(
+      LedgerReader reader, EventFilter filter) {
+    try (EventStream events = reader.openEvents(EventCursor.atEndOfBlock(0), filter)) {
+      // The first block, which approves the contract, has no event.
+      return Stream.generate(() -> events.pollEvent(TestCluster.TIMEOUT))
+          .limit(3)
+          .flatMap(Optional::stream)
+          .findFirst()
+          .orElseThrow()
+          .content()
+          .changes()
+          .getFirst();
+    }
   }
 
   private void installJar(String organization, Path jarFile) {
@@ -100,6 +141,6 @@ class NotesExampleTest {
   }
 
   private static String formatPage(int count, String row) {
-    return "{\"count\":%d,\"rows\":[%s]}".formatted(count, row);
+    return "{\"count\":%s,\"rows\":[%s]}".formatted(count, row);
   }
 }
