@@ -175,8 +175,6 @@ SessionServiceGrpc.SessionServiceImplBase createSessionService() {
             response.getConfigurationBuilder();
           } else if (request.hasQuery()) {
             response.getQueryBuilder().addOutcomesBuilder().setValue(ByteString.copyFromUtf8("{}"));
-          } else {
-            return;
           }
           responses.onNext(response.build());
         }
