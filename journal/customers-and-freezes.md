@@ -38,3 +38,5 @@ Leaks that the first design had, all found by reading the paths:
   The header authenticates the writer, so a price now counts only if the receipt's holder wrote it.
 - An identity reads the secrets of its own name's transactions, so enrolling a name again must not change its customer.
 - The gateway cached its last block with the amounts that another token had revealed.
+
+`CustomerScenarioTest` reproduced the last one. It also showed that the gateway took a peer's denial of one request for a revocation, and refused the token for 2 s.

@@ -64,10 +64,14 @@ public final class EnrollmentChecker {
       return read.get();
     } catch (LedgerException e) {
       if (e.getCode() == ErrorCode.UNAUTHORIZED) {
-        enrollments.put(
+        var refusal = new Enrollment(null, e.getMessage(), System.nanoTime(), false);
+        // Peers deny a confined identity some requests, which does not show that it is revoked.
+        enrollments.compute(
             identity,
-            CompletableFuture.completedFuture(
-                new Enrollment(null, e.getMessage(), System.nanoTime(), false)));
+            (_, known) ->
+                known != null && mayBeConfined(known)
+                    ? fetchEnrollment(identity, 0, REFRESH_TIMEOUT).exceptionally(_ -> refusal)
+                    : CompletableFuture.completedFuture(refusal));
       }
       throw e;
     }
@@ -88,6 +92,14 @@ public final class EnrollmentChecker {
       enrollment.join();
       enrollments.put(identity, enrollment);
     }
+  }
+
+  private static boolean mayBeConfined(CompletableFuture<Enrollment> known) {
+    if (!known.isDone()) {
+      return true;
+    }
+    List<String> roles = known.resultNow().roles();
+    return roles != null && org.wuhollow.contract.Caller.findCustomer(roles).isPresent();
   }
 
   private CompletableFuture<Enrollment> refreshEnrollment(

@@ -275,7 +275,7 @@ class AtomicTransactionTest {
   }
 
   /** Each call is a contract, a function and its arguments, and then its permits after "; ". */
-  private static ObjectNode createBody(List<String> calls) {
+  static ObjectNode createBody(List<String> calls) {
     ObjectNode body = Json.createObject();
     ArrayNode operations = body.putArray("operations");
     for (String call : calls) {

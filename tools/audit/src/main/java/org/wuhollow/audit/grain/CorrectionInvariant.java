@@ -104,21 +104,40 @@ final class CorrectionInvariant {
           "it records a deposit that it does not make");
       return;
     }
+    if (effects.isFunction("deposit_cash")
+        && deposit.before().version() == deposit.after().version()) {
+      // An earlier operation of the same transaction deposited into this account too.
+      requireSum(
+          effects,
+          GrainRecords.decodeDepositRemainder(deposit.before()).amount(),
+          effects
+              .findSecretArgument("amount", partyIds)
+              .orElseThrow(() -> new BadDataException("its amount is not secret")),
+          remainder,
+          "the deposit's record does not rise by the further deposit");
+      return;
+    }
     Effects.Change request =
         effects
             .findChange("reversal")
             .filter(_ -> effects.isFunction("approve_reversal"))
             .orElseThrow(() -> new BadDataException("it changes a deposit without a reversal"));
+    requireSum(
+        effects,
+        remainder,
+        GrainRecords.decodeReversal(request.after()).amount().amount(),
+        GrainRecords.decodeDepositRemainder(deposit.before()).amount(),
+        "the deposit's remainder does not fall by the reversal");
+  }
+
+  /** Checks nothing without the key of a reader. */
+  private static void requireSum(
+      Effects effects, Amount left, Amount right, Amount sum, String message) {
     List<Long> units =
-        Stream.of(
-                GrainRecords.decodeDepositRemainder(deposit.before()).amount(),
-                GrainRecords.decodeReversal(request.after()).amount().amount(),
-                remainder)
+        Stream.of(left, right, sum)
             .flatMap(amount -> effects.opener.findUnits(amount).stream())
             .toList();
-    require(
-        units.size() < 3 || units.get(0) - units.get(1) == units.get(2),
-        "the deposit's remainder does not fall by the reversal");
+    require(units.size() < 3 || units.get(2) - units.get(1) == units.get(0), message);
   }
 
   private static void checkCorrection(Effects effects, Effects.Change request) {
