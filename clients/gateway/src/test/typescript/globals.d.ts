@@ -40,6 +40,7 @@ interface ObjectSchema {
   allOf?: ObjectSchema[];
   anyOf?: ObjectSchema[];
   items?: ObjectSchema;
+  required?: string[];
   properties?: Record<string, ObjectSchema>;
 }
 interface OpenApiDocument {

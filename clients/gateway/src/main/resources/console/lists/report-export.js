@@ -59,8 +59,18 @@ function listRowFields(openApi, path) {
   return listSchemaColumnNames(openApi, resolveProperties(openApi, page).rows?.items);
 }
 
-/** @param {OpenApiDocument} openApi @param {ObjectSchema} schema @returns {Record<string, ObjectSchema>} */
-function resolveProperties(openApi, { $ref, allOf = [], anyOf = [], properties } = {}) {
+/**
+ * The required properties come first, since they identify a record.
+ * @param {OpenApiDocument} openApi @param {ObjectSchema} schema @returns {Record<string, ObjectSchema>}
+ */
+function resolveProperties(
+  openApi,
+  { $ref, allOf = [], anyOf = [], required = [], properties } = {},
+) {
   const parts = $ref ? [openApi.components.schemas[getLastSegment($ref)]] : [...allOf, ...anyOf];
-  return Object.assign({}, ...parts.map((part) => resolveProperties(openApi, part)), properties);
+  return Object.assign(
+    Object.fromEntries(required.map((name) => [name, {}])),
+    ...parts.map((part) => resolveProperties(openApi, part)),
+    properties,
+  );
 }
