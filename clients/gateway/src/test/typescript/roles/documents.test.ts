@@ -27,7 +27,6 @@ function createFile(name: string, content: string) {
 
 await registerSite(SITE.site);
 await registerSite("rotterdam", "kg");
-await openAccount("bank1", { owner: "trader1", account: "ogden" });
 afterEach(closeAllPages);
 
 test("a clerk records a certificate's hash, and another member checks two files against it", async () => {
@@ -67,6 +66,31 @@ test("a clerk records a certificate's hash, and another member checks two files 
   await waitForText(page, "copy.pdf is the document Grade_report_.pdf, unchanged since warehouse1");
   await waitForText(page, "edited.pdf is none of these documents");
   await saveScreenshot(page, "document-check");
+});
+
+test("a receipt's page has its weights, and each load-out with the offer that it cancelled", async () => {
+  const receipt = { warehouse: "warehouse1", serial: "800001" };
+  await openAccount("bank1", { owner: "trader1", account: "ogden" });
+  await commitCalls("trader1", "offer_trade", {
+    ...receipt,
+    buyer: "bank1",
+    bank: "bank1",
+    account: "ogden",
+    price: "4000",
+  });
+  await commitCalls("trader1", "redeem_receipt", { ...receipt, quantity: "1000" });
+  await commitCalls("trader1", "redeem_receipt", { ...receipt, quantity: "2500" });
+  const page = await openConsole("trader1", "Operations");
+  await searchFor(page, "warehouse1/800001");
+  await waitForText(page, "Loaded out: 1,000 + 2,500 lb");
+  const text = await page.getByRole("main").innerText();
+  assert.match(text, /Gross\s+80,000 lb\s+Tare\s+26,480 lb\s+Moisture\s+18\.50%/);
+  assert.match(
+    text,
+    /UTC.*Loaded out 2,500 lb\s+admin.*Loaded out 1,000 lb\s+This cancelled the offer/s,
+  );
+  await page.getByText("This cancelled the offer").scrollIntoViewIfNeeded();
+  await saveScreenshot(page, "load-outs");
 });
 
 test("a shipment shows its documents, and its outturn form the destination's unit", async () => {

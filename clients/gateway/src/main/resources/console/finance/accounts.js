@@ -1,5 +1,5 @@
 import { runQueries } from "../api.js";
-import { createFilteredList, createLoader, getFilters } from "../lists/lists.js";
+import { createFilteredList, createLoader, getFilters, hasReport } from "../lists/lists.js";
 import { listMembers } from "../ui/fields.js";
 import { formatMoney } from "../ui/format.js";
 import { createPagedTable } from "../ui/tables.js";
@@ -10,6 +10,7 @@ import {
   createHeader,
   createParty,
 } from "../ui/widgets.js";
+import { createStatementLink } from "./statement.js";
 
 /** @type {import("../ui/tables.js").Column<Schemas["Correspondent"]>[]} */
 const CORRESPONDENT_COLUMNS = [
@@ -26,12 +27,14 @@ export async function renderAccounts(context) {
     party: session.organization,
     bank: undefined,
     owner: undefined,
+    customer: undefined,
     currency: undefined,
   };
+  const hasStatements = hasReport(operations, "account_statement");
   const confirmingBanks = await fetchConfirmingBanks(context);
   /** @type {import("../ui/tables.js").Column<Schemas["Account"]>[]} */
   const columns = [
-    ["Account", (row) => row.account],
+    ["Account", (row) => (hasStatements ? createStatementLink(row) : row.account)],
     ["Bank", (row) => row.bank],
     ["Owner", (row) => createParty(row.owner, row.customer)],
     ["Balance", (row) => formatMoney(row.balance, row.currency), "secret"],
@@ -47,7 +50,6 @@ export async function renderAccounts(context) {
       "Accounts",
       "The accounts that a member owns or keeps, at every bank.",
       operations.createAction("open_account"),
-      operations.createAction("set_withdrawal_policy"),
       operations.createAction("set_correspondent"),
     ),
     await createFilteredList(

@@ -13,7 +13,12 @@ import {
 
 /** @param {PageContext} context */
 export async function renderCredits(context) {
-  const filters = { party: context.session.organization, bank: undefined, status: undefined };
+  const filters = {
+    party: context.session.organization,
+    bank: undefined,
+    status: undefined,
+    customer: undefined,
+  };
   return [
     createHeader(
       "Letters of credit",
@@ -85,7 +90,7 @@ function describeDocuments({ presentation, discrepancies }) {
 }
 
 /** @param {PageContext} context @param {Schemas["Credit"]} terms */
-export function createCreditActions({ session, operations }, terms) {
+function createCreditActions({ session, operations }, terms) {
   const { bank, applicant, beneficiary, credit, status, expires, presentation } = terms;
   const key = { bank, applicant, beneficiary, credit };
   const applicantKey = { ...key, customer: terms.customer };

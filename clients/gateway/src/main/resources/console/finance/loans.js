@@ -15,7 +15,14 @@ import { createLoanActions, hasDisputes, hasLapsed } from "./loan-actions.js";
 /** @param {PageContext} context */
 export async function renderLoans(context) {
   const columns = createLoanColumns(context);
-  const filters = { party: context.session.organization, bank: undefined, status: undefined };
+  const filters = {
+    party: context.session.organization,
+    bank: undefined,
+    borrower: undefined,
+    status: undefined,
+    customer: undefined,
+    order: undefined,
+  };
   return [
     createHeader(
       "Loans",
@@ -65,7 +72,10 @@ function describeAmounts({ status, principal, repayment, repaid, unpaid, outstan
 }
 
 /** @param {Schemas["Loan"]} loan */
-function describeDeadlines({ maturity, grace_end, dispute_end }) {
+function describeDeadlines({ status, maturity, grace_end, dispute_end }) {
+  if (status !== "open" && status !== "requested") {
+    return formatTime(maturity);
+  }
   return createElement(
     "div",
     { class: "stack" },
@@ -146,6 +156,7 @@ function describeLoanStatus(loan, timeMs) {
       !isLapsed &&
       loan.lapses &&
       createElement("small", {}, `Lapses ${formatTime(loan.lapses)}`),
+    loan.shortfall && createElement("small", { class: "bad-text" }, "Collateral at a short site"),
     describeDispute(loan),
   );
 }

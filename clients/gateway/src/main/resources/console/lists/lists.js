@@ -9,7 +9,8 @@ import { exportReports } from "./report-export.js";
 
 /**
  * A report or a list query of the grain contract. It applies `serverDefaults` to omitted filters.
- * @typedef {{path: string, filters: TextValues, serverDefaults?: TextValues, rowsName?: string, cursorNames?: [string, string]}} Source
+ * `key` has the arguments that the user cannot change.
+ * @typedef {{path: string, filters: TextValues, key?: TextValues, serverDefaults?: TextValues, rowsName?: string, cursorNames?: [string, string]}} Source
  */
 
 /**
@@ -51,7 +52,10 @@ export async function createFilteredList(
   emptyText,
   otherExportPaths = [],
 ) {
-  const filtered = { ...source, filters: getFilters(context, source.filters) };
+  const filtered = {
+    ...source,
+    filters: { ...getFilters(context, source.filters), ...source.key },
+  };
   const form = createFilterForm(context, source);
   const table = await createPagedTable(columns, createLoader(filtered, context.signal), emptyText);
   const paths = [source.path, ...otherExportPaths].map((path) => `${GRAIN_PATH}/${path}`);
@@ -115,6 +119,7 @@ export function createFilterForm(context, source) {
     event.preventDefault();
     const { sort, descending } = context.parameters;
     const url = buildPageUrl(getPageName(), {
+      ...source.key,
       sort,
       descending,
       ...readFields(form),

@@ -21,6 +21,7 @@ export function showConsole(session, openApi) {
     handleFormOpen: () => status.replaceChildren(),
     handleCommit: (...description) => {
       showPage();
+      navigation.updatePendingCount(true);
       status.append(createElement("p", { class: "confirmation" }, ...description));
     },
   });
@@ -80,7 +81,10 @@ export function showConsole(session, openApi) {
     }
   });
   showPage();
-  pollSession(session, view, () => replaceContent(suspension, describeSuspension(session)));
+  pollSession(session, view, () => {
+    replaceContent(suspension, describeSuspension(session));
+    navigation.updatePendingCount(false);
+  });
 }
 
 /** @param {Operations} operations */

@@ -1,13 +1,20 @@
 import { renderAccounts } from "../finance/accounts.js";
 import { renderCredits } from "../finance/credits.js";
+import { renderExposure } from "../finance/exposure.js";
 import { renderLoans } from "../finance/loans.js";
+import { renderStatement } from "../finance/statement.js";
+import { renderWithdrawals } from "../finance/withdrawals.js";
 import { renderBlock, renderBlocks } from "../ledger/blocks.js";
 import { renderGovernance } from "../ledger/governance.js";
 import { renderNetwork } from "../ledger/network.js";
 import { renderTransaction } from "../ledger/transaction.js";
+import { hasReport } from "../lists/lists.js";
+import { renderPending } from "../pending/pending-page.js";
+import { findOwnCustomer } from "../session.js";
 import { renderTickets } from "../tickets/tickets-page.js";
 import { renderCollateral } from "../titles/collateral.js";
 import { renderCorrections } from "../titles/corrections.js";
+import { renderCustomers } from "../titles/customers.js";
 import { renderHoldings } from "../titles/holdings.js";
 import { renderOffers } from "../titles/offers.js";
 import { renderReceipt } from "../titles/receipt.js";
@@ -28,6 +35,12 @@ import { renderOperations } from "../transactions/operations-page.js";
 
 /** The console opens on the first page that is available. @type {Page[]} */
 export const PAGES = [
+  {
+    name: "todo",
+    render: renderPending,
+    label: "To do",
+    isAvailable: requireReport("pending_actions"),
+  },
   ...createSection("Grain", [
     { name: "holdings", render: renderHoldings, label: "Holdings" },
     {
@@ -40,9 +53,28 @@ export const PAGES = [
     { name: "offers", render: renderOffers, label: "Offers" },
     { name: "stock", render: renderStock, label: "Stock" },
     { name: "shipments", render: renderShipments, label: "Shipments" },
+    {
+      name: "customers",
+      render: renderCustomers,
+      label: "Customers",
+      isAvailable: (operations) =>
+        hasReport(operations, "account_totals") && !findOwnCustomer(operations.session),
+    },
   ]),
   ...createSection("Finance", [
     { name: "accounts", render: renderAccounts, label: "Accounts" },
+    {
+      name: "withdrawals",
+      render: renderWithdrawals,
+      label: "Withdrawals",
+      isAvailable: requireReport("withdrawals"),
+    },
+    {
+      name: "exposure",
+      render: renderExposure,
+      label: "Exposure",
+      isAvailable: requireReport("loan_exposure"),
+    },
     { name: "collateral", render: renderCollateral, label: "Collateral" },
     { name: "loans", render: renderLoans, label: "Loans" },
     { name: "credits", render: renderCredits, label: "Letters of credit" },
@@ -57,10 +89,16 @@ export const PAGES = [
   { name: "block", render: renderBlock, isStatic: true },
   { name: "transaction", render: renderTransaction, isStatic: true },
   { name: "search", render: renderSearch },
+  { name: "statement", render: renderStatement },
   { name: "receipt", render: renderReceipt },
 ];
 
 /** @param {string} section @param {Page[]} pages */
 function createSection(section, pages) {
   return pages.map((page) => ({ ...page, section }));
+}
+
+/** Version 3 of grain, which runs until an upgrade is activated, lacks some reports. @param {string} name */
+function requireReport(name) {
+  return (/** @type {PageContext["operations"]} */ operations) => hasReport(operations, name);
 }

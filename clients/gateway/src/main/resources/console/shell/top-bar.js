@@ -8,7 +8,7 @@ export function createTopBar(session) {
     type: "search",
     required: true,
     "aria-label": "Search",
-    placeholder: "Find a serial, ticket, block, transaction ID or reference",
+    placeholder: "Find a serial, ticket, shipment, loan, credit, block or transaction",
   });
   const search = createElement("form", {}, input);
   search.addEventListener("submit", (event) => {

@@ -10,7 +10,7 @@ export async function renderCollateral(context) {
     selectMember(context.session, "bank") === organization
       ? {
           path: "reports/collateral",
-          filters: { bank: organization, holder: undefined },
+          filters: { bank: organization, holder: undefined, shortfall: undefined },
           serverDefaults: { bank: organization },
         }
       : {

@@ -11,7 +11,7 @@ export async function fetchCommodities(operations, includesRetired = true) {
   if (fixedNames) {
     return fixedNames;
   }
-  /** @type {{result: {commodities: {commodity: string, retired?: boolean}[]}}} */
+  /** @type {{result: Schemas["CommodityList"]}} */
   const { result } = await fetchJson(`${GRAIN_PATH}/queries/list_commodities`);
   return result.commodities
     .filter(({ retired }) => includesRetired || !retired)
@@ -26,6 +26,8 @@ export async function fetchCommodities(operations, includesRetired = true) {
 export async function offerCommodities(form, operations, includesRetired = true) {
   const input = findControl(form, "commodity");
   if (input instanceof HTMLInputElement) {
+    // The hint names the query, for users of the API.
+    input.parentElement?.querySelector("small")?.remove();
     const names = await fetchCommodities(operations, includesRetired).catch(() => []);
     const list = createElement(
       "datalist",

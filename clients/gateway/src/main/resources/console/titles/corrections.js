@@ -16,27 +16,6 @@ import {
 export async function renderCorrections(context) {
   const { session, operations, signal } = context;
   const filters = { party: session.organization, status: undefined };
-  /** @type {import("../ui/tables.js").Column<Schemas["Correction"]>[]} */
-  const correctionColumns = [
-    ["Correction", (row) => row.correction],
-    ["Voids", createReceiptLink],
-    ["Holder", (row) => createParty(row.holder, row.customer)],
-    ["Replacement", describeReplacement, "wrap"],
-    ["Reason", (row) => row.reason, "wrap"],
-    ["Status", (row) => createBadge(row.status)],
-    ["", (row) => createCorrectionActions(context, row)],
-  ];
-  /** @type {import("../ui/tables.js").Column<Schemas["Reversal"]>[]} */
-  const reversalColumns = [
-    ["Reversal", (row) => row.reversal],
-    ["Owner", (row) => createParty(row.owner, row.customer)],
-    ["Account", (row) => createStack(row.account, `at ${row.bank}`)],
-    ["Amount", (row) => formatMoney(row.amount, row.currency), "secret"],
-    ["Deposit", (row) => createTransactionLink(row.deposit)],
-    ["Reason", (row) => row.reason, "wrap"],
-    ["Status", (row) => createBadge(row.status)],
-    ["", (row) => createReversalActions(context, row)],
-  ];
   const loadReversals = createLoader(
     { path: "reports/reversals", filters: getFilters(context, filters) },
     signal,
@@ -51,13 +30,13 @@ export async function renderCorrections(context) {
     await createFilteredList(
       context,
       { path: "reports/corrections", filters },
-      correctionColumns,
+      createCorrectionColumns(context),
       "No correction of a receipt matches.",
       ["reports/reversals"],
     ),
     createCard(
       "Reversals of deposits",
-      await createPagedTable(reversalColumns, loadReversals, "No reversal matches."),
+      await createPagedTable(createReversalColumns(context), loadReversals, "No reversal matches."),
     ),
   ];
 }
@@ -72,10 +51,7 @@ export function describeReplacement({ replacement }) {
 }
 
 /** @param {PageContext} context @param {Schemas["Correction"]} correction */
-export function createCorrectionActions(
-  context,
-  { status, warehouse, holder, customer, correction },
-) {
+function createCorrectionActions(context, { status, warehouse, holder, customer, correction }) {
   const key = { warehouse, holder, customer, correction };
   return (
     status === "requested" && createConsentActions(context, "correction", warehouse, holder, key)
@@ -83,7 +59,7 @@ export function createCorrectionActions(
 }
 
 /** @param {PageContext} context @param {Schemas["Reversal"]} reversal */
-export function createReversalActions(context, { status, bank, owner, customer, reversal }) {
+function createReversalActions(context, { status, bank, owner, customer, reversal }) {
   const key = { bank, owner, customer, reversal };
   return status === "requested" && createConsentActions(context, "reversal", bank, owner, key);
 }
@@ -103,4 +79,31 @@ function createConsentActions({ session, operations }, kind, requester, approver
         isApprover ? "Decline" : "Withdraw",
       ),
   );
+}
+
+/** @param {PageContext} context @returns {import("../ui/tables.js").Column<Schemas["Correction"]>[]} */
+export function createCorrectionColumns(context) {
+  return [
+    ["Correction", (row) => row.correction],
+    ["Voids", createReceiptLink],
+    ["Holder", (row) => createParty(row.holder, row.customer)],
+    ["Replacement", describeReplacement, "wrap"],
+    ["Reason", (row) => row.reason, "wrap"],
+    ["Status", (row) => createBadge(row.status)],
+    ["", (row) => createCorrectionActions(context, row)],
+  ];
+}
+
+/** @param {PageContext} context @returns {import("../ui/tables.js").Column<Schemas["Reversal"]>[]} */
+export function createReversalColumns(context) {
+  return [
+    ["Reversal", (row) => row.reversal],
+    ["Owner", (row) => createParty(row.owner, row.customer)],
+    ["Account", (row) => createStack(row.account, `at ${row.bank}`)],
+    ["Amount", (row) => formatMoney(row.amount, row.currency), "secret"],
+    ["Deposit", (row) => createTransactionLink(row.deposit)],
+    ["Reason", (row) => row.reason, "wrap"],
+    ["Status", (row) => createBadge(row.status)],
+    ["", (row) => createReversalActions(context, row)],
+  ];
 }

@@ -11,7 +11,7 @@ import { createAlert, createCode, createPlaceholder, showDialog } from "../ui/wi
 const MAX_DOCUMENT_BYTES = 512 << 20;
 const MAX_NAME_LENGTH = 32;
 
-/** @typedef {{name: string, sha256: string, author: string}} DocumentHash */
+/** @typedef {Schemas["Document"]} DocumentHash */
 
 /** @param {File} file */
 async function computeSha256(file) {

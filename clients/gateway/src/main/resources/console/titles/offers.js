@@ -20,8 +20,40 @@ import { COMMODITY_COLUMN, describeShortfall } from "./titles.js";
 /** @param {PageContext} context */
 export async function renderOffers(context) {
   const selection = createOfferSelection(context);
-  /** @type {import("../ui/tables.js").Column<Schemas["Receipt"]>[]} */
-  const columns = [
+  const { organization } = context.session;
+  const path = "reports/offers";
+  // Version 3 of grain, which runs until an upgrade is activated, selects offers only by buyer.
+  const hasPartyFilter = listParameters(context, path).some(({ name }) => name === "party");
+  return [
+    createHeader(
+      "Offers",
+      "When you buy, the receipt and the cash move together.",
+      selection.element,
+    ),
+    await createFilteredList(
+      context,
+      hasPartyFilter
+        ? {
+            path,
+            filters: {
+              party: organization,
+              seller: undefined,
+              buyer: undefined,
+              customer: undefined,
+            },
+          }
+        : { path, filters: { buyer: organization }, serverDefaults: { buyer: organization } },
+      createOfferColumns(context, selection),
+      hasPartyFilter
+        ? "No open offers match."
+        : "There are no open offers to this buyer. Holdings shows a seller's offers.",
+    ),
+  ];
+}
+
+/** @param {PageContext} context @param {import("./selection.js").ReceiptSelection} selection @returns {import("../ui/tables.js").Column<Schemas["Receipt"]>[]} */
+export function createOfferColumns(context, selection) {
+  return [
     selection.column,
     ["Receipt", createReceiptLink],
     ["Site", (receipt) => createStack(receipt.site, describeShortfall(receipt)), "wrap"],
@@ -54,26 +86,5 @@ export async function renderOffers(context) {
       "wrap",
     ],
     createActionColumn(context),
-  ];
-  const { organization } = context.session;
-  const path = "reports/offers";
-  // Version 3 of grain, which runs until an upgrade is activated, selects offers only by buyer.
-  const hasPartyFilter = listParameters(context, path).some(({ name }) => name === "party");
-  return [
-    createHeader(
-      "Offers",
-      "When you buy, the receipt and the cash move together.",
-      selection.element,
-    ),
-    await createFilteredList(
-      context,
-      hasPartyFilter
-        ? { path, filters: { party: organization, seller: undefined, buyer: undefined } }
-        : { path, filters: { buyer: organization }, serverDefaults: { buyer: organization } },
-      columns,
-      hasPartyFilter
-        ? "No open offers match."
-        : "There are no open offers to this buyer. Holdings shows a seller's offers.",
-    ),
   ];
 }

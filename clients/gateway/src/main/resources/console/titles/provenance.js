@@ -1,14 +1,16 @@
+import { sumDecimals } from "../ui/decimals.js";
 import { buildPageUrl, createSvgElement } from "../ui/dom.js";
 import { formatParty, formatWeight } from "../ui/format.js";
 import { isInForce } from "./titles.js";
 
 const MIN_NODE_WIDTH = 150;
 const NODE_PADDING = 10;
-const NODE_HEIGHT = 78;
+const NODE_HEIGHT = 94;
 const COLUMN_GAP = 34;
 const ROW_STEP = NODE_HEIGHT + 16;
 /** A drawing that would have to shrink further scrolls instead. */
 const MIN_SCALE = 0.78;
+const MAX_LISTED_LOAD_OUT_COUNT = 3;
 
 /** @typedef {Schemas["ProvenanceRecord"]} ProvenanceRecord */
 /** @typedef {{x: number, y: number}} Point */
@@ -110,7 +112,18 @@ function listLines(record) {
     record.holder
       ? `${isInForce(record) ? "Holder" : "Last holder"}: ${formatParty(record.holder, record.customer)}`
       : `First owner: ${formatParty(record.owner ?? "none", record.customer)}`,
+    ...listLoadOutLines(record),
   ];
+}
+
+/** @param {ProvenanceRecord} record */
+function listLoadOutLines({ load_outs = [], unit }) {
+  const weights = load_outs.map(({ quantity }) => quantity);
+  const text =
+    weights.length > MAX_LISTED_LOAD_OUT_COUNT
+      ? formatWeight(sumDecimals(weights))
+      : weights.map((weight) => formatWeight(weight)).join(" + ");
+  return weights.length > 0 ? [`Loaded out: ${text} ${unit}`] : [];
 }
 
 /** @param {ProvenanceRecord} record @param {Point} position @param {number} nodeWidth @param {boolean} isSubject */

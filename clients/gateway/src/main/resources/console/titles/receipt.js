@@ -19,6 +19,7 @@ import {
   createHeader,
   createParty,
   createSecret,
+  createStack,
   createTransactionLink,
 } from "../ui/widgets.js";
 import { createDocumentChecker } from "./documents.js";
@@ -31,13 +32,27 @@ const MAX_DRAWN_RECORD_COUNT = 200;
 /** @type {import("../ui/tables.js").Column<Schemas["Revision"]>[]} */
 const HISTORY_COLUMNS = [
   ["Time", (row) => formatTime(row.time)],
-  ["Operation", (row) => formatLabel(row.function ?? "initial_state")],
+  ["Operation", describeRevision],
   ["By", (row) => row.organization && `${row.identity} of ${row.organization}`],
   ["Quantity", ({ receipt }) => formatWeight(receipt.quantity, receipt.unit), "number"],
   ["Holder", ({ receipt }) => createParty(receipt.holder, receipt.customer)],
   ["Status", (row) => createBadge(row.receipt.status)],
   ["Transaction", (row) => createTransactionLink(row.transaction_id)],
 ];
+
+/** @param {Schemas["Revision"]} revision */
+function describeRevision({
+  function: name = "initial_state",
+  redeemed,
+  cancelled_offer,
+  receipt,
+}) {
+  return createStack(
+    formatLabel(name),
+    redeemed && `Loaded out ${formatWeight(redeemed, receipt.unit)}`,
+    cancelled_offer && "This cancelled the offer",
+  );
+}
 
 /** @param {PageContext} context */
 export async function renderReceipt(context) {
@@ -93,6 +108,10 @@ function describeReceipt(receipt) {
       ],
       ["Site", receipt.site],
       ["Ticket", receipt.ticket],
+      ["Gross", receipt.gross && formatWeight(receipt.gross, receipt.unit)],
+      ["Tare", receipt.tare && formatWeight(receipt.tare, receipt.unit)],
+      ["Moisture", receipt.moisture && `${receipt.moisture}%`],
+      ["Crop year", receipt.crop_year],
     ]),
     createDetails([
       [

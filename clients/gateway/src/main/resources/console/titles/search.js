@@ -1,14 +1,17 @@
 import { ApiError, fetchJson } from "../api.js";
+import { createCreditColumns } from "../finance/credits.js";
+import { createLoanColumns } from "../finance/loans.js";
 import { buildPageUrl, createElement, createLink } from "../ui/dom.js";
 import { formatNumber } from "../ui/format.js";
 import { createTable } from "../ui/tables.js";
 import { createCard, createHeader, createPlaceholder } from "../ui/widgets.js";
+import { createShipmentColumns } from "./shipments.js";
 import { createStatusColumn, GOODS_COLUMNS } from "./titles.js";
 
 const SEARCH_PATH = "/v1/contracts/grain/reports/search";
 const RECEIPT_PATH = "/v1/contracts/grain/queries/get_receipt";
 
-/** @typedef {{rows: Schemas["Receipt"][], next_cursor?: string}} ReceiptPage */
+/** @typedef {{rows: {kind?: string}[], next_cursor?: string}} RecordPage */
 
 /**
  * A number can be a serial, a ticket, a height and a reference at once, and
@@ -22,22 +25,39 @@ export async function renderSearch(context) {
   } = context;
   const [, warehouse, serial] = /^([^/]+)\/(\d+)$/.exec(text) ?? [];
   const height = /^[1-9][\d,]*$/.test(text) && text.replaceAll(",", "");
-  /** @type {[Match<ReceiptPage>, Match<Schemas["Block"]>, Match<Schemas["Transaction"]>, Match<Schemas["Commit"]>, Match<{result: Schemas["Receipt"]}>]} */
-  const [receipts, block, transaction, reference, namedReceipt] = await Promise.all([
+  /** @type {[Match<RecordPage>, Match<Schemas["Block"]>, Match<Schemas["Transaction"]>, Match<Schemas["Commit"]>, Match<{result: Schemas["Receipt"]}>]} */
+  const [firstPage, block, transaction, reference, namedReceipt] = await Promise.all([
     findMatch(SEARCH_PATH, { text }, signal),
     height ? findMatch(`/v1/blocks/${height}`, { limit: "1" }, signal) : {},
     /^[0-9a-f]{64}$/i.test(text) ? findMatch(`/v1/transactions/${text}`, {}, signal) : {},
     findMatch("/v1/references", { key: text }, signal),
     warehouse ? findMatch(RECEIPT_PATH, { warehouse, serial }, signal) : {},
   ]);
-  const rows = namedReceipt.value ? [namedReceipt.value.result] : [];
-  rows.push(...(receipts.value?.rows ?? []));
-  for (let cursor = receipts.value?.next_cursor; cursor;) {
-    /** @type {ReceiptPage} */
+  const records = [...(firstPage.value?.rows ?? [])];
+  for (let cursor = firstPage.value?.next_cursor; cursor;) {
+    /** @type {RecordPage} */
     const page = await fetchJson(SEARCH_PATH, { text, cursor }, signal);
-    rows.push(...page.rows);
+    records.push(...page.rows);
     cursor = page.next_cursor;
   }
+  /** @type {Schemas["Receipt"][]} */
+  const rows = [
+    ...(namedReceipt.value ? [namedReceipt.value.result] : []),
+    ...selectRecords(records, "receipt"),
+  ];
+  const otherCards = [
+    ...createRecordCard(
+      "Shipments",
+      createShipmentColumns(context),
+      selectRecords(records, "shipment"),
+    ),
+    ...createRecordCard("Loans", createLoanColumns(context), selectRecords(records, "loan")),
+    ...createRecordCard(
+      "Letters of credit",
+      createCreditColumns(context),
+      selectRecords(records, "credit"),
+    ),
+  ];
   const transactionId = transaction.value ? text : reference.value?.transaction_id;
   const others = [
     block.value &&
@@ -49,30 +69,44 @@ export async function renderSearch(context) {
     reference.rejection &&
       `The operation with this reference was not applied: ${reference.rejection}`,
   ].filter(Boolean);
-  if (rows.length + others.length === 1 && !reference.rejection && !block.value) {
+  if (
+    rows.length + others.length === 1 &&
+    otherCards.length === 0 &&
+    !reference.rejection &&
+    !block.value
+  ) {
     return rows[0]
       ? redirectTo("receipt", { warehouse: rows[0].warehouse, serial: rows[0].serial })
       : redirectTo("transaction", { id: transactionId });
   }
-  return [
-    createHeader("Search", `Matches of “${text}”.`),
-    createCard(
+  const cards = [
+    ...createRecordCard(
       "Receipts",
-      rows.length > 0
-        ? createTable(
-            [
-              ...GOODS_COLUMNS,
-              ["Ticket", (receipt) => receipt.ticket],
-              createStatusColumn(context),
-            ],
-            rows,
-          )
-        : createPlaceholder("No receipt has this serial or ticket."),
+      [...GOODS_COLUMNS, ["Ticket", (receipt) => receipt.ticket], createStatusColumn(context)],
+      rows,
     ),
+    ...otherCards,
     ...(others.length > 0
       ? [createCard("Ledger", ...others.map((item) => createElement("p", {}, item)))]
       : []),
   ];
+  return [
+    createHeader(
+      "Search",
+      `Matches of “${text}”, the exact ones first, and at most 100 of each kind.`,
+    ),
+    ...(cards.length > 0 ? cards : [createCard("", createPlaceholder("Nothing matches."))]),
+  ];
+}
+
+/** Version 3 of grain finds only receipts, and names no kind. @template Row @param {{kind?: string}[]} records @param {string} expectedKind */
+function selectRecords(records, expectedKind) {
+  return /** @type {Row[]} */ (records.filter(({ kind = "receipt" }) => kind === expectedKind));
+}
+
+/** @template Row @param {string} title @param {import("../ui/tables.js").Column<Row>[]} columns @param {Row[]} rows */
+function createRecordCard(title, columns, rows) {
+  return rows.length > 0 ? [createCard(title, createTable(columns, rows))] : [];
 }
 
 /** @template Value @typedef {{value?: Value, rejection?: string}} Match */

@@ -8,7 +8,12 @@ import { COMMODITY_COLUMN, createStatusColumn } from "./titles.js";
 
 /** @param {PageContext} context */
 export async function renderShipments(context) {
-  const filters = { party: context.session.organization, shipper: undefined, status: undefined };
+  const filters = {
+    party: context.session.organization,
+    shipper: undefined,
+    status: undefined,
+    customer: undefined,
+  };
   return [
     createHeader("Shipments", "Bills of lading that a member holds, carries or receives."),
     await createFilteredList(

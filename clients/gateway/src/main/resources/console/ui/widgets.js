@@ -130,7 +130,7 @@ export function createNotice(...children) {
   return createElement("div", { class: "warning" }, ...children);
 }
 
-/** @param {string} label @param {string} value @param {string} note */
+/** @param {Content} label @param {string} value @param {string} note */
 export function createTile(label, value, note, tone = "") {
   return createElement(
     "div",

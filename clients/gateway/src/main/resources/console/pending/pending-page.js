@@ -1,0 +1,131 @@
+import { fetchJson, GRAIN_PATH } from "../api.js";
+import { createCreditColumns } from "../finance/credits.js";
+import { createLoanColumns } from "../finance/loans.js";
+import { createWithdrawalColumns } from "../finance/withdrawals.js";
+import { createReportLoader } from "../lists/lists.js";
+import { findOwnCustomer } from "../session.js";
+import { createCorrectionColumns, createReversalColumns } from "../titles/corrections.js";
+import { createOfferColumns } from "../titles/offers.js";
+import { createOfferSelection } from "../titles/selection.js";
+import { createShipmentColumns } from "../titles/shipments.js";
+import { createElement, createLink } from "../ui/dom.js";
+import { formatLabel, formatNumber, formatParty } from "../ui/format.js";
+import { createPagedTable } from "../ui/tables.js";
+import { createCard, createHeader, createPlaceholder, createTile } from "../ui/widgets.js";
+
+/** The peer stops counting there. */
+const MAX_COUNT = 1_000;
+
+/** @type {Record<string, string>} */
+const LABELS_BY_KIND = {
+  offer: "Offers to you",
+  correction: "Corrections to approve",
+  reversal: "Reversals to approve",
+  withdrawal: "Withdrawals to confirm",
+  shipment_request: "Shipments to accept",
+  delivery: "Deliveries to weigh",
+  loan_request: "Loan requests",
+  collateral_change: "Collateral changes",
+  overdue_loan: "Overdue loans",
+  credit_request: "Credit requests",
+  open_credit: "Credits to present under",
+  presentation: "Presentations to decide",
+  dispute: "Disputes to vote on",
+};
+
+/** @param {AbortSignal} [signal] @returns {Promise<[string, number][]>} the kinds that have any */
+async function fetchCounts(signal) {
+  /** @type {Schemas["PendingSummary"]} */
+  const { counts } = await fetchJson(
+    `${GRAIN_PATH}/reports/pending_actions`,
+    { limit: "1" },
+    signal,
+  );
+  return Object.entries(counts).flatMap(([kind, count]) =>
+    Number(count) > 0 ? [[kind, Number(count)]] : [],
+  );
+}
+
+/** Returns "" if nothing waits. */
+export async function fetchPendingTotal() {
+  return formatPendingCount((await fetchCounts()).reduce((sum, [, count]) => sum + count, 0));
+}
+
+/** @param {number} count */
+function formatPendingCount(count) {
+  return count >= MAX_COUNT ? `${formatNumber(MAX_COUNT)}+` : String(count || "");
+}
+
+/** @param {PageContext} context */
+export async function renderPending(context) {
+  const { session, operations, signal } = context;
+  const header = createHeader(
+    "To do",
+    `What waits for ${formatParty(session.organization, findOwnCustomer(session))}, the earliest deadline first.`,
+    operations.hasRole("warehouse") && createLink("Enter scale tickets", "tickets"),
+  );
+  const counts = await fetchCounts(signal);
+  if (counts.length === 0) {
+    return [header, createCard("", createPlaceholder("Nothing waits for you."))];
+  }
+  const sections = await Promise.all(
+    counts.map(async ([kind, count]) => {
+      const label = LABELS_BY_KIND[kind] ?? formatLabel(kind);
+      const card = createCard(label, ...(await createRecordTable(context, kind)));
+      const tile = createTile(
+        label,
+        formatPendingCount(count),
+        "",
+        kind === "overdue_loan" ? "bad" : "",
+      );
+      tile.addEventListener("click", () => card.scrollIntoView());
+      return { card, tile };
+    }),
+  );
+  return [
+    header,
+    createElement("div", { class: "tiles counts" }, ...sections.map(({ tile }) => tile)),
+    ...sections.map(({ card }) => card),
+  ];
+}
+
+/** Shows the records of one kind as their own page does. @param {PageContext} context @param {string} kind */
+async function createRecordTable(context, kind) {
+  /** @template Row @param {keyof Schemas["PendingAction"]} field @param {import("../ui/tables.js").Column<Row>[]} columns */
+  function createKindTable(field, columns) {
+    /** @type {import("../ui/tables.js").PageLoader<Schemas["PendingAction"]>} */
+    const loadPage = createReportLoader(context, "pending_actions", { kind });
+    return createPagedTable(
+      columns,
+      async (cursor) => {
+        const { rows, next } = await loadPage(cursor);
+        return { rows: rows.map((row) => /** @type {Row} */ (row[field])), next };
+      },
+      "None is left.",
+    );
+  }
+  switch (kind) {
+    case "offer": {
+      const selection = createOfferSelection(context);
+      return [
+        selection.element,
+        await createKindTable("receipt", createOfferColumns(context, selection)),
+      ];
+    }
+    case "correction":
+      return [await createKindTable("correction", createCorrectionColumns(context))];
+    case "reversal":
+      return [await createKindTable("reversal", createReversalColumns(context))];
+    case "withdrawal":
+      return [await createKindTable("withdrawal", createWithdrawalColumns(context))];
+    case "shipment_request":
+    case "delivery":
+      return [await createKindTable("shipment", createShipmentColumns(context))];
+    case "credit_request":
+    case "open_credit":
+    case "presentation":
+      return [await createKindTable("credit", createCreditColumns(context))];
+    default:
+      return [await createKindTable("loan", createLoanColumns(context))];
+  }
+}
