@@ -5,7 +5,7 @@ import java.util.Locale;
 
 /** Whether a peer keeps the history from which it serves reports. */
 public enum HistoryMode {
-  /** If it is one of its member's two default peers for that, or already has a history. */
+  /** If it is one of its member's two default peers for that, or a report finds those absent. */
   AUTO,
   ALWAYS,
   NEVER;

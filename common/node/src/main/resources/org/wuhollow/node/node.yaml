@@ -34,6 +34,6 @@ archive_after_segments: 0
 catch_up_mode: auto
 
 # Peers: whether to keep the history in data/history, which reports, their proofs and exports need:
-# always, never or auto. With auto, two of the member's highest-numbered peers keep it, and so does
-# a peer that already has it.
+# always, never or auto. With auto, two of the member's highest-numbered peers keep it, and another
+# starts to if reports find both absent.
 history: auto

@@ -16,6 +16,7 @@ import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.PaymentSums;
 import org.wuhollow.peer.report.ReportCatalog;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.node.HistoryMode;
 
 /** Starts a peer's history as its settings say, and reports its progress. */
 final class PeerHistory {
@@ -28,27 +29,23 @@ final class PeerHistory {
       BlockSource blocks,
       PaymentSums paymentSums,
       ReportCatalog catalog) {
-    Path directory = context.getDataDirectory().resolve("history");
+    HistoryMode mode = context.getSettings().history();
+    var keepers = new KeeperMonitor(context, self.getOrganizationId());
     History history =
         History.start(
             new HistoryEnvironment(
                 ledger,
                 blocks,
-                directory,
+                context.getDataDirectory().resolve("history"),
                 context.getDirectory().getInitialStateFile(),
                 context.getKeyring(self.getOrganizationId()),
                 paymentSums,
                 catalog::getIndexer,
                 context.getSettings().getOffHeapBudgetBytes()),
             configuration ->
-                switch (context.getSettings().history()) {
-                  case ALWAYS -> true;
-                  case NEVER -> false;
-                  case AUTO ->
-                      Files.exists(directory)
-                          || History.isDefaultKeeper(
-                              configuration.getPeers(self.getOrganizationId()), self.getId());
-                });
+                mode == HistoryMode.ALWAYS
+                    || (mode == HistoryMode.AUTO && History.isDefaultKeeper(configuration.getPeers(self.getOrganizationId()), self.getId())),
+            () -> mode == HistoryMode.AUTO && keepers.areKeepersAbsent());
     Gauge.builder(
             "wuhollow.history.lag.blocks",
             () ->

@@ -26,7 +26,6 @@ import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.SignatureVerifier;
-import org.wuhollow.audit.index.ReportIndexComparison;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.log.StoredNode;
 import org.wuhollow.audit.model.ContractModel;
@@ -94,14 +93,12 @@ public final class Auditor {
         var store = new RunStore(checkpointDirectory);
         var delegationStore = new RunStore(checkpointDirectory, "delegations-");
         var balanceStore = new RunStore(checkpointDirectory, "balances-");
-        var reportIndexes =
-            new ReportIndexComparison(
-                auditor.model, auditor.networkId, auditor.findings, options.maxPassHeapBytes());
+        var histories = new HistoryStoreComparison(auditor.findings);
         var amounts =
             options.amountsFile() == null ? null : new AmountsFile(options.amountsFile());
         ExecutorService executor = createExecutor()) {
       return auditor.runChecks(
-          store, delegationStore, balanceStore, reportIndexes, amounts, executor);
+          store, delegationStore, balanceStore, histories, amounts, executor);
     } catch (UncheckedIOException e) {
       IOException cause = Objects.requireNonNull(e.getCause());
       throw checkpointDirectory == null
@@ -168,7 +165,7 @@ public final class Auditor {
       RunStore store,
       RunStore delegationStore,
       RunStore balanceStore,
-      ReportIndexComparison reportIndexes,
+      HistoryStoreComparison histories,
       @Nullable AmountsFile amounts,
       Executor executor)
       throws IOException {
@@ -200,10 +197,7 @@ public final class Auditor {
     var remoteStates = new SummaryStateComparison(summaries, findings);
     List<AuditObserver> observers =
         new ArrayList<>(
-            List.of(secrets, invariants, references, indexes, reportIndexes, remoteStates));
-    Map<PeerLedger, BlockSummaryCheck> blockSummaries = new LinkedHashMap<>();
-    peers.forEach(peer -> blockSummaries.put(peer, new BlockSummaryCheck(peer, findings)));
-    observers.addAll(blockSummaries.values());
+            List.of(secrets, invariants, references, indexes, histories, remoteStates));
     options.observers().forEach(observer -> observer.setPaymentSums(secrets::findSum));
     observers.addAll(options.observers());
     var delegations = new DelegationHistory(new ReplayState(delegationStore));
@@ -228,7 +222,7 @@ public final class Auditor {
       for (PeerLedger peer : peers) {
         checkInitialState(peer);
         new CheckpointedBlocks(startHeight, findings, executor)
-            .checkPeer(peer, Objects.requireNonNull(blockSummaries.get(peer))::onBlockStart);
+            .checkPeer(peer);
       }
     }
     readReferenceSpans(startHeight + 1).forEach(references::addSpan);
@@ -237,7 +231,7 @@ public final class Auditor {
         .forEach(references::addSpan);
     for (PeerLedger peer : peers) {
       new IndexChecksums(peer, findings, span -> indexes.addSpan(span, startHeight)).checkIndexes();
-      reportIndexes.addIndexes(peer);
+      histories.addStores(peer);
       secrets.addBalanceIndex(peer, startHeight);
     }
     var comparison =

@@ -13,8 +13,7 @@ import org.wuhollow.audit.log.PeerLedger;
  * Finds damage in the blocks up to a checkpoint: each must be intact, and link to its predecessor.
  */
 record CheckpointedBlocks(long checkpointHeight, Findings findings, Executor executor) {
-  /** Passes each verified header to {@code headers}. Logs can overlap, so heights can repeat. */
-  void checkPeer(PeerLedger peer, Consumer<Header> headers) {
+  void checkPeer(PeerLedger peer) {
     Header previous = null;
     for (BlockLog log : peer.logs()) {
       long height = log.getFirstHeight();
@@ -27,7 +26,6 @@ record CheckpointedBlocks(long checkpointHeight, Findings findings, Executor exe
               executor)) {
         for (Header header = reader.takeResult(); header != null; header = reader.takeResult()) {
           header.requirePosition(height, previous);
-          headers.accept(header);
           previous = header;
           height++;
         }

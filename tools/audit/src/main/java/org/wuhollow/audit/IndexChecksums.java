@@ -22,11 +22,10 @@ import java.util.zip.CRC32C;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.AtomicFiles;
 import org.wuhollow.audit.format.BadDataException;
-import org.wuhollow.audit.index.IndexFiles;
 import org.wuhollow.audit.log.PeerLedger;
 
 /**
- * Verifies the checksums of a peer's duplicate, status and report indexes. Damage is a warning,
+ * Verifies the checksums of a peer's duplicate and status indexes. Damage is a warning,
  * since a power loss can cause it and the peer rebuilds the file. {@code spans} gets each intact
  * file of decisions or statuses.
  */
@@ -49,7 +48,6 @@ record IndexChecksums(PeerLedger peer, Findings findings, Consumer<IndexSpan> sp
     Path data = peer.directory().resolve("data");
     checkTree(data.resolve("duplicate-index"), this::checkDuplicateFile);
     checkTree(data.resolve("status-index"), this::checkStatusFile);
-    checkTree(data.resolve("report-index"), IndexFiles::readVerifiedFile);
   }
 
   private void checkTree(Path path, FileCheck check) {

@@ -16,6 +16,7 @@ import org.wuhollow.peer.ledger.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.NodeDefinition;
+import java.util.function.BooleanSupplier;
 
 /** The histories of all contracts at one peer. Thread-safe. */
 public final class History implements AutoCloseable {
@@ -30,21 +31,26 @@ public final class History implements AutoCloseable {
 
   private final HistoryEnvironment environment;
   private final Predicate<NetworkConfiguration> isEnabled;
+  private final BooleanSupplier isFallbackNeeded;
   private final Map<Integer, ContractHistory> historiesByContractId = new ConcurrentSkipListMap<>();
   private final Object engineLock = new Object();
   private @Nullable StoreEngine engine;
   private volatile long configurationNumber = -1;
   private boolean isClosed;
 
-  private History(HistoryEnvironment environment, Predicate<NetworkConfiguration> isEnabled) {
+  private History(HistoryEnvironment environment, Predicate<NetworkConfiguration> isEnabled, BooleanSupplier isFallbackNeeded) {
     this.environment = environment;
     this.isEnabled = isEnabled;
+    this.isFallbackNeeded = isFallbackNeeded;
   }
 
-  /** Keeps the history from the first configuration for which {@code isEnabled} is true. */
+  /**
+   * Keeps the history from the first configuration for which {@code isEnabled} is true, or from the
+   * first read for which {@code isFallbackNeeded} is. Only the latter may block.
+   */
   public static History start(
-      HistoryEnvironment environment, Predicate<NetworkConfiguration> isEnabled) {
-    var history = new History(environment, isEnabled);
+      HistoryEnvironment environment, Predicate<NetworkConfiguration> isEnabled, BooleanSupplier isFallbackNeeded) {
+    var history = new History(environment, isEnabled, isFallbackNeeded);
     environment.ledger().addCommitListener(block -> history.startContracts(block.configuration()));
     history.startContracts(environment.ledger().getConfiguration());
     return history;
@@ -80,6 +86,11 @@ public final class History implements AutoCloseable {
    */
   public HistoryView openView(LedgerSnapshot state, int contractId, long height) {
     startContracts(state.getConfiguration());
+    if (historiesByContractId.isEmpty() && isFallbackNeeded.getAsBoolean()) {
+      synchronized (this) {
+        addContracts(environment.ledger().getConfiguration());
+      }
+    }
     ContractHistory history = historiesByContractId.get(contractId);
     if (history == null) {
       throw new HistoryUnavailableException(
@@ -109,19 +120,23 @@ public final class History implements AutoCloseable {
   }
 
   private void startContracts(NetworkConfiguration configuration) {
-    if (configuration.getNumber() <= configurationNumber) {
-      return;
-    }
-    synchronized (this) {
-      if (!isClosed && (!historiesByContractId.isEmpty() || isEnabled.test(configuration))) {
-        for (ContractDefinition contract : configuration.getContracts()) {
-          var history = new ContractHistory(environment, this::getEngine, contract.getId());
-          if (historiesByContractId.putIfAbsent(contract.getId(), history) == null) {
-            history.start();
-          }
+    if (configuration.getNumber() > configurationNumber) {
+      synchronized (this) {
+        if (!historiesByContractId.isEmpty() || isEnabled.test(configuration)) {
+          addContracts(configuration);
         }
+        configurationNumber = Math.max(configurationNumber, configuration.getNumber());
       }
-      configurationNumber = Math.max(configurationNumber, configuration.getNumber());
+    }
+  }
+
+  private synchronized void addContracts(NetworkConfiguration configuration) {
+    for (ContractDefinition contract : configuration.getContracts()) {
+      if (!isClosed && !historiesByContractId.containsKey(contract.getId())) {
+        var history = new ContractHistory(environment, this::getEngine, contract.getId());
+        historiesByContractId.put(contract.getId(), history);
+        history.start();
+      }
     }
   }
 

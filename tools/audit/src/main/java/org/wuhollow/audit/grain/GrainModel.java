@@ -9,7 +9,6 @@ import org.wuhollow.audit.model.CallModel;
 import org.wuhollow.audit.model.CallModel.Answer;
 import org.wuhollow.audit.model.ContractInvariants;
 import org.wuhollow.audit.model.ContractModel;
-import org.wuhollow.audit.model.IndexModel;
 import org.wuhollow.audit.secret.SecretOpener;
 import org.wuhollow.audit.state.PaymentSums;
 import org.wuhollow.audit.state.StateView;
@@ -55,11 +54,6 @@ public final class GrainModel implements ContractModel {
   @Override
   public ContractInvariants createInvariants(SecretOpener opener) {
     return new GrainInvariants(opener);
-  }
-
-  @Override
-  public IndexModel getIndexModel() {
-    return new GrainIndexEntries();
   }
 
   @Override

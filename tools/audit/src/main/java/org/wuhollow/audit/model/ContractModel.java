@@ -20,8 +20,6 @@ public interface ContractModel {
 
   ContractInvariants createInvariants(SecretOpener opener);
 
-  IndexModel getIndexModel();
-
   /** Returns the name of the field of answers that {@link CallModel} does not compute. */
   String getDisplayField();
 

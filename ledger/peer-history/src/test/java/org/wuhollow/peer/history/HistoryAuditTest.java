@@ -1,0 +1,100 @@
+package org.wuhollow.peer.history;
+
+import java.util.Arrays;
+import com.google.common.primitives.Bytes;
+import java.util.Comparator;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import org.wuhollow.peer.history.fixture.RandomLedger;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.wuhollow.peer.history.fixture.TestHistory;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.wuhollow.audit.AuditOptions;
+import org.wuhollow.audit.AuditReport;
+import org.wuhollow.audit.Auditor;
+
+/** Audits the stores that the peer's own code writes. */
+class HistoryAuditTest {
+  @TempDir private Path peer;
+  private Path store;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storePassesUntilAnyRowIsChangedOrLost(boolean isRecent) throws Exception {
+    writePeer(isRecent);
+    assertThat(runAudit().failures()).isEmpty();
+    assertThat(runAudit().warnings()).isEmpty();
+
+    for (byte space : new byte[] {StoreKeys.OPEN, StoreKeys.CLOSED}) {
+      byte[] prefix = space == StoreKeys.OPEN ? new byte[] {space} : StoreKeys.startWindowKey(StoreKeys.MIN_WINDOW_BITS, 0).toByteArray();
+      byte[] key;
+      byte[] value;
+      try (RocksDB database = RocksDB.open(store.toString()); RocksIterator items = database.newIterator()) {
+        items.seek(Bytes.concat(prefix, new byte[] {StoreKeys.ROW}));
+        key = items.key();
+        value = items.value();
+      }
+      for (byte[] edited : Arrays.asList(Bytes.concat(value, new byte[1]), null)) {
+        storeValue(key, edited);
+        assertThat(runAudit().failures()).singleElement().asString().contains(store + " is wrong");
+      }
+      storeValue(key, value);
+    }
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
+  void damagedStoreGetsAWarning() throws Exception {
+    writePeer(false);
+    try (Stream<Path> files = Files.list(store)) {
+      Path table = files.filter(file -> file.toString().endsWith(".sst")).max(Comparator.naturalOrder()).orElseThrow();
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[10] ^= 1;
+      Files.write(table, bytes);
+    }
+
+    AuditReport report = runAudit();
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.warnings()).singleElement().asString().contains(store + " is damaged");
+  }
+
+  /** The ledger ends above the store, as that of a running peer does. */
+  private void writePeer(boolean isRecent) throws Exception {
+    Path data = Files.createDirectory(peer.resolve("data"));
+    try (var model = new RandomLedger(data, 1)) {
+      try (var history = new TestHistory(model.getLedger(), data, RandomLedger::getIndexer)) {
+        model.commitBlocks(10);
+        history.setFirstHeight(isRecent ? 5 : 1);
+        history.awaitHead();
+        model.commitBlocks(10);
+        history.awaitHead();
+        store = history.getStoreDirectory(isRecent ? "recent" : "complete");
+      }
+      model.commitBlocks(3);
+      Files.write(peer.resolve("genesis.bin"), model.getChain().getGenesisBytes().toByteArray());
+    }
+    Files.move(data.resolve("initial-state.bin"), peer.resolve("initial-state.bin"));
+  }
+
+  private void storeValue(byte[] key, byte[] value) throws RocksDBException {
+    try (RocksDB database = RocksDB.open(store.toString())) {
+      if (value == null) {
+        database.delete(key);
+      } else {
+        database.put(key, value);
+      }
+    }
+  }
+
+  private AuditReport runAudit() throws IOException {
+    return Auditor.audit(AuditOptions.of(peer));
+  }
+}

@@ -1,0 +1,67 @@
+package org.wuhollow.peer;
+
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.history.History;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.NodeDefinition;
+
+/** Tells a peer without a history whether those that keep it by default are down. Thread-safe. */
+final class KeeperMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(KeeperMonitor.class);
+  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A shorter absence, as when all peers start together, is not worth building a history. */
+  private static final long MIN_ABSENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Keepers can have returned between two probes that are further apart. */
+  private static final long MAX_PROBE_GAP_NANOS = Duration.ofMinutes(2).toNanos();
+
+  private final NodeContext context;
+  private final int organizationId;
+  private boolean wereAbsent;
+  private long absenceStartNanos;
+  private long lastProbeNanos;
+
+  KeeperMonitor(NodeContext context, int organizationId) {
+    this.context = context;
+    this.organizationId = organizationId;
+  }
+
+  /** Probes the keepers. Returns true once no call has found one ready for some time. */
+  boolean areKeepersAbsent() {
+    List<NodeDefinition> peers = context.getConfiguration().getPeers(organizationId);
+    return recordProbe(
+        peers.stream().filter(peer -> History.isDefaultKeeper(peers, peer.getId())).noneMatch(this::isReady));
+  }
+
+  private synchronized boolean recordProbe(boolean areAbsent) {
+    long nowNanos = System.nanoTime();
+    if (!wereAbsent || nowNanos - lastProbeNanos > MAX_PROBE_GAP_NANOS) {
+      absenceStartNanos = nowNanos;
+    }
+    wereAbsent = areAbsent;
+    lastProbeNanos = nowNanos;
+    boolean isConfirmed = areAbsent && nowNanos - absenceStartNanos >= MIN_ABSENCE_NANOS;
+    if (isConfirmed) {
+      LOG.warn("No peer that keeps the history is ready, so this one keeps it until its restart");
+    }
+    return isConfirmed;
+  }
+
+  private boolean isReady(NodeDefinition peer) {
+    try {
+      return DeliveryServiceGrpc.newBlockingStub(context.getTransport().getChannel(peer.getId()))
+          .withDeadlineAfter(HEAD_TIMEOUT)
+          .getHead(HeadRequest.getDefaultInstance())
+          .getIsCurrent();
+    } catch (StatusRuntimeException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package org.wuhollow.audit;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.wuhollow.audit.format.BadDataException.require;
+import static org.wuhollow.audit.state.StateValue.VERSIONS_PER_BLOCK;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.wuhollow.audit.check.AuditObserver;
+import org.wuhollow.audit.check.Findings;
+import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Digest;
+import org.wuhollow.audit.format.Header;
+import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.state.ReplayState;
+import org.wuhollow.audit.state.StateValue;
+import org.wuhollow.audit.state.StateView;
+import org.wuhollow.audit.validate.AppliedChange;
+import org.wuhollow.audit.validate.ValidatedTransaction;
+
+/**
+ * Compares the rows in the peers' histories, at all their heights, with the replay. Both sides sum
+ * hashes: of the rows at the first height, and for each later change, of its version with the new
+ * row, less that with the old row. A change that keeps the row, such as a credit, thus adds 0.
+ */
+final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
+  private static final Pattern STORE_NAME = Pattern.compile("([0-9]{1,3})-(complete|recent)");
+
+  /** A running peer can replace a file between the listing and the opening. */
+  private static final int MAX_OPEN_ATTEMPTS = 5;
+
+  private static final class Comparison {
+    private final String peer;
+    private final Path directory;
+    private final int contractId;
+    private final HistoryStore store;
+    private final HistoryStore.Head head;
+    private long firstHeight = -1;
+    private long expectedSum;
+    private boolean isOfOtherChain;
+
+    Comparison(String peer, Path directory, int contractId, HistoryStore store, HistoryStore.Head head) {
+      this.peer = peer;
+      this.directory = directory;
+      this.contractId = contractId;
+      this.store = store;
+      this.head = head;
+    }
+  }
+
+  private final Findings findings;
+  private final List<Comparison> comparisons = new ArrayList<>();
+
+  /** By contract ID, for the contracts that have a store. */
+  private final Map<Integer, Long> blockSums = new HashMap<>();
+
+  private final Map<Integer, Long> stateSums = new HashMap<>();
+  private StateView state = ReplayState.createEmpty();
+  private long height;
+
+  HistoryStoreComparison(Findings findings) {
+    this.findings = findings;
+  }
+
+  /** Call this once the replay has started, and before its first block. */
+  void addStores(PeerLedger peer) {
+    Path parent = peer.directory().resolve("data/history");
+    String[] names = Objects.requireNonNullElse(parent.toFile().list(), new String[0]);
+    for (Matcher name : Stream.of(names).sorted().map(STORE_NAME::matcher).filter(Matcher::matches).toList()) {
+      openStore(peer.name(), parent.resolve(name.group()), Integer.parseInt(name.group(1)));
+    }
+    startComparisons();
+  }
+
+  @Override
+  public void onStart(StateView replayState, Findings unused) {
+    state = replayState;
+  }
+
+  @Override
+  public void onBlockStart(Header header) {
+    blockSums.replaceAll((_, _) -> 0L);
+    stateSums.clear();
+    for (Comparison comparison : comparisons) {
+      comparison.isOfOtherChain |=
+          header.height() == comparison.head.height()
+              && !comparison.head.blockHash().isEmpty()
+              && !comparison.head.blockHash().equals(header.blockHash());
+    }
+  }
+
+  @Override
+  public void onTransaction(ValidatedTransaction validated) {
+    for (AppliedChange change : validated.changes()) {
+      blockSums.computeIfPresent(
+          change.contractId(),
+          (id, sum) ->
+              sum
+                  + hashRow(id, change.key(), change.after(), validated.getPosition())
+                  - hashRow(id, change.key(), change.before(), validated.getPosition()));
+    }
+  }
+
+  @Override
+  public void onBlockEnd(long blockHeight) {
+    height = blockHeight;
+    for (Comparison comparison : comparisons) {
+      if (comparison.firstHeight >= 0 && height <= comparison.head.height()) {
+        comparison.expectedSum += blockSums.getOrDefault(comparison.contractId, 0L);
+      }
+    }
+    startComparisons();
+  }
+
+  @Override
+  public void onFinish(long lastHeight) {
+    comparisons.parallelStream().forEach(comparison -> finishComparison(comparison, lastHeight));
+  }
+
+  @Override
+  public void close() {
+    comparisons.forEach(comparison -> comparison.store.close());
+  }
+
+  private void openStore(String peer, Path directory, int contractId) {
+    for (int attempt = 1; directory.toFile().exists(); attempt++) {
+      HistoryStore store = null;
+      try {
+        store = new HistoryStore(directory);
+        HistoryStore.Head head = store.findHead().orElse(null);
+        if (head != null) {
+          comparisons.add(new Comparison(peer, directory, contractId, store, head));
+          blockSums.put(contractId, 0L);
+          store = null;
+        }
+        return;
+      } catch (RocksDBException | BadDataException e) {
+        if (attempt == MAX_OPEN_ATTEMPTS) {
+          // Without this file, the peer was stopped before it had created the store.
+          if (directory.resolve("CURRENT").toFile().exists()) {
+            reportDamage(peer, directory, e);
+          }
+          return;
+        }
+      } finally {
+        if (store != null) {
+          store.close();
+        }
+      }
+    }
+  }
+
+  private void startComparisons() {
+    for (Comparison comparison : comparisons) {
+      if (comparison.firstHeight < 0 && height >= comparison.head.baseHeight() && height <= comparison.head.height()) {
+        comparison.firstHeight = height;
+        comparison.expectedSum = stateSums.computeIfAbsent(comparison.contractId, this::sumState);
+      }
+    }
+  }
+
+  private long sumState(int contractId) {
+    var sum = new LongAdder();
+    state.forEachRowInParallel(contractId, (key, value) -> sum.add(hashRow(contractId, key, value, 0)));
+    return sum.sum();
+  }
+
+  /** A peer discards a store of another chain. */
+  private void finishComparison(Comparison comparison, long lastHeight) {
+    long endHeight = Math.min(lastHeight, comparison.head.height());
+    try {
+      comparison.store.verifyChecksums();
+      if (comparison.firstHeight >= 0 && !comparison.isOfOtherChain) {
+        require(sumStoredRows(comparison, endHeight) == comparison.expectedSum, "its rows differ from the re-validated blocks");
+      }
+    } catch (RocksDBException e) {
+      reportDamage(comparison.peer, comparison.directory, e);
+    } catch (BadDataException e) {
+      findings.addFailure(
+          comparison.peer, endHeight, comparison.directory + " is wrong: " + e.getMessage() + "; delete it while the peer is stopped");
+    }
+  }
+
+  private static long sumStoredRows(Comparison comparison, long lastHeight) throws RocksDBException {
+    long firstVersion = (comparison.firstHeight + 1) * VERSIONS_PER_BLOCK;
+    long lastVersion = (lastHeight + 1) * VERSIONS_PER_BLOCK;
+    var sum = new LongAdder();
+    comparison.store.visitRows(
+        (key, guards, value, startVersion, endVersion) -> {
+          if (startVersion <= lastVersion && endVersion > firstVersion) {
+            var row = new StateValue(startVersion, guards, value);
+            sum.add(hashRow(comparison.contractId, key, row, startVersion <= firstVersion ? 0 : startVersion));
+            sum.add(endVersion <= lastVersion ? -hashRow(comparison.contractId, key, row, endVersion) : 0);
+          }
+        });
+    return sum.sum();
+  }
+
+  /** A history omits debit keys, and the references of rules version 1. */
+  private static long hashRow(int contractId, byte[] key, @Nullable StateValue row, long version) {
+    String text = new String(key, ISO_8859_1) + "/";
+    String type = text.substring(0, text.indexOf('/'));
+    if (row == null || type.endsWith("-debit") || (contractId == 0 && type.equals("reference"))) {
+      return 0;
+    }
+    var digest = new Digest(Digest.AUDIT_SUMMARY);
+    digest.addUvarint(version);
+    digest.addBytes(key);
+    digest.addBytes(row.value());
+    row.guards().forEach(digest::addUvarint);
+    return digest.finish().asReadOnlyByteBuffer().getLong();
+  }
+
+  private void reportDamage(String peer, Path directory, Exception cause) {
+    findings.addWarning(peer, directory + " is damaged, which the peer repairs when it reads it: " + cause.getMessage());
+  }
+}

@@ -1,2 +1,0 @@
-/** Compares the peers' report indexes with the replay. */
-package org.wuhollow.audit.index;
