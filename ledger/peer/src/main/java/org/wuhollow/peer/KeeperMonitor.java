@@ -37,7 +37,9 @@ final class KeeperMonitor {
   boolean areKeepersAbsent() {
     List<NodeDefinition> peers = context.getConfiguration().getPeers(organizationId);
     return recordProbe(
-        peers.stream().filter(peer -> History.isDefaultKeeper(peers, peer.getId())).noneMatch(this::isReady));
+        peers.stream()
+            .filter(peer -> History.isDefaultKeeper(peers, peer.getId()))
+            .noneMatch(this::isReady));
   }
 
   private synchronized boolean recordProbe(boolean areAbsent) {

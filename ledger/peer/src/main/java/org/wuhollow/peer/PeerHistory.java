@@ -1,13 +1,12 @@
 package org.wuhollow.peer;
 
 import io.micrometer.core.instrument.Gauge;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.wuhollow.node.HistoryMode;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.history.History;
@@ -16,7 +15,6 @@ import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.PaymentSums;
 import org.wuhollow.peer.report.ReportCatalog;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.node.HistoryMode;
 
 /** Starts a peer's history as its settings say, and reports its progress. */
 final class PeerHistory {
@@ -44,7 +42,9 @@ final class PeerHistory {
                 context.getSettings().getOffHeapBudgetBytes()),
             configuration ->
                 mode == HistoryMode.ALWAYS
-                    || (mode == HistoryMode.AUTO && History.isDefaultKeeper(configuration.getPeers(self.getOrganizationId()), self.getId())),
+                    || (mode == HistoryMode.AUTO
+                        && History.isDefaultKeeper(
+                            configuration.getPeers(self.getOrganizationId()), self.getId())),
             () -> mode == HistoryMode.AUTO && keepers.areKeepersAbsent());
     Gauge.builder(
             "wuhollow.history.lag.blocks",

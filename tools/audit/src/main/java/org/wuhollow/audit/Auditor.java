@@ -8,9 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -97,8 +95,7 @@ public final class Auditor {
         var amounts =
             options.amountsFile() == null ? null : new AmountsFile(options.amountsFile());
         ExecutorService executor = createExecutor()) {
-      return auditor.runChecks(
-          store, delegationStore, balanceStore, histories, amounts, executor);
+      return auditor.runChecks(store, delegationStore, balanceStore, histories, amounts, executor);
     } catch (UncheckedIOException e) {
       IOException cause = Objects.requireNonNull(e.getCause());
       throw checkpointDirectory == null
@@ -196,8 +193,7 @@ public final class Auditor {
     var indexes = new IndexComparison(findings);
     var remoteStates = new SummaryStateComparison(summaries, findings);
     List<AuditObserver> observers =
-        new ArrayList<>(
-            List.of(secrets, invariants, references, indexes, histories, remoteStates));
+        new ArrayList<>(List.of(secrets, invariants, references, indexes, histories, remoteStates));
     options.observers().forEach(observer -> observer.setPaymentSums(secrets::findSum));
     observers.addAll(options.observers());
     var delegations = new DelegationHistory(new ReplayState(delegationStore));
@@ -221,8 +217,7 @@ public final class Auditor {
       options.progress().accept("checking the blocks up to the checkpoint");
       for (PeerLedger peer : peers) {
         checkInitialState(peer);
-        new CheckpointedBlocks(startHeight, findings, executor)
-            .checkPeer(peer);
+        new CheckpointedBlocks(startHeight, findings, executor).checkPeer(peer);
       }
     }
     readReferenceSpans(startHeight + 1).forEach(references::addSpan);

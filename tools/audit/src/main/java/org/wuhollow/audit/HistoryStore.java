@@ -23,7 +23,8 @@ final class HistoryStore implements AutoCloseable {
 
   /** Receives a row that held from one version up to another, which is 2^63-1 if it still does. */
   interface RowVisitor {
-    void visitRow(byte[] key, List<Integer> guards, byte[] value, long startVersion, long endVersion);
+    void visitRow(
+        byte[] key, List<Integer> guards, byte[] value, long startVersion, long endVersion);
   }
 
   private static final String FORMAT_PREFIX = "[1, ";
@@ -46,7 +47,9 @@ final class HistoryStore implements AutoCloseable {
     }
   }
 
-  /** Returns nothing for a store that is unfinished or has another format. A peer serves neither. */
+  /**
+   * Returns nothing for a store that is unfinished or has another format. A peer serves neither.
+   */
   Optional<Head> findHead() throws RocksDBException {
     byte[] stored = database.get(new byte[] {'M'});
     if (stored == null) {
@@ -76,7 +79,9 @@ final class HistoryStore implements AutoCloseable {
   /** Also requires that each closed row is in the window in which a read looks for it. */
   void visitRows(RowVisitor visitor) throws RocksDBException {
     try (RocksIterator items = database.newIterator()) {
-      for (items.seek(new byte[] {CLOSED}); items.isValid() && items.key()[0] == CLOSED; items.next()) {
+      for (items.seek(new byte[] {CLOSED});
+          items.isValid() && items.key()[0] == CLOSED;
+          items.next()) {
         var key = new Decoder(items.key(), 1);
         int windowBits = key.readByte();
         long window = key.readUvarint();
@@ -115,14 +120,17 @@ final class HistoryStore implements AutoCloseable {
     var fields = new Decoder(stored);
     long startVersion = fields.readUvarint();
     List<Integer> guards = fields.readIds();
-    visitor.visitRow(key, guards, fields.readRaw(stored.length - fields.getOffset()), startVersion, endVersion);
+    visitor.visitRow(
+        key, guards, fields.readRaw(stored.length - fields.getOffset()), startVersion, endVersion);
     return startVersion;
   }
 
   /** A zero is followed by 0xff within the key, and by 1 at its end. */
   private static byte[] readEscapedKey(Decoder encoded) {
     var key = new ByteArrayOutputStream();
-    for (int next = encoded.readByte(); next != 0 || encoded.readByte() != 1; next = encoded.readByte()) {
+    for (int next = encoded.readByte();
+        next != 0 || encoded.readByte() != 1;
+        next = encoded.readByte()) {
       key.write(next);
     }
     return key.toByteArray();

@@ -49,7 +49,8 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     private long expectedSum;
     private boolean isOfOtherChain;
 
-    Comparison(String peer, Path directory, int contractId, HistoryStore store, HistoryStore.Head head) {
+    Comparison(
+        String peer, Path directory, int contractId, HistoryStore store, HistoryStore.Head head) {
       this.peer = peer;
       this.directory = directory;
       this.contractId = contractId;
@@ -76,7 +77,8 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
   void addStores(PeerLedger peer) {
     Path parent = peer.directory().resolve("data/history");
     String[] names = Objects.requireNonNullElse(parent.toFile().list(), new String[0]);
-    for (Matcher name : Stream.of(names).sorted().map(STORE_NAME::matcher).filter(Matcher::matches).toList()) {
+    for (Matcher name :
+        Stream.of(names).sorted().map(STORE_NAME::matcher).filter(Matcher::matches).toList()) {
       openStore(peer.name(), parent.resolve(name.group()), Integer.parseInt(name.group(1)));
     }
     startComparisons();
@@ -162,7 +164,9 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
 
   private void startComparisons() {
     for (Comparison comparison : comparisons) {
-      if (comparison.firstHeight < 0 && height >= comparison.head.baseHeight() && height <= comparison.head.height()) {
+      if (comparison.firstHeight < 0
+          && height >= comparison.head.baseHeight()
+          && height <= comparison.head.height()) {
         comparison.firstHeight = height;
         comparison.expectedSum = stateSums.computeIfAbsent(comparison.contractId, this::sumState);
       }
@@ -171,7 +175,8 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
 
   private long sumState(int contractId) {
     var sum = new LongAdder();
-    state.forEachRowInParallel(contractId, (key, value) -> sum.add(hashRow(contractId, key, value, 0)));
+    state.forEachRowInParallel(
+        contractId, (key, value) -> sum.add(hashRow(contractId, key, value, 0)));
     return sum.sum();
   }
 
@@ -181,17 +186,25 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     try {
       comparison.store.verifyChecksums();
       if (comparison.firstHeight >= 0 && !comparison.isOfOtherChain) {
-        require(sumStoredRows(comparison, endHeight) == comparison.expectedSum, "its rows differ from the re-validated blocks");
+        require(
+            sumStoredRows(comparison, endHeight) == comparison.expectedSum,
+            "its rows differ from the re-validated blocks");
       }
     } catch (RocksDBException e) {
       reportDamage(comparison.peer, comparison.directory, e);
     } catch (BadDataException e) {
       findings.addFailure(
-          comparison.peer, endHeight, comparison.directory + " is wrong: " + e.getMessage() + "; delete it while the peer is stopped");
+          comparison.peer,
+          endHeight,
+          comparison.directory
+              + " is wrong: "
+              + e.getMessage()
+              + "; delete it while the peer is stopped");
     }
   }
 
-  private static long sumStoredRows(Comparison comparison, long lastHeight) throws RocksDBException {
+  private static long sumStoredRows(Comparison comparison, long lastHeight)
+      throws RocksDBException {
     long firstVersion = (comparison.firstHeight + 1) * VERSIONS_PER_BLOCK;
     long lastVersion = (lastHeight + 1) * VERSIONS_PER_BLOCK;
     var sum = new LongAdder();
@@ -199,8 +212,16 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
         (key, guards, value, startVersion, endVersion) -> {
           if (startVersion <= lastVersion && endVersion > firstVersion) {
             var row = new StateValue(startVersion, guards, value);
-            sum.add(hashRow(comparison.contractId, key, row, startVersion <= firstVersion ? 0 : startVersion));
-            sum.add(endVersion <= lastVersion ? -hashRow(comparison.contractId, key, row, endVersion) : 0);
+            sum.add(
+                hashRow(
+                    comparison.contractId,
+                    key,
+                    row,
+                    startVersion <= firstVersion ? 0 : startVersion));
+            sum.add(
+                endVersion <= lastVersion
+                    ? -hashRow(comparison.contractId, key, row, endVersion)
+                    : 0);
           }
         });
     return sum.sum();
@@ -222,6 +243,8 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
   }
 
   private void reportDamage(String peer, Path directory, Exception cause) {
-    findings.addWarning(peer, directory + " is damaged, which the peer repairs when it reads it: " + cause.getMessage());
+    findings.addWarning(
+        peer,
+        directory + " is damaged, which the peer repairs when it reads it: " + cause.getMessage());
   }
 }

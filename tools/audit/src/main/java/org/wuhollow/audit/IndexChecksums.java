@@ -25,9 +25,9 @@ import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.log.PeerLedger;
 
 /**
- * Verifies the checksums of a peer's duplicate and status indexes. Damage is a warning,
- * since a power loss can cause it and the peer rebuilds the file. {@code spans} gets each intact
- * file of decisions or statuses.
+ * Verifies the checksums of a peer's duplicate and status indexes. Damage is a warning, since a
+ * power loss can cause it and the peer rebuilds the file. {@code spans} gets each intact file of
+ * decisions or statuses.
  */
 record IndexChecksums(PeerLedger peer, Findings findings, Consumer<IndexSpan> spans) {
   private static final Pattern STATUS_NAME = Pattern.compile("00([0-9]{18})-00([0-9]{18})\\.idx");

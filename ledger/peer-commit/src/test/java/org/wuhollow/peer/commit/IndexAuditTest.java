@@ -41,11 +41,7 @@ class IndexAuditTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "duplicate-index, .decisions",
-    "duplicate-index, .tables",
-    "status-index, .idx"
-  })
+  @CsvSource({"duplicate-index, .decisions", "duplicate-index, .tables", "status-index, .idx"})
   void damagedFileGetsAWarning(String directoryName, String suffix) throws IOException {
     Path file = listFiles(peer, directoryName, suffix).getFirst();
     byte[] content = Files.readAllBytes(file);

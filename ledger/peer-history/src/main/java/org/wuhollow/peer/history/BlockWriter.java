@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -30,17 +31,27 @@ import org.wuhollow.protocol.StoredBlock;
 
 /** Writes what consecutive blocks did to one contract to one batch. */
 final class BlockWriter {
+  private record Transaction(ProposalView proposal, TransactionResult result, long version) {}
+
+  private final List<Transaction> transactions = new ArrayList<>();
+  private final StoreBatch batch;
   private final HistoryEnvironment environment;
   private final int contractId;
   private final RowWriter rows;
   private final PostingWriter postings;
   private final ResultView resultView = new ResultView();
 
-  BlockWriter(HistoryEnvironment environment, int contractId, StoreBatch batch, RowWriter rows) {
+  BlockWriter(
+      HistoryEnvironment environment,
+      int contractId,
+      StoreBatch batch,
+      RowWriter rows,
+      Map<ByteString, StoredPosting> lastPostings) {
+    this.batch = batch;
     this.environment = environment;
     this.contractId = contractId;
     this.rows = rows;
-    postings = new PostingWriter(environment, contractId, batch);
+    postings = new PostingWriter(environment, contractId, batch, lastPostings);
   }
 
   /** A block whose time steps back must be the first of its batch. */
@@ -64,7 +75,7 @@ final class BlockWriter {
         Longs.toByteArray(header.timeMs()));
   }
 
-  void writeTransactions(StoredBlock block, long height) {
+  void addBlock(StoredBlock block, long height) {
     for (StoredTransaction stored : StoredTransaction.decodeAll(block)) {
       BundleEntry.Transaction transaction = stored.findValidEntry();
       if (transaction == null) {
@@ -74,9 +85,35 @@ final class BlockWriter {
       resultView.readResult(
           proposal, new ByteReader(transaction.result()), NetworkConfiguration.RULES_VERSION);
       if (changesContract()) {
-        writeTransaction(proposal, resultView.toResult(), Versions.of(height, stored.index()));
+        transactions.add(
+            new Transaction(proposal, resultView.toResult(), Versions.of(height, stored.index())));
       }
     }
+  }
+
+  void writeTransactions() {
+    List<byte[]> replacedKeys = new ArrayList<>();
+    for (Transaction transaction : transactions) {
+      for (KeyEntry entry : transaction.result().keys()) {
+        if (isOwnChange(entry) && changesRow(entry) && entry.readVersion() != Versions.ABSENT) {
+          replacedKeys.add(
+              StoreKeys.createKey(StoreKeys.ROW, StateKeys.getContractKey(entry.stateKey())));
+        }
+      }
+    }
+    batch.prefetchOpenEntries(replacedKeys);
+    transactions.forEach(each -> writeTransaction(each.proposal(), each.result(), each.version()));
+  }
+
+  private boolean isOwnChange(KeyEntry entry) {
+    return entry.change() != null
+        && StateKeys.getContractId(entry.stateKey()) == contractId
+        && !environment.isDebitKey(entry.stateKey());
+  }
+
+  /** A credit is a delta of 0, which must not cost a new row. */
+  private static boolean changesRow(KeyEntry entry) {
+    return !(entry.change() instanceof Change.Add add && CallDeltas.sumDeltas(add.deltas()) == 0);
   }
 
   private boolean changesContract() {
@@ -93,15 +130,12 @@ final class BlockWriter {
     for (int index = 0; index < result.keys().size(); index++) {
       KeyEntry entry = result.keys().get(index);
       Change change = entry.change();
-      if (change == null
-          || StateKeys.getContractId(entry.stateKey()) != contractId
-          || environment.isDebitKey(entry.stateKey())) {
+      if (change == null || !isOwnChange(entry)) {
         continue;
       }
       ByteString key = StateKeys.getContractKey(entry.stateKey());
       HistoryRow replaced = null;
-      // A credit is a delta of 0, which must not cost a new row.
-      if (!(change instanceof Change.Add add && CallDeltas.sumDeltas(add.deltas()) == 0)) {
+      if (changesRow(entry)) {
         replaced = entry.readVersion() == Versions.ABSENT ? null : rows.findRow(key);
         replaceRow(
             entry.stateKey(), replaced, applyChange(key, replaced, change, version), version);

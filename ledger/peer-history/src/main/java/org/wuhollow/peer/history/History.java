@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -16,7 +17,6 @@ import org.wuhollow.peer.ledger.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.NodeDefinition;
-import java.util.function.BooleanSupplier;
 
 /** The histories of all contracts at one peer. Thread-safe. */
 public final class History implements AutoCloseable {
@@ -38,7 +38,10 @@ public final class History implements AutoCloseable {
   private volatile long configurationNumber = -1;
   private boolean isClosed;
 
-  private History(HistoryEnvironment environment, Predicate<NetworkConfiguration> isEnabled, BooleanSupplier isFallbackNeeded) {
+  private History(
+      HistoryEnvironment environment,
+      Predicate<NetworkConfiguration> isEnabled,
+      BooleanSupplier isFallbackNeeded) {
     this.environment = environment;
     this.isEnabled = isEnabled;
     this.isFallbackNeeded = isFallbackNeeded;
@@ -49,7 +52,9 @@ public final class History implements AutoCloseable {
    * first read for which {@code isFallbackNeeded} is. Only the latter may block.
    */
   public static History start(
-      HistoryEnvironment environment, Predicate<NetworkConfiguration> isEnabled, BooleanSupplier isFallbackNeeded) {
+      HistoryEnvironment environment,
+      Predicate<NetworkConfiguration> isEnabled,
+      BooleanSupplier isFallbackNeeded) {
     var history = new History(environment, isEnabled, isFallbackNeeded);
     environment.ledger().addCommitListener(block -> history.startContracts(block.configuration()));
     history.startContracts(environment.ledger().getConfiguration());

@@ -2,7 +2,6 @@ package org.wuhollow.peer.history;
 
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -20,9 +19,15 @@ final class PostingWriter {
   private final HistoryEnvironment environment;
   private final int contractId;
   private final StoreBatch batch;
-  private final Map<ByteString, StoredPosting> lastPostings = new HashMap<>();
+  private final Map<ByteString, StoredPosting> lastPostings;
 
-  PostingWriter(HistoryEnvironment environment, int contractId, StoreBatch batch) {
+  /** {@code lastPostings} caches those of the snapshot by account, and gets the new ones. */
+  PostingWriter(
+      HistoryEnvironment environment,
+      int contractId,
+      StoreBatch batch,
+      Map<ByteString, StoredPosting> lastPostings) {
+    this.lastPostings = lastPostings;
     this.environment = environment;
     this.contractId = contractId;
     this.batch = batch;

@@ -1,6 +1,9 @@
 package org.wuhollow.peer.history;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -25,6 +28,8 @@ final class StoreBatch {
   /** RocksDB inserts ascending keys faster. */
   private final NavigableMap<byte[], Write> writesByKey = new TreeMap<>(Arrays::compareUnsigned);
 
+  private Map<ByteString, byte[]> prefetchedValues = Map.of();
+
   StoreBatch(StoreSnapshot snapshot) {
     this.snapshot = snapshot;
   }
@@ -37,10 +42,15 @@ final class StoreBatch {
     writesByKey.computeIfAbsent(key, _ -> new Write(false)).value = value;
   }
 
+  void prefetchOpenEntries(List<byte[]> logicalKeys) {
+    prefetchedValues =
+        snapshot.prefetchValues(logicalKeys.stream().map(StoreKeys::createOpenKey).toList());
+  }
+
   @Nullable TemporalEntry findOpenEntry(byte[] logicalKey) {
     byte[] key = StoreKeys.createOpenKey(logicalKey);
     Write write = writesByKey.get(key);
-    byte[] value = write == null ? snapshot.findValue(key) : write.value;
+    byte[] value = write == null ? findStoredValue(key) : write.value;
     return value == null ? null : TemporalEntry.decode(logicalKey, value);
   }
 
@@ -83,5 +93,10 @@ final class StoreBatch {
         writes.put(key, write.value);
       }
     }
+  }
+
+  private byte @Nullable [] findStoredValue(byte[] key) {
+    byte[] value = prefetchedValues.get(UnsafeByteOperations.unsafeWrap(key));
+    return value == null ? snapshot.findValue(key) : value;
   }
 }

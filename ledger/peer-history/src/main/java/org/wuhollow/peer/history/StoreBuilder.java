@@ -32,6 +32,7 @@ final class StoreBuilder implements AutoCloseable {
   private static final int MAX_LOGGED_CHANGE_COUNT = 1 << 16;
 
   private static final int LOGGED_BLOCK_WEIGHT = 16;
+  private static final int MAX_CACHED_ACCOUNT_COUNT = 1 << 14;
   private static final int MAX_IMPORTED_SUM_COUNT = 1 << 16;
 
   private final HistoryEnvironment environment;
@@ -40,6 +41,7 @@ final class StoreBuilder implements AutoCloseable {
   private final BatchIndexer.Scope scope;
   private final Map<SumLog, Integer> loggedCounts = new HashMap<>();
   private final Map<String, BigInteger> importedSums = new HashMap<>();
+  private Map<ByteString, StoredPosting> lastPostings = new HashMap<>();
   private @Nullable BaseState base;
 
   /** Is null during the import. */
@@ -223,15 +225,19 @@ final class StoreBuilder implements AutoCloseable {
 
   private void writeBlocks(StoreHead start, List<StoredBlock> blocks, BatchIndexer indexer) {
     StoreHead next = start;
+    // A batch that fails must not leave its postings in the cache.
+    Map<ByteString, StoredPosting> postings = lastPostings;
+    lastPostings = new HashMap<>();
     try (StoreSnapshot snapshot = store.openSnapshot()) {
       var batch = new StoreBatch(snapshot);
       var rows = new RowWriter(batch, indexer, scope);
-      var writer = new BlockWriter(environment, contractId, batch, rows);
+      var writer = new BlockWriter(environment, contractId, batch, rows, postings);
       for (StoredBlock block : blocks) {
         requireHash(next, BlockSource.decodeHeader(block).previousHash());
         next = writeHeader(batch, next, block);
-        writer.writeTransactions(block, next.height());
+        writer.addBlock(block, next.height());
       }
+      writer.writeTransactions();
       Map<Long, Map<String, BigInteger>> invariants = new HashMap<>();
       Map<Long, Map<String, BigInteger>> totals = new HashMap<>();
       rows.runIndexer(
@@ -241,6 +247,9 @@ final class StoreBuilder implements AutoCloseable {
       appendSums(batch, SumLog.TOTALS, totals);
       batch.putValue(StoreHead.KEY, next.encode());
       store.writeBatch(batch);
+    }
+    if (postings.size() <= MAX_CACHED_ACCOUNT_COUNT) {
+      lastPostings = postings;
     }
     head = next;
     publishHead(next);

@@ -8,7 +8,6 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
-import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -23,7 +22,11 @@ import org.rocksdb.RocksDBException;
 final class StoreEngine implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int FILTER_BITS_PER_KEY = 10;
-  private static final int MAX_OPEN_FILES = 512;
+  private static final int LEVEL_0_FILE_COUNT = 6;
+  private static final double MEMTABLE_FILTER_RATIO = 0.02;
+
+  /** Each holds its index and its filter in memory, about 2 MiB. */
+  private static final int MAX_OPEN_FILES = 256;
 
   private final Cache cache;
   private final Filter filter;
@@ -34,12 +37,15 @@ final class StoreEngine implements AutoCloseable {
     // The temporary directory may forbid execution, and a killed process would leave a copy there.
     NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
     RocksDB.loadLibrary();
-    cache = new LRUCache(Math.clamp(offHeapBudgetBytes / 32, 16 * MIB, 512 * MIB), 2);
+    cache = new LRUCache(Math.clamp(offHeapBudgetBytes / 64, 16 * MIB, 256 * MIB), 2);
     filter = new BloomFilter(FILTER_BITS_PER_KEY);
     options =
         new Options()
             .setCreateIfMissing(true)
-            .setWriteBufferSize(Math.clamp(offHeapBudgetBytes / 128, 8 * MIB, 32 * MIB))
+            .setWriteBufferSize(Math.clamp(offHeapBudgetBytes / 64, 8 * MIB, 64 * MIB))
+            .setMemtableWholeKeyFiltering(true)
+            .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_RATIO)
+            .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setOptimizeFiltersForHits(true)
             .setAllowConcurrentMemtableWrite(false)
@@ -51,11 +57,7 @@ final class StoreEngine implements AutoCloseable {
             .setKeepLogFileNum(2)
             .setStatsDumpPeriodSec(0)
             .setTableFormatConfig(
-                new BlockBasedTableConfig()
-                    .setBlockCache(cache)
-                    .setFilterPolicy(filter)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch)
-                    .setPartitionFilters(true));
+                new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
   }
 
   RocksDB openDatabase(Path directory) throws RocksDBException {

@@ -1,25 +1,26 @@
 package org.wuhollow.peer.history;
 
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.primitives.Bytes;
-import java.util.Comparator;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.wuhollow.peer.history.fixture.RandomLedger;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.wuhollow.peer.history.fixture.TestHistory;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
+import org.wuhollow.peer.history.fixture.RandomLedger;
+import org.wuhollow.peer.history.fixture.TestHistory;
 
 /** Audits the stores that the peer's own code writes. */
 class HistoryAuditTest {
@@ -34,10 +35,14 @@ class HistoryAuditTest {
     assertThat(runAudit().warnings()).isEmpty();
 
     for (byte space : new byte[] {StoreKeys.OPEN, StoreKeys.CLOSED}) {
-      byte[] prefix = space == StoreKeys.OPEN ? new byte[] {space} : StoreKeys.startWindowKey(StoreKeys.MIN_WINDOW_BITS, 0).toByteArray();
+      byte[] prefix =
+          space == StoreKeys.OPEN
+              ? new byte[] {space}
+              : StoreKeys.startWindowKey(StoreKeys.MIN_WINDOW_BITS, 0).toByteArray();
       byte[] key;
       byte[] value;
-      try (RocksDB database = RocksDB.open(store.toString()); RocksIterator items = database.newIterator()) {
+      try (RocksDB database = RocksDB.open(store.toString());
+          RocksIterator items = database.newIterator()) {
         items.seek(Bytes.concat(prefix, new byte[] {StoreKeys.ROW}));
         key = items.key();
         value = items.value();
@@ -55,7 +60,11 @@ class HistoryAuditTest {
   void damagedStoreGetsAWarning() throws Exception {
     writePeer(false);
     try (Stream<Path> files = Files.list(store)) {
-      Path table = files.filter(file -> file.toString().endsWith(".sst")).max(Comparator.naturalOrder()).orElseThrow();
+      Path table =
+          files
+              .filter(file -> file.toString().endsWith(".sst"))
+              .max(Comparator.naturalOrder())
+              .orElseThrow();
       byte[] bytes = Files.readAllBytes(table);
       bytes[10] ^= 1;
       Files.write(table, bytes);
