@@ -92,8 +92,8 @@ final class HistoryStore implements AutoCloseable {
           require(
               windowBits >= 8
                   && windowBits % 4 == 0
-                  && (startVersion - 1) / VERSIONS_PER_BLOCK >>> windowBits == window
-                  && (endVersion - 1) / VERSIONS_PER_BLOCK >>> windowBits == window,
+                  && (((startVersion - 1) / VERSIONS_PER_BLOCK) >>> windowBits) == window
+                  && (((endVersion - 1) / VERSIONS_PER_BLOCK) >>> windowBits) == window,
               "a row is in the wrong window");
         }
       }
