@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.text.Normalizer;
 import java.time.Clock;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
+import org.wuhollow.protocol.CommodityEntry;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -213,6 +215,26 @@ final class MemberFilesTest {
     assertThat(assembler.assembleGenesis().getGenesis().getInitialStateHash())
         .isEqualTo(stateHash)
         .isNotEmpty();
+  }
+
+  @Test
+  void genesisListsTheCommoditiesOfTheSettings() throws IOException {
+    Files.writeString(
+        publicDirectory.resolve("network.yaml"),
+        "commodities: {sunflowers: {pounds_per_bushel: 28, base_moisture: 9.5}}\n",
+        StandardOpenOption.APPEND);
+
+    assertThat(
+            new GenesisAssembler(publicDirectory, List.of())
+                .assembleGenesis()
+                .getMessage()
+                .getCommoditiesList())
+        .containsExactly(
+            CommodityEntry.newBuilder()
+                .setName("sunflowers")
+                .setPoundsPerBushel(28)
+                .setBaseMoistureBasisPoints(950)
+                .build());
   }
 
   @Test

@@ -106,11 +106,11 @@ final class HoldingReports {
               && buyerFilter.test(offer.buyerId())
               && sellerFilter.test(receipt.holding().holderId());
         };
-    new RecordRows(request, source)
-        .writePage(
-            source.findEntriesIn(
-                ranges, term -> !role.equals("party") || !isSaleToScope(term, scope), entryFilter),
-            json);
+    json.putRows(
+        source,
+        source.findEntriesIn(
+            ranges, term -> !role.equals("party") || !isSaleToScope(term, scope), entryFilter),
+        new RecordRows(request, source)::writeOfferedReceipt);
   }
 
   /**

@@ -187,7 +187,11 @@ final class PendingReport {
     } else if (action.kind() == PendingAction.Kind.DISPUTE) {
       json.putTime("deadline", LoanTerms.decode(entry.value()).computeDisputeEndMs());
     }
-    json.putObject(key.getType().replace("-terms", ""), item -> rows.writeRecord(entry, item));
+    if (action.kind() == PendingAction.Kind.OFFER) {
+      json.putObject("receipt", item -> rows.writeOfferedReceipt(entry, item));
+    } else {
+      json.putObject(key.getType().replace("-terms", ""), item -> rows.writeRecord(entry, item));
+    }
   }
 
   private static Optional<SecretMoney> findAmount(PendingAction action, StateEntry entry) {

@@ -78,7 +78,7 @@ final class RecordRows {
     }
   }
 
-  void writeReceipt(Title.OfReceipt title, Receipt receipt, JsonObject json) {
+  private void writeReceipt(Title.OfReceipt title, Receipt receipt, JsonObject json) {
     RecordQueries.writeReceipt(request.state(), title, receipt, json);
     BigInteger excess =
         receipt.holding().status().isInForce() && source.hasIndexes()
@@ -87,7 +87,11 @@ final class RecordRows {
     if (excess.signum() > 0) {
       json.putWeight("site_shortfall", excess);
     }
-    writePricePerBushel(request.state(), receipt, json);
+  }
+
+  void writeOfferedReceipt(StateEntry entry, JsonObject json) {
+    writeRecord(entry, json);
+    writePricePerBushel(request.state(), GrainState.decodeReceipt(entry), json);
   }
 
   static void writePricePerBushel(GrainState state, Receipt receipt, JsonObject json) {

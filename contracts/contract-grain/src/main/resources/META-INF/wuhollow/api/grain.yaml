@@ -600,7 +600,7 @@ schemas:
       - $ref: "#/components/schemas/Holding"
     required: [serial]
     properties:
-      price_per_bushel: {type: [string, "null"], description: Of the offer. Only in reports.}
+      price_per_bushel: {type: [string, "null"], description: "Of the offer. Only in the reports offers, pending_actions and receipt."}
       gross: {type: string, description: Of its lot. Only in the report receipt.}
       tare: {type: string, description: Of its lot. Only in the report receipt.}
       moisture: {type: string, description: Of its lot. Only in the report receipt.}
