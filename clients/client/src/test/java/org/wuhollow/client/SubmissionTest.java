@@ -143,7 +143,7 @@ class SubmissionTest extends SimulatedClientTest {
     ledger.scriptedFlags.addAll(Collections.nCopies(20, ValidityFlag.READ_CONFLICT));
     Outcome.Refused refused = runExpecting(Outcome.Refused.class, createIncrement("hot"));
     assertThat(refused.code()).isEqualTo(ErrorCode.CONFLICT);
-    assertThat(refused.message()).contains("counter/hot");
+    assertThat(refused.message()).contains("counter hot");
     assertThat(refused.orderedAttemptCount()).isEqualTo(10);
   }
 
@@ -169,7 +169,7 @@ class SubmissionTest extends SimulatedClientTest {
   void reportsCrossedBoundAsRejection() {
     ledger.scriptedFlags.add(ValidityFlag.DELTA_OUT_OF_BOUNDS);
     assertThat(runExpecting(Outcome.Rejected.class, createIncrement("cash")).message())
-        .contains("counter/cash", "bounds");
+        .contains("counter cash", "bounds");
   }
 
   @Test
