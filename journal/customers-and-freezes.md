@@ -40,3 +40,13 @@ Leaks that the first design had, all found by reading the paths:
 - The gateway cached its last block with the amounts that another token had revealed.
 
 `CustomerScenarioTest` reproduced the last one. It also showed that the gateway took a peer's denial of one request for a revocation, and refused the token for 2 s.
+
+## A million customers
+
+Four members with one peer each and 512 MiB heaps, one run per size, at a load average above 130, so only about half of 20,145 offered payments committed and wall times mean nothing.
+The balance index therefore held at most some 20,000 entries: this tests a million preloaded accounts, not a million that have been paid.
+
+| Customers | A bank's peer: CPU seconds from its start to its first answer, three restarts | Its live heap afterwards |
+|---|---|---|
+| 10,000 | 10.2, 12.3, 12.5 | 20.1 MB |
+| 1,000,000 | 10.0, 11.3, 11.9 | 20.9 MB |
