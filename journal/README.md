@@ -77,7 +77,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Records of the grain contract](grain-records.md)
 - [Customers, confined identities and freezes](customers-and-freezes.md)
 - [Consent in version 2 of the grain contract](grain-consent.md)
-- [Installed contracts](installed-contracts.md)
+- [Installed contracts](installed-contracts.md), [their calls in batches](installed-contract-batches.md) and [their reports](installed-contract-reports.md)
 - [Confidential amounts](confidential-amounts.md)
 - [The cost of confidential amounts](cost-of-confidentiality.md)
 - [The bytes of a stored transaction](transaction-bytes.md)
