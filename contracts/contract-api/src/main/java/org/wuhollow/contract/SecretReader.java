@@ -23,8 +23,12 @@ public interface SecretReader {
             : Optional.of(BigInteger.valueOf(units.getAsLong()));
       }
       case SecretAmount.Argument unused -> Optional.empty();
-      case SecretAmount.Sum sum ->
-          findAmount(sum.left()).flatMap(left -> findAmount(sum.right()).map(left::add));
+      case SecretAmount.Sum sum -> {
+        // A client learns which keys to fetch from a first pass, in which no operand is readable.
+        Optional<BigInteger> left = findAmount(sum.left());
+        Optional<BigInteger> right = findAmount(sum.right());
+        yield left.flatMap(units -> right.map(units::add));
+      }
       case SecretAmount.Product product -> findAmount(product.operand()).map(product::applyRatio);
     };
   }
