@@ -60,7 +60,10 @@ test("the console opens on what waits for the bank, and counts it", async () => 
   await count.getByText("2").waitFor();
   await saveScreenshot(page, "todo");
   await clickButton(page, "Open", "harvest-soon");
-  assert.match(await reviewForm(page, { bank_account: "lending" }), /Principal: 3,000\.00\n/);
+  assert.match(
+    await reviewForm(page, { bank_account: "lending" }),
+    /Principal: 3,000\.00\n.*Repayment: 3,030\.00\n/s,
+  );
   await saveScreenshot(page, "loan-review");
   await confirmForm(page);
   await count.getByText("1").waitFor();
@@ -81,6 +84,27 @@ test("a lapsed request can be declined, but not opened", async () => {
   ]);
   await clickButton(page, "Decline", "lapsing");
   await submitForm(page);
+});
+
+test("an enforced loan shows what was repaid", async () => {
+  const page = await signIn("bank2");
+  // A loan can be enforced only days after its maturity, so the status is substituted.
+  await page.route("**/reports/loans*", async (route) => {
+    const json: { rows: object[] } = await (await route.fetch()).json();
+    const rows = json.rows.map((row) => ({
+      ...row,
+      status: "enforced",
+      repaid: "30.00",
+      unpaid: "3000.00",
+    }));
+    await route.fulfill({ json: { ...json, rows } });
+  });
+  await openPage(page, "Loans");
+  assert.match(
+    await findRow(page, "harvest-soon").innerText(),
+    /Repaid 30\.00 USD\s+Unpaid 3,000\.00 USD/,
+  );
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("a credit officer sees exposure, this week's maturities and shortfalls on one page", async () => {

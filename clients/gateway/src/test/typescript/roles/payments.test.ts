@@ -141,6 +141,17 @@ test("a member sells a customer's receipt for that customer's account", async ()
   );
 });
 
+test("the review of a correction says that it voids the receipt", async () => {
+  await issueReceipts([600_004], SITE);
+  const page = await openConsole("warehouse1", "Holdings");
+  await searchFor(page, "warehouse1/600004");
+  await clickButton(page, "Correct");
+  assert.match(
+    await reviewForm(page, { correction: "void-1", reason: "Duplicate" }),
+    /If trader1 approves, this voids receipt warehouse1\/600004\.\s+No receipt replaces it/,
+  );
+});
+
 test("Back returns to the holdings in their sort order", async () => {
   await issueReceipts([600_003], { ...SITE, gross: "299000" });
   const page = await openConsole("trader1", "Holdings");

@@ -39,7 +39,7 @@ export async function fetchEffects(session, request) {
       "div",
       { class: "preview" },
       createElement("h3", {}, "If you submit this now"),
-      dealSummary && createElement("p", {}, `All or none: ${dealSummary}.`),
+      dealSummary && createElement("p", { class: "deal-summary" }, `All or none: ${dealSummary}.`),
       describeChanges(preview, true),
     ),
     ...(isGrainPath(path) ? await listGrainNotices(session, getLastSegment(path), changes) : []),
