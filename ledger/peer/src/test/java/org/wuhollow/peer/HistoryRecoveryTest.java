@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
+import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.recovery.PeerBackup;
@@ -30,6 +31,7 @@ import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.PrepareSnapshotRequest;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
 import org.wuhollow.protocol.SnapshotRange;
+import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.storage.LogOptions;
 import org.wuhollow.storage.LogReader;
@@ -319,6 +321,18 @@ class HistoryRecoveryTest extends PeerNetworkTestBase {
 
     startPeer(leaf);
     waitUntilAllBlocksAreServed(leaf);
+
+    assertAuditAcceptsAllFiles();
+  }
+
+  @Test
+  void auditReadsAllBlocksOnceABackfillHasClosedItsGap() throws Exception {
+    startArchivingNetwork(1);
+    stopPeer(leaf);
+
+    new AtomicFile(
+            LocalFileSystem.INSTANCE, getDirectory(leaf).getDataDirectory().resolve("backfill"))
+        .write(new ByteWriter().writeUvarint(2).toByteArray());
 
     assertAuditAcceptsAllFiles();
   }

@@ -11,15 +11,49 @@ import java.util.NavigableSet;
 final class SegmentListing {
   private SegmentListing() {}
 
-  /** Returns the logs by first height. They can overlap. */
-  static List<BlockLog> listLogs(Path blockDirectory, Path archiveDirectory, long minHeight)
+  /**
+   * Returns the logs by first height. They can overlap.
+   *
+   * @param backfillHeight 0, or the height below which a backfill can have left a gap. If there is
+   *     one, the segments below that height are omitted.
+   */
+  static List<BlockLog> listLogs(Path blockDirectory, Path archiveDirectory, long backfillHeight)
       throws IOException {
+    List<BlockLog> logs = measureLogs(blockDirectory, archiveDirectory, 0);
+    if (backfillHeight > 0 && hasGap(logs)) {
+      logs = measureLogs(blockDirectory, archiveDirectory, backfillHeight);
+    }
+    return sealLogs(logs);
+  }
+
+  private static List<BlockLog> measureLogs(
+      Path blockDirectory, Path archiveDirectory, long minHeight) throws IOException {
     // The archive is listed last, so that a segment on its way there is not missed.
     NavigableSet<Long> current = BlockLog.listSegmentHeights(blockDirectory, minHeight);
     NavigableSet<Long> archived = BlockLog.listSegmentHeights(archiveDirectory, minHeight);
     List<BlockLog> logs = splitSegments(archiveDirectory, archived, current, archiveDirectory);
     logs.addAll(splitSegments(blockDirectory, current, archived, archiveDirectory));
     logs.sort(Comparator.comparingLong(BlockLog::getFirstHeight));
+    return logs;
+  }
+
+  /** Measures each segment, since a log is assumed to have no gap between its own. */
+  private static boolean hasGap(List<BlockLog> logs) throws IOException {
+    long coveredHeight = 0;
+    for (BlockLog log : logs) {
+      for (long height : log.segmentHeights()) {
+        if (height > coveredHeight + 1) {
+          return true;
+        }
+        BlockLog segment =
+            BlockLog.measureSegments(log.directory(), List.of(height), log.archiveDirectory());
+        coveredHeight = Math.max(coveredHeight, segment.lastHeight());
+      }
+    }
+    return false;
+  }
+
+  private static List<BlockLog> sealLogs(List<BlockLog> logs) {
     long coveredHeight = 0;
     for (int index = 0; index + 1 < logs.size(); index++) {
       coveredHeight = Math.max(coveredHeight, logs.get(index).lastHeight());
