@@ -54,7 +54,7 @@ public interface ReportSource {
   /** Returns the first entries that have a term in {@code range}. This is not a page. */
   List<StateEntry> readEntries(TermRange range, int maxCount);
 
-  /** Returns the value that {@code key} had just before the transaction of {@code origin}. */
+  /** Returns the value that {@code key} had just before the function call of {@code origin}. */
   Optional<StateEntry> findEntryBefore(String key, Revision.Origin origin);
 
   /**

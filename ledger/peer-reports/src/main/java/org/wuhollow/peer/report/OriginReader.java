@@ -1,5 +1,9 @@
 package org.wuhollow.peer.report;
 
+import org.wuhollow.peer.history.HistoryRow;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.contract.StateEntry;
+import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -74,15 +78,38 @@ final class OriginReader {
     return found.isEmpty() ? null : found.getFirst().findValidEntry();
   }
 
-  /** Returns null for a value of the initial state. */
-  Revision.@Nullable Origin findOrigin(ByteString stateKey, long version) {
-    if (version == Versions.INITIAL) {
-      return null;
+  /** Returns {@code row}, and then what earlier calls of its transaction left in its key. */
+  List<Revision> listRevisions(ByteString stateKey, HistoryRow row, Supplier<OrganizationSet> replacedGuards) {
+    if (row.version() == Versions.INITIAL) {
+      return List.of(new Revision(row.toEntry(), null));
     }
-    Transaction transaction = readTransaction(version);
-    return describeCall(
-        transaction,
-        ExecutedCall.findLastChanging(transaction.calls(), transaction.findKeyIndex(stateKey)));
+    Transaction transaction = readTransaction(row.version());
+    int keyIndex = transaction.findKeyIndex(stateKey);
+    ExecutedCall lastCall = ExecutedCall.findLastChanging(transaction.calls(), keyIndex);
+    List<Revision> revisions = new ArrayList<>();
+    revisions.add(new Revision(row.toEntry(), describeCall(transaction, lastCall)));
+    for (ExecutedCall call : transaction.calls().reversed()) {
+      call.interimValues().stream()
+          .filter(interim -> interim.keyIndex() == keyIndex)
+          .findFirst()
+          .map(ExecutedCall.InterimValue::write)
+          .ifPresent(
+              write -> {
+                // Validators ignore an interim value, so it can name a guard that never endorsed it.
+                OrganizationSet endorsers =
+                    transaction.result().requiredOrganizations().union(row.guards()).union(replacedGuards.get())
+                        .with(transaction.proposal().organizationId());
+                List<Integer> guards =
+                    Objects.requireNonNull(write.guards()).toList().stream()
+                        .filter(id -> endorsers.contains(id) || id == NetworkConfiguration.MAJORITY_ID)
+                        .toList();
+                revisions.add(
+                    new Revision(
+                        new StateEntry(row.key().toStringUtf8(), write.value().toByteArray(), guards),
+                        describeCall(transaction, call)));
+              });
+    }
+    return revisions;
   }
 
   /** Returns the keys of the same contract that the transaction of {@code version} changed. */
@@ -197,7 +224,7 @@ final class OriginReader {
         transaction.proposal().organizationId(),
         transaction.proposal().identity(),
         function == null ? "" : function.getName(),
-        arguments);
+        arguments, call == null ? 0 : transaction.calls().indexOf(call));
   }
 
   private Transaction readTransaction(long version) {

@@ -1,5 +1,7 @@
 package org.wuhollow.peer.report;
 
+import org.wuhollow.core.config.OrganizationSet;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -53,10 +55,17 @@ record PageSource(
 
   @Override
   public Optional<StateEntry> findEntryBefore(String key, Revision.Origin origin) {
-    return Optional.ofNullable(
-            view.findRowBefore(
-                ByteString.copyFromUtf8(key), Versions.of(origin.height(), origin.index())))
-        .map(HistoryRow::toEntry);
+    ByteString keyBytes = ByteString.copyFromUtf8(key);
+    long version = Versions.of(origin.height(), origin.index());
+    HistoryRow written = origin.callIndex() == 0 ? null : view.findRowBefore(keyBytes, version + 1);
+    if (written != null && written.version() == version) {
+      for (Revision revision : describeRevisions(written)) {
+        if (Objects.requireNonNull(revision.origin()).callIndex() < origin.callIndex()) {
+          return Optional.of(revision.entry());
+        }
+      }
+    }
+    return Optional.ofNullable(view.findRowBefore(keyBytes, version)).map(HistoryRow::toEntry);
   }
 
   @Override
@@ -178,13 +187,28 @@ record PageSource(
                 : view.findRowBefore(keyBytes, version + 1);
         row != null;
         row = view.findRowBefore(keyBytes, row.version())) {
-      PageCursor position = page.getCursor().withNumber(row.version());
-      if (!page.tryVisit(position) || !page.tryAddRow(position, row.value().size())) {
-        break;
+      // The cursor's term counts the revisions of its transaction that earlier pages had.
+      String term = row.version() == version ? page.getCursor().term() : "";
+      int startIndex = term.isEmpty() ? 0 : Integer.parseInt(term);
+      // A full page must not need the block of the next row.
+      if (!tryAddRevision(row, startIndex, row.value().size())) {
+        return revisions;
       }
-      revisions.add(describeRevision(row));
+      List<Revision> described = describeRevisions(row);
+      revisions.add(described.get(startIndex));
+      for (int index = startIndex + 1; index < described.size(); index++) {
+        if (!tryAddRevision(row, index, described.get(index).entry().value().length)) {
+          return revisions;
+        }
+        revisions.add(described.get(index));
+      }
     }
     return revisions;
+  }
+
+  private boolean tryAddRevision(HistoryRow row, int index, int sizeBytes) {
+    PageCursor position = page.getCursor().withPosition(row.version(), Integer.toString(index), ByteString.EMPTY);
+    return page.tryVisit(position) && page.tryAddRow(position, sizeBytes);
   }
 
   @Override
@@ -195,7 +219,7 @@ record PageSource(
     while (row != null && rows.tryAddRow(row)) {
       row = view.findRowBefore(row.key(), row.version());
     }
-    return rows.getRows().stream().map(this::describeRevision).toList();
+    return rows.getRows().stream().flatMap(each -> describeRevisions(each).stream()).limit(maxCount).toList();
   }
 
   @Override
@@ -301,10 +325,11 @@ record PageSource(
         .flatMap(account -> account.findBalance(findHeightBefore(timeMs)));
   }
 
-  private Revision describeRevision(HistoryRow row) {
-    return new Revision(
-        row.toEntry(),
-        origins.findOrigin(StateKeys.create(view.getContractId(), row.key()), row.version()));
+  private List<Revision> describeRevisions(HistoryRow row) {
+    return origins.listRevisions(
+        StateKeys.create(view.getContractId(), row.key()),
+        row,
+        () -> Optional.ofNullable(view.findRowBefore(row.key(), row.version())).map(HistoryRow::guards).orElse(OrganizationSet.EMPTY));
   }
 
   private long findHeightBefore(long timeMs) {

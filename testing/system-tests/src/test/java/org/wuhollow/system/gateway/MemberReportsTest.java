@@ -1,5 +1,7 @@
 package org.wuhollow.system.gateway;
 
+import org.wuhollow.gateway.http.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -190,6 +192,41 @@ class MemberReportsTest {
     assertThat(listValues(TRADER, "pending_actions customer=F1", "price_per_bushel"))
         .containsExactly("6.0000");
     assertThat(listValues(TRADER, "pending_actions customer=F0", "action")).isEmpty();
+  }
+
+  @Test
+  void eachOperationOfAnAtomicTransactionIsInTheHistory() {
+    String receipt = " warehouse=warehouse1 serial=500";
+    commitCall(BANK, "deposit_cash owner=warehouse1 account=main amount=9");
+    issueReceipt(500, "rice", "");
+    commitCall(TRADER, "offer_trade buyer=warehouse1 bank=bank1 account=main price=9" + receipt);
+    commitAtomically(
+        WAREHOUSE,
+        "settle_trade price=9 account=main quantity=5600 unit=lb commodity=rice grade=2 site=ames" + receipt,
+        "redeem_receipt quantity=100" + receipt,
+        "redeem_receipt quantity=20" + receipt,
+        "transfer_receipt to=bank1" + receipt);
+
+    String history = "receipt_history" + receipt;
+    assertThat(listValues(BANK, history, "function"))
+        .containsExactly("transfer_receipt", "redeem_receipt", "redeem_receipt", "settle_trade", "offer_trade", "issue_receipt");
+    assertThat(listValues(BANK, history, "holder")).containsExactly(BANK, WAREHOUSE, WAREHOUSE, WAREHOUSE, TRADER, TRADER);
+    assertThat(listValues(BANK, history, "redeemed")).containsExactly("20.000", "100.000");
+    assertThat(listValues(BANK, history, "cancelled_offer")).isEmpty();
+    assertThat(readReport(BANK, "provenance" + receipt).at("/rows/0/load_outs").findValuesAsText("quantity"))
+        .containsExactly("100.000", "20.000");
+  }
+
+  private static void commitAtomically(String member, String... calls) {
+    ObjectNode body = Json.createObject();
+    for (String call : calls) {
+      List<String> words = List.of(call.split(" ", -1));
+      ObjectNode arguments =
+          body.withArrayProperty("operations").addObject().put("contract", "grain").put("function", words.getFirst()).putObject("arguments");
+      words.stream().skip(1).map(word -> word.split("=", 2)).forEach(pair -> arguments.put(pair[0], pair[1]));
+    }
+    TestGateway gateway = gateways.get(member);
+    gateway.postJson("/v1/transactions", body, gateway.getToken()).assertSuccess();
   }
 
   private static void issueReceipt(int serial, String commodity, String furtherArguments) {
