@@ -183,7 +183,7 @@ final class BlockWriter {
     };
   }
 
-  /** Returns one effect for a write or deletion, and one for the deltas of each function call. */
+  /** Returns one effect for each function call that changed the key. */
   private List<Indexer.KeyEffect> listEffects(
       TransactionResult result,
       List<ExecutedCall> calls,
@@ -192,18 +192,24 @@ final class BlockWriter {
     KeyEntry entry = result.keys().get(keyIndex);
     String key = StateKeys.getContractKey(entry.stateKey()).toStringUtf8();
     byte[] returnValue = result.returnValue().toByteArray();
-    if (!(entry.change() instanceof Change.Add add)) {
-      return List.of(
-          new Indexer.KeyEffect(
-              getFunctionName(ExecutedCall.findLastChanging(calls, keyIndex)),
-              key,
-              entry.change() instanceof Change.Write write ? write.value().toByteArray() : null,
-              0,
-              returnValue,
-              replaced != null,
-              replaced == null ? OptionalLong.empty() : replaced.findInteger()));
-    }
     List<Indexer.KeyEffect> effects = new ArrayList<>();
+    if (!(entry.change() instanceof Change.Add add)) {
+      ByteString before = replaced == null ? null : replaced.value();
+      for (ExecutedCall call : calls) {
+        for (ExecutedCall.InterimValue interim : call.interimValues()) {
+          if (interim.keyIndex() == keyIndex) {
+            ByteString after = interim.write() == null ? null : interim.write().value();
+            effects.add(describeWrite(call, key, before, after, returnValue));
+            before = after;
+          }
+        }
+      }
+      effects.add(
+          describeWrite(
+              ExecutedCall.findLastChanging(calls, keyIndex), key, before,
+              entry.change() instanceof Change.Write write ? write.value() : null, returnValue));
+      return effects;
+    }
     CallDeltas.visitSums(
         add,
         calls,
@@ -219,6 +225,19 @@ final class BlockWriter {
                     false,
                     OptionalLong.empty())));
     return effects;
+  }
+
+  /** {@code before} and {@code after} are null for an absent key. */
+  private Indexer.KeyEffect describeWrite(
+      @Nullable ExecutedCall call, String key, @Nullable ByteString before, @Nullable ByteString after, byte[] returnValue) {
+    return new Indexer.KeyEffect(
+        getFunctionName(call),
+        key,
+        after == null ? null : after.toByteArray(),
+        0,
+        returnValue,
+        before != null,
+        before == null || before.size() != Long.BYTES ? OptionalLong.empty() : OptionalLong.of(IntegerValues.decode(before.toByteArray())));
   }
 
   private String getFunctionName(@Nullable ExecutedCall call) {

@@ -1,5 +1,9 @@
 package org.wuhollow.system.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Stream;
+import java.net.URLEncoder;
+import java.time.Instant;
 import org.wuhollow.gateway.http.Json;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -215,6 +219,26 @@ class MemberReportsTest {
     assertThat(listValues(BANK, history, "cancelled_offer")).isEmpty();
     assertThat(readReport(BANK, "provenance" + receipt).at("/rows/0/load_outs").findValuesAsText("quantity"))
         .containsExactly("100.000", "20.000");
+  }
+
+  @Test
+  void eachOperationOfAnAtomicTransactionMovesTheStockUnderItsOwnReason() {
+    ZoneOffset zone = ZoneOffset.ofHours(12 - Instant.now().atOffset(ZoneOffset.UTC).getHour());
+    String issue = "issue_receipt site=boone owner=warehouse1 commodity=canola grade=2";
+    commitCall(WAREHOUSE, "register_site site=boone location=Iowa license=IA-2");
+    commitAtomically(
+        WAREHOUSE,
+        issue + " ticket=T600 serial=600 gross=1000",
+        "redeem_receipt warehouse=warehouse1 serial=600 quantity=100");
+    commitAtomically(
+        WAREHOUSE,
+        "redeem_receipt warehouse=warehouse1 serial=600 quantity=30",
+        "adjust_stock site=boone commodity=canola measured=900 reason=count",
+        issue + " ticket=T601 serial=601 gross=500");
+
+    JsonNode row = readReport(WAREHOUSE, "daily_position site=boone time_zone=" + URLEncoder.encode(zone.getId(), UTF_8)).at("/rows/0");
+    assertThat(Stream.of("issued", "redeemed", "adjusted", "closing").map(field -> row.path(field).asText()))
+        .containsExactly("1500.000", "-130.000", "30.000", "1400.000");
   }
 
   private static void commitAtomically(String member, String... calls) {
