@@ -36,6 +36,15 @@ fallback, because a handler gets one page of one scan.
 Sums of decrypted amounts in the index would make it constant time, but an indexer sees one key and no secrets, and an enforcement
 changes another key. The report decrypts each open loan of a page's rows instead.
 
+It costs 46 µs a loan (5,000 loans, CPU time), so a borrower with more than about 20,000 open loans takes over a second.
+
+## Atomic transactions
+
+The history stores one row for each key and transaction. A tester found that `receipt_history` therefore lost a sale that a load-out followed in
+the same transaction, and that `daily_position` booked a stock's whole change under the last call whenever the key ended as a write. No test had
+combined these reports with atomic transactions. Both now read the interim values of the result. Validators do not check those, so an
+interim revision keeps only the guards that had to endorse.
+
 ## Commodities and documents
 
 - Events are decoded without state or configuration, and show bushels. A record of an added commodity therefore stores its name and

@@ -24,10 +24,28 @@ public record Revision(StateEntry entry, @Nullable Origin origin) {
       int organizationId,
       String identity,
       String function,
-      Map<String, @Nullable String> arguments, int callIndex) {
+      Map<String, @Nullable String> arguments,
+      int callIndex) {
     /** Describes a transaction of one call. */
-    public Origin(long height, int index, String transactionId, long blockTimeMs, int organizationId, String identity, String function, Map<String, @Nullable String> arguments) {
-      this(height, index, transactionId, blockTimeMs, organizationId, identity, function, arguments, 0);
+    public Origin(
+        long height,
+        int index,
+        String transactionId,
+        long blockTimeMs,
+        int organizationId,
+        String identity,
+        String function,
+        Map<String, @Nullable String> arguments) {
+      this(
+          height,
+          index,
+          transactionId,
+          blockTimeMs,
+          organizationId,
+          identity,
+          function,
+          arguments,
+          0);
     }
   }
 }

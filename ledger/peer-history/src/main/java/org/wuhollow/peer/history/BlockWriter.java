@@ -206,8 +206,11 @@ final class BlockWriter {
       }
       effects.add(
           describeWrite(
-              ExecutedCall.findLastChanging(calls, keyIndex), key, before,
-              entry.change() instanceof Change.Write write ? write.value() : null, returnValue));
+              ExecutedCall.findLastChanging(calls, keyIndex),
+              key,
+              before,
+              entry.change() instanceof Change.Write write ? write.value() : null,
+              returnValue));
       return effects;
     }
     CallDeltas.visitSums(
@@ -229,7 +232,11 @@ final class BlockWriter {
 
   /** {@code before} and {@code after} are null for an absent key. */
   private Indexer.KeyEffect describeWrite(
-      @Nullable ExecutedCall call, String key, @Nullable ByteString before, @Nullable ByteString after, byte[] returnValue) {
+      @Nullable ExecutedCall call,
+      String key,
+      @Nullable ByteString before,
+      @Nullable ByteString after,
+      byte[] returnValue) {
     return new Indexer.KeyEffect(
         getFunctionName(call),
         key,
@@ -237,7 +244,9 @@ final class BlockWriter {
         0,
         returnValue,
         before != null,
-        before == null || before.size() != Long.BYTES ? OptionalLong.empty() : OptionalLong.of(IntegerValues.decode(before.toByteArray())));
+        before == null || before.size() != Long.BYTES
+            ? OptionalLong.empty()
+            : OptionalLong.of(IntegerValues.decode(before.toByteArray())));
   }
 
   private String getFunctionName(@Nullable ExecutedCall call) {

@@ -1,9 +1,5 @@
 package org.wuhollow.peer.report;
 
-import org.wuhollow.peer.history.HistoryRow;
-import org.wuhollow.core.config.OrganizationSet;
-import org.wuhollow.contract.StateEntry;
-import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -14,11 +10,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Posting;
 import org.wuhollow.contract.report.Revision;
 import org.wuhollow.core.block.StoredTransaction;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.AccountKeys;
@@ -33,6 +32,7 @@ import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.history.AccountHistory;
 import org.wuhollow.peer.history.CallDeltas;
+import org.wuhollow.peer.history.HistoryRow;
 import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.StoredBlock;
@@ -79,7 +79,8 @@ final class OriginReader {
   }
 
   /** Returns {@code row}, and then what earlier calls of its transaction left in its key. */
-  List<Revision> listRevisions(ByteString stateKey, HistoryRow row, Supplier<OrganizationSet> replacedGuards) {
+  List<Revision> listRevisions(
+      ByteString stateKey, HistoryRow row, Supplier<OrganizationSet> replacedGuards) {
     if (row.version() == Versions.INITIAL) {
       return List.of(new Revision(row.toEntry(), null));
     }
@@ -95,17 +96,24 @@ final class OriginReader {
           .map(ExecutedCall.InterimValue::write)
           .ifPresent(
               write -> {
-                // Validators ignore an interim value, so it can name a guard that never endorsed it.
+                // Validators ignore an interim value, so it can name a guard that never endorsed
+                // it.
                 OrganizationSet endorsers =
-                    transaction.result().requiredOrganizations().union(row.guards()).union(replacedGuards.get())
+                    transaction
+                        .result()
+                        .requiredOrganizations()
+                        .union(row.guards())
+                        .union(replacedGuards.get())
                         .with(transaction.proposal().organizationId());
                 List<Integer> guards =
                     Objects.requireNonNull(write.guards()).toList().stream()
-                        .filter(id -> endorsers.contains(id) || id == NetworkConfiguration.MAJORITY_ID)
+                        .filter(
+                            id -> endorsers.contains(id) || id == NetworkConfiguration.MAJORITY_ID)
                         .toList();
                 revisions.add(
                     new Revision(
-                        new StateEntry(row.key().toStringUtf8(), write.value().toByteArray(), guards),
+                        new StateEntry(
+                            row.key().toStringUtf8(), write.value().toByteArray(), guards),
                         describeCall(transaction, call)));
               });
     }
@@ -224,7 +232,8 @@ final class OriginReader {
         transaction.proposal().organizationId(),
         transaction.proposal().identity(),
         function == null ? "" : function.getName(),
-        arguments, call == null ? 0 : transaction.calls().indexOf(call));
+        arguments,
+        call == null ? 0 : transaction.calls().indexOf(call));
   }
 
   private Transaction readTransaction(long version) {

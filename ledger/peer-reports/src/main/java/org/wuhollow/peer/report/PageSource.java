@@ -1,13 +1,12 @@
 package org.wuhollow.peer.report;
 
-import org.wuhollow.core.config.OrganizationSet;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,6 +19,7 @@ import org.wuhollow.contract.report.Posting;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.report.Revision;
 import org.wuhollow.contract.report.TermRange;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.history.AccountHistory;
@@ -207,7 +207,8 @@ record PageSource(
   }
 
   private boolean tryAddRevision(HistoryRow row, int index, int sizeBytes) {
-    PageCursor position = page.getCursor().withPosition(row.version(), Integer.toString(index), ByteString.EMPTY);
+    PageCursor position =
+        page.getCursor().withPosition(row.version(), Integer.toString(index), ByteString.EMPTY);
     return page.tryVisit(position) && page.tryAddRow(position, sizeBytes);
   }
 
@@ -219,7 +220,10 @@ record PageSource(
     while (row != null && rows.tryAddRow(row)) {
       row = view.findRowBefore(row.key(), row.version());
     }
-    return rows.getRows().stream().flatMap(each -> describeRevisions(each).stream()).limit(maxCount).toList();
+    return rows.getRows().stream()
+        .flatMap(each -> describeRevisions(each).stream())
+        .limit(maxCount)
+        .toList();
   }
 
   @Override
@@ -329,7 +333,10 @@ record PageSource(
     return origins.listRevisions(
         StateKeys.create(view.getContractId(), row.key()),
         row,
-        () -> Optional.ofNullable(view.findRowBefore(row.key(), row.version())).map(HistoryRow::guards).orElse(OrganizationSet.EMPTY));
+        () ->
+            Optional.ofNullable(view.findRowBefore(row.key(), row.version()))
+                .map(HistoryRow::guards)
+                .orElse(OrganizationSet.EMPTY));
   }
 
   private long findHeightBefore(long timeMs) {

@@ -1,17 +1,15 @@
 package org.wuhollow.system.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
-import java.net.URLEncoder;
-import java.time.Instant;
-import org.wuhollow.gateway.http.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -19,10 +17,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.gateway.http.Json;
 import org.wuhollow.system.TestCluster;
 
 /**
@@ -206,18 +206,29 @@ class MemberReportsTest {
     commitCall(TRADER, "offer_trade buyer=warehouse1 bank=bank1 account=main price=9" + receipt);
     commitAtomically(
         WAREHOUSE,
-        "settle_trade price=9 account=main quantity=5600 unit=lb commodity=rice grade=2 site=ames" + receipt,
+        "settle_trade price=9 account=main quantity=5600 unit=lb commodity=rice grade=2 site=ames"
+            + receipt,
         "redeem_receipt quantity=100" + receipt,
         "redeem_receipt quantity=20" + receipt,
         "transfer_receipt to=bank1" + receipt);
 
     String history = "receipt_history" + receipt;
     assertThat(listValues(BANK, history, "function"))
-        .containsExactly("transfer_receipt", "redeem_receipt", "redeem_receipt", "settle_trade", "offer_trade", "issue_receipt");
-    assertThat(listValues(BANK, history, "holder")).containsExactly(BANK, WAREHOUSE, WAREHOUSE, WAREHOUSE, TRADER, TRADER);
+        .containsExactly(
+            "transfer_receipt",
+            "redeem_receipt",
+            "redeem_receipt",
+            "settle_trade",
+            "offer_trade",
+            "issue_receipt");
+    assertThat(listValues(BANK, history, "holder"))
+        .containsExactly(BANK, WAREHOUSE, WAREHOUSE, WAREHOUSE, TRADER, TRADER);
     assertThat(listValues(BANK, history, "redeemed")).containsExactly("20.000", "100.000");
     assertThat(listValues(BANK, history, "cancelled_offer")).isEmpty();
-    assertThat(readReport(BANK, "provenance" + receipt).at("/rows/0/load_outs").findValuesAsText("quantity"))
+    assertThat(
+            readReport(BANK, "provenance" + receipt)
+                .at("/rows/0/load_outs")
+                .findValuesAsText("quantity"))
         .containsExactly("100.000", "20.000");
   }
 
@@ -236,8 +247,14 @@ class MemberReportsTest {
         "adjust_stock site=boone commodity=canola measured=900 reason=count",
         issue + " ticket=T601 serial=601 gross=500");
 
-    JsonNode row = readReport(WAREHOUSE, "daily_position site=boone time_zone=" + URLEncoder.encode(zone.getId(), UTF_8)).at("/rows/0");
-    assertThat(Stream.of("issued", "redeemed", "adjusted", "closing").map(field -> row.path(field).asText()))
+    JsonNode row =
+        readReport(
+                WAREHOUSE,
+                "daily_position site=boone time_zone=" + URLEncoder.encode(zone.getId(), UTF_8))
+            .at("/rows/0");
+    assertThat(
+            Stream.of("issued", "redeemed", "adjusted", "closing")
+                .map(field -> row.path(field).asText()))
         .containsExactly("1500.000", "-130.000", "30.000", "1400.000");
   }
 
@@ -246,8 +263,15 @@ class MemberReportsTest {
     for (String call : calls) {
       List<String> words = List.of(call.split(" ", -1));
       ObjectNode arguments =
-          body.withArrayProperty("operations").addObject().put("contract", "grain").put("function", words.getFirst()).putObject("arguments");
-      words.stream().skip(1).map(word -> word.split("=", 2)).forEach(pair -> arguments.put(pair[0], pair[1]));
+          body.withArrayProperty("operations")
+              .addObject()
+              .put("contract", "grain")
+              .put("function", words.getFirst())
+              .putObject("arguments");
+      words.stream()
+          .skip(1)
+          .map(word -> word.split("=", 2))
+          .forEach(pair -> arguments.put(pair[0], pair[1]));
     }
     TestGateway gateway = gateways.get(member);
     gateway.postJson("/v1/transactions", body, gateway.getToken()).assertSuccess();
