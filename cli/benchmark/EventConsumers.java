@@ -8,7 +8,7 @@ import org.HdrHistogram.Histogram;
 // A narrow stream has a party filter and one of the key prefixes in ./prefixes. One further stream
 // never reads. The lag is that of the first event in each read.
 
-static final Duration WARM_UP = Duration.ofSeconds(20);
+static final Duration WARM_UP = Duration.ofSeconds(10);
 static final String TIME_FIELD = "\"time\":\"";
 
 final Histogram lagMs = new ConcurrentHistogram(3);

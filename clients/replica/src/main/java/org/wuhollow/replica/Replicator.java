@@ -155,10 +155,21 @@ public final class Replicator {
     return height;
   }
 
+  /** The peers can get a contract's JAR after its approval. */
+  private List<RecordType> fetchRecordTypes(String contract) {
+    try {
+      return ledger.listRecordTypes(contract);
+    } catch (LedgerException e) {
+      throw e.getCode() == ErrorCode.REJECTED
+          ? new LedgerException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()))
+          : e;
+    }
+  }
+
   private List<RecordTable> updateSchema(
       Database database, StateLoader loader, ContractVersion version) throws SQLException {
     String contract = version.name();
-    List<RecordType> types = ledger.listRecordTypes(contract);
+    List<RecordType> types = fetchRecordTypes(contract);
     var updater = new SchemaUpdater(database, contract);
     Optional<List<RecordType>> storedTypes = updater.findStoredTypes();
     if (storedTypes.isEmpty()) {

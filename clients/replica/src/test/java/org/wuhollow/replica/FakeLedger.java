@@ -97,7 +97,7 @@ final class FakeLedger implements LedgerSource {
     owner = newOwner;
   }
 
-  /** {@code listener} runs before each page and each poll. */
+  /** {@code listener} runs before each page, each poll, and each request for the types. */
   void setReadListener(Runnable listener) {
     readListener = listener;
   }
@@ -114,6 +114,7 @@ final class FakeLedger implements LedgerSource {
 
   @Override
   public List<RecordType> listRecordTypes(String contract) {
+    readListener.run();
     return version.types();
   }
 

@@ -35,6 +35,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.contract.RecordType;
@@ -290,6 +292,22 @@ class ReplicatorTest {
     assertThat(select("key FROM shop._undecoded")).containsExactly("account/1");
     assertThat(select("table_name FROM information_schema.tables WHERE table_schema = 'shop'"))
         .containsExactlyInAnyOrder("items", "_undecoded");
+  }
+
+  @Test
+  void waitsForAJarThatNoPeerHasYet() throws Exception {
+    var ledger = new FakeLedger(List.of(ITEMS), createWrite("item/1", "{}"));
+    ledger.setReadListener(
+        () -> {
+          if (messages.isEmpty()) {
+            throw new LedgerException(ErrorCode.REJECTED, "the JAR is not installed");
+          }
+        });
+
+    replicate(ledger);
+
+    assertThat(messages).contains("Waiting for a peer: the JAR is not installed");
+    assertThat(select("key FROM shop.items")).containsExactly("item/1");
   }
 
   @Test

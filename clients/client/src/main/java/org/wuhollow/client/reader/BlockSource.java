@@ -115,6 +115,7 @@ final class BlockSource {
     }
     var reference = new SoftReference<>(block);
     served.forEach(request -> request.block().complete(reference));
+    block.prepareFirstSegment();
     return isNeeded;
   }
 

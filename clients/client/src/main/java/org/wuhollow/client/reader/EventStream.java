@@ -53,6 +53,7 @@ public final class EventStream implements AutoCloseable {
   private SoftReference<BlockPosition> position = new SoftReference<>(null);
 
   private volatile @Nullable CompletableFuture<SoftReference<SharedBlock>> request;
+  private long requestedHeight;
   private volatile boolean isClosed;
 
   EventStream(
@@ -147,12 +148,8 @@ public final class EventStream implements AutoCloseable {
 
   private @Nullable BlockPosition receiveBlock(long timeoutNanos) {
     CompletableFuture<SoftReference<SharedBlock>> pending = request;
-    if (pending == null) {
-      synchronized (this) {
-        checkOpen();
-        pending = feed.requestBlock(caller, cursor);
-        request = pending;
-      }
+    if (pending == null || requestedHeight != cursor.getNextHeight()) {
+      pending = requestBlock(cursor);
       failure = Optional.empty();
     }
     if (timeoutNanos <= 0 && !pending.isDone()) {
@@ -176,7 +173,24 @@ public final class EventStream implements AutoCloseable {
     var received = new BlockPosition(block);
     position = new SoftReference<>(received);
     blockTimeMs = OptionalLong.of(received.block.getTimeMs());
+    try {
+      // Its source then receives and decodes the next block while this one is read.
+      var unused = requestBlock(EventCursor.atEndOfBlock(block.getHeight()));
+    } catch (LedgerException e) {
+      // The stream asks again when it needs that block.
+    }
     return received;
+  }
+
+  private synchronized CompletableFuture<SoftReference<SharedBlock>> requestBlock(
+      EventCursor start) {
+    checkOpen();
+    cancelRequest();
+    request = null;
+    CompletableFuture<SoftReference<SharedBlock>> pending = feed.requestBlock(caller, start);
+    request = pending;
+    requestedHeight = start.getNextHeight();
+    return pending;
   }
 
   /** Returns false at the end of the block. */

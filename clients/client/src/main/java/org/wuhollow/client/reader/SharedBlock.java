@@ -1,6 +1,7 @@
 package org.wuhollow.client.reader;
 
 import java.util.List;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.block.StoredTransaction;
 
 /** The valid transactions of a block, in segments that are decoded on demand. Thread-safe. */
@@ -53,6 +54,17 @@ final class SharedBlock {
   /** Returns the index in the block of a segment's last transaction. */
   int getLastIndex(int segmentIndex) {
     return segments.get(segmentIndex).getLast().index();
+  }
+
+  /** Decodes ahead of the streams. Further segments would take memory before they are needed. */
+  void prepareFirstSegment() {
+    try {
+      if (!segments.isEmpty()) {
+        var unused = getSegment(0);
+      }
+    } catch (LedgerException e) {
+      // The first stream that needs the segment tries again, and reports the failure.
+    }
   }
 
   DecodedSegment getSegment(int segmentIndex) {

@@ -25,15 +25,6 @@ import org.wuhollow.gateway.http.Responder;
 
 /** Streams valid transactions as server-sent events. A slow consumer slows only its own stream. */
 final class EventRoute {
-  /**
-   * A live stream rests this long per open stream after each write, so that all together wake and
-   * write at most 40,000 times a second.
-   */
-  private static final Duration PAUSE_PER_STREAM = Duration.ofNanos(25_000);
-
-  /** A stream that is further behind must not rest, since it would never catch up. */
-  private static final int MAX_LIVE_BLOCK_COUNT = 8;
-
   /** With what a stream is opened. */
   private record Subscription(Caller caller, EventCursor cursor, EventSharing sharing) {}
 
@@ -108,7 +99,9 @@ final class EventRoute {
   private Optional<Subscription> followStream(
       EventStream stream, Subscription subscription, Responder responder) throws IOException {
     Caller caller = subscription.caller();
-    var writer = new EventWriter(stream, responder, this::computePause);
+    var writer =
+        new EventWriter(
+            stream, responder, new StreamPacer(streamLimit::getActiveCount, client::getHeight));
     try {
       writer.copyEvents(() -> accessChecker.apply(caller) == subscription.sharing());
       return Optional.of(
@@ -130,12 +123,6 @@ final class EventRoute {
 
   private SigningKey selectKey(ClientIdentity identity) {
     return identity.selectSigningKey(client.getConfiguration(), client.getOrganizationId());
-  }
-
-  private Duration computePause(EventCursor cursor) {
-    return client.getHeight() - cursor.height() > MAX_LIVE_BLOCK_COUNT
-        ? Duration.ZERO
-        : Duration.ofNanos(PAUSE_PER_STREAM.toNanos() * streamLimit.getActiveCount());
   }
 
   /** A client that reconnects repeats its first URL, so the header takes precedence. */

@@ -26,24 +26,25 @@ final class EventWriter {
   /** Also the interval of access checks, and how soon a closed connection is noticed. */
   private static final long CHECKPOINT_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private static final int MAX_UNSENT_BYTES = 64 << 10;
+  /** With this many, a write is cheap per message, and overlaps the next block's decoding. */
+  private static final int WRITE_MESSAGE_COUNT = 128;
 
   /** One object, so that all streams share each event's message. */
   private static final Function<LedgerEvent, ByteString> ENCODER = EventWriter::encodeEvent;
 
   private final EventStream stream;
   private final Responder responder;
-  private final Function<EventCursor, Duration> pauseAfterWrite;
+  private final StreamPacer pacer;
   private final List<ByteString> messages = new ArrayList<>();
   private EventCursor writtenCursor;
   private long unsentBytes;
+  private long maxUnsentBytes;
   private boolean isInsideBlock;
 
-  EventWriter(
-      EventStream stream, Responder responder, Function<EventCursor, Duration> pauseAfterWrite) {
+  EventWriter(EventStream stream, Responder responder, StreamPacer pacer) {
     this.stream = stream;
     this.responder = responder;
-    this.pauseAfterWrite = pauseAfterWrite;
+    this.pacer = pacer;
     writtenCursor = stream.getCursor();
   }
 
@@ -74,14 +75,17 @@ final class EventWriter {
   private void copyUntil(long deadlineNanos) throws IOException {
     Duration timeout = POLL_TIMEOUT;
     while (System.nanoTime() - deadlineNanos < 0) {
-      if (unsentBytes > MAX_UNSENT_BYTES) {
+      if (unsentBytes > maxUnsentBytes) {
         writeMessages();
         awaitWrites();
       } else if (readMessages(timeout)) {
         timeout = Duration.ZERO;
+        if (messages.size() >= WRITE_MESSAGE_COUNT && System.nanoTime() - deadlineNanos < 0) {
+          writeMessages();
+        }
       } else if (System.nanoTime() - deadlineNanos < 0) {
         writeMessages();
-        long pauseNanos = pauseAfterWrite.apply(writtenCursor).toNanos();
+        long pauseNanos = pacer.computePause(writtenCursor).toNanos();
         if (timeout.isZero() && pauseNanos >= MIN_PAUSE_NANOS) {
           LockSupport.parkNanos(pauseNanos);
         }
@@ -98,7 +102,7 @@ final class EventWriter {
       addMessage(message.get());
       isInsideBlock = true;
       message =
-          stream.getCursor().isEndOfBlock() || unsentBytes > MAX_UNSENT_BYTES
+          stream.getCursor().isEndOfBlock() || unsentBytes > maxUnsentBytes
               ? Optional.empty()
               : stream.pollEncodedEvent(Duration.ZERO, ENCODER);
     }
@@ -133,6 +137,7 @@ final class EventWriter {
   private void awaitWrites() throws IOException {
     responder.awaitWrites();
     unsentBytes = 0;
+    maxUnsentBytes = pacer.computeMaxUnsentBytes();
   }
 
   private static ByteString encodeEvent(LedgerEvent event) {

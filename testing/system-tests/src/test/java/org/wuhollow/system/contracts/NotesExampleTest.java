@@ -27,6 +27,7 @@ import org.wuhollow.client.reader.StateQuery;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.contract.RecordType;
 import org.wuhollow.system.TestCluster;
+import org.wuhollow.testsupport.PostgresServer;
 
 /** Reads an installed contract as grain is read, while its code is only in the peers' sandboxes. */
 class NotesExampleTest {
@@ -79,6 +80,24 @@ class NotesExampleTest {
             .isNotEmpty();
       }
       cluster.assertConsistent();
+      assertReplicaHasNotes();
+    }
+  }
+
+  private void assertReplicaHasNotes() throws Exception {
+    try (var server = new PostgresServer();
+        LedgerReader reader =
+            LedgerReader.open(cluster.getDirectory().getOrganizationPath(AUTHOR))) {
+      String url = server.createDatabase("");
+      cluster
+          .runCommand(
+              "replicate --as " + AUTHOR + " --to-height " + reader.fetchHeight() + " --jdbc-url",
+              url)
+          .assertSuccess();
+      assertThat(
+              PostgresServer.executeSql(url, "SELECT author, id, text FROM notes.note ORDER BY id"))
+          .hasSize(3)
+          .endsWith(AUTHOR + "|3|#wet corn");
     }
   }
 
