@@ -7,7 +7,8 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -23,6 +24,9 @@ import java.util.stream.Stream;
 /** A temporary PostgreSQL server on the loopback interface, from the programs on the PATH. */
 public final class PostgresServer implements AutoCloseable {
   public static final String PASSWORD = "replica-test-password";
+
+  /** Bound without listening, so that no outgoing connection gets the port while it is unused. */
+  private final Socket reservation = new Socket();
 
   private final Path directory;
   private final int port;
@@ -46,9 +50,9 @@ public final class PostgresServer implements AutoCloseable {
     } else {
       commandPrefix = List.of();
     }
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    reservation.setReuseAddress(true);
+    reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    port = reservation.getLocalPort();
     runProgram(
         "initdb",
         "-D",
@@ -114,6 +118,7 @@ public final class PostgresServer implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    reservation.close();
     if (Files.exists(directory.resolve("data/postmaster.pid"))) {
       crash();
     }
