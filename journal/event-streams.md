@@ -1,0 +1,65 @@
+# Sharing each block among event streams
+
+## Problem
+
+Every stream had its own subscription, decoded each block, had the peer reveal its secrets, and encoded each event. That cost a
+gateway 0.27 core per consumer at 12,000 tx/s, filtered or not. The target was 20 unfiltered consumers, or 1,000 with one event in a
+thousand each, on 2 cores with under 1 s of lag; the goal was 100, or 10,000.
+
+The floor is one decoding (about 50 µs per transaction, measured below) plus one copy of about 1 KB per delivered event.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One pump that pushes into a queue per consumer | Not built. It needs a bound and an overflow rule per queue, and a second path for consumers that are behind. |
+| Filters at the peer | Not built. It moves the cost to the node that commits, and 0.3.0 peers lack it. |
+| **Streams pull from a cache of decoded blocks; a source per height fills it** | Chosen. Live and lagging streams take one path, merge when they meet, and no source waits for a consumer. |
+
+- A decoded transaction can take fifty times its size, so blocks are decoded in segments of 128 KiB, behind soft references. A
+  stream keeps only its cursor for certain. The test with a 160 MiB heap and slow consumers passed unchanged.
+- Each segment has an index per filter attribute, built on first use. A filter is a few look-ups, and only matches are encoded.
+- The first pass decodes without secrets, and so also finds them. Filters use only that pass. A confined identity shares nothing else,
+  and reveals its own matches with its own credential. Deciding in the gateway what a customer may see would have been faster, and a second
+  copy of the peer's rule.
+- A new message type for a block's end could break a consumer that takes every message but `checkpoint` for a transaction. A `last` flag
+  on an event depends on the filter, so the encoding could not be shared. The marker is therefore a checkpoint.
+- A bare height is accepted for `after`, but not in a cursor file or `Last-Event-ID`, where `12` can be a truncated `123:4`.
+
+## Measurements
+
+`cli/benchmark/run-feeds`, 12,000 tx/s of the default workload, 4 members, HTTP/1.1 without TLS, 15 s each. With 4 members the reader may read far more
+of the secrets than with 14. The machine was shared and oversubscribed throughout (load 45 to 140 on 32 cores, up to 27% steal), so
+CPU time is the only figure that repeats.
+
+| Version | Consumers | Events/s each | Lag p50, p99 | Cores | µs per transaction |
+|---|---|---|---|---|---|
+| Shared decoding; cold, on 2 shared cores; three runs | 20 | 6,863; 6,334; 4,744 | 5 to 25 s, growing | 0.63; 0.94; 0.81 | 92; 148; 171 |
+| | 1,000 narrow | 3.6 | 23 ms, 177 ms | 1.34 | 112 |
+| With read-ahead and a larger write window; the same | 20 | 13,223, catching up | 28 ms, 1.6 s | 1.11 | 84 |
+| | 1,000 narrow | 3.2 | 17 s | 0.94 | |
+| The same, warm; 2 processors for the JVM, on 8 shared cores; load 76 | 1 | 11,996 | 27 ms, 265 ms | 0.67 | 56 |
+| | 20 | 12,193 | 22 ms, 496 ms | 0.92 | 75 |
+| | 1,000 narrow | 3.7 | 331 ms, 1.6 s | 1.07 | 89 |
+| The same gateway, at a load of up to 138; two runs | 20 | 4,770; 4,324 | 8 s; 13 s | 0.42; 0.37 | 88; 86 |
+| | 1,000 narrow | 2.1; 1.9 | 8 s; 12 s | 0.63; 0.46 | |
+| | 100 | 2,578 | 15 s | 0.49 | 190 |
+| | 8,000 narrow | under 0.1 | 51 s | 0.51 | |
+
+Twenty streams need under half of two cores, and a thousand narrow ones a little more. A hundred would need about 2.3 cores, so that goal is missed. The
+run with 8,000 shows only that the gateway got half a core. A narrow stream got one event in 3,300, not in 1,000. No run had two cores to itself.
+
+## Wrong guesses
+
+- Sharing alone was not enough. Twenty streams fell behind while using under one core. Thread dumps showed 39 of 60 in `awaitWrites`:
+  each waited for the event loop after every 64 KiB, and a block took about ten thread switches in series, each a time slice on a busy host.
+  The write window now follows the number of streams, up to 2 MiB, and the source receives and decodes the next block meanwhile. The two
+  changes were measured only together.
+- I expected a thousand wake-ups per block to dominate the narrow case. In a profile of a cold gateway, the shared decoding had over half of the
+  samples, and the optimizing compiler still took 0.4 core after 36 s. A cold gateway lags for its first minute at this rate.
+
+## Left
+
+- The gateway copies each event twice per stream before the kernel does. One direct buffer per segment would remove that for unfiltered streams.
+- Formatting records to JSON and parsing them again for the party index is about a quarter of the samples.
+- Confined streams cost a call to the peer per block with a match. They were not timed.
