@@ -1,7 +1,6 @@
 package org.wuhollow.grain;
 
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.SecretAmount;
@@ -95,12 +94,21 @@ final class Payments {
     GrainState state = request.state();
     Account debited = payer;
     if (payer.bankId() != payee.bankId()) {
-      Correspondent correspondent = getCorrespondent(request, payer, payee.bankId(), amount);
+      Correspondent correspondent = getCorrespondent(state, payer, payee.bankId());
       state.transferCash(
           payer,
           new Account(
               payer.bankId(), payer.bankId(), payer.currency(), correspondent.bankAccount()),
           amount);
+      // A limit bounds the transfers after it. Here that is only the debit of the correspondent
+      // account, so that a payer can test no balance above it.
+      request
+          .context()
+          .getSecrets()
+          .requireAtLeast(
+              SecretAmount.ofPublic(correspondent.limit()),
+              amount.amount(),
+              _ -> describeRefusal(state, payer, payee.bankId(), "more than " + new Money(payer.currency(), correspondent.limit())));
       debited =
           new Account(payee.bankId(), payer.bankId(), payer.currency(), correspondent.account());
     }
@@ -151,34 +159,24 @@ final class Payments {
     }
   }
 
-  /** Checks the limit before any transfer, so that a payer can test no balance above it. */
-  private static Correspondent getCorrespondent(
-      Request request, Account payer, int payeeBankId, SecretMoney amount) {
-    GrainState state = request.state();
-    UnaryOperator<String> message =
-        limit ->
-            state.getName(payer.bankId())
-                + " does not pay "
-                + limit
-                + " at "
-                + state.getName(payeeBankId)
-                + "; pay from an account there, or ask "
-                + state.getName(payer.bankId())
-                + " to extend its correspondent agreement";
-    Correspondent correspondent =
-        state
-            .findRecord(
-                GrainKeys.buildCorrespondentKey(payer.bankId(), payeeBankId, amount.currency()),
-                Correspondent::decode)
-            .filter(found -> found.limit() > 0)
-            .orElseThrow(() -> new ContractRejection(message.apply(amount.currency())));
-    request
-        .context()
-        .getSecrets()
-        .requireAtLeast(
-            SecretAmount.ofPublic(correspondent.limit()),
-            amount.amount(),
-            _ -> message.apply("more than " + new Money(amount.currency(), correspondent.limit())));
-    return correspondent;
+  private static Correspondent getCorrespondent(GrainState state, Account payer, int payeeBankId) {
+    return state
+        .findRecord(
+            GrainKeys.buildCorrespondentKey(payer.bankId(), payeeBankId, payer.currency()),
+            Correspondent::decode)
+        .filter(found -> found.limit() > 0)
+        .orElseThrow(
+            () -> new ContractRejection(describeRefusal(state, payer, payeeBankId, payer.currency())));
+  }
+
+  private static String describeRefusal(GrainState state, Account payer, int payeeBankId, String amount) {
+    return state.getName(payer.bankId())
+        + " does not pay "
+        + amount
+        + " at "
+        + state.getName(payeeBankId)
+        + "; pay from an account there, or ask "
+        + state.getName(payer.bankId())
+        + " to extend its correspondent agreement";
   }
 }

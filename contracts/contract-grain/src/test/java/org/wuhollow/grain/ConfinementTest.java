@@ -1,6 +1,7 @@
 package org.wuhollow.grain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.testing.HarnessCall;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Offer;
 import org.wuhollow.grain.model.Party;
@@ -139,6 +141,32 @@ class ConfinementTest extends LoanTestBase {
   }
 
   @Test
+  void atomicPaymentsOfABanksCustomerShareEachCorrespondentsLimit() {
+    Caller thirdBank = harness.addOrganization("third-bank", Roles.BANK);
+    for (Caller payeeBank : List.of(otherBank, thirdBank)) {
+      invoke(payeeBank, "open_account owner=seller account=main");
+      invoke(payeeBank, "open_account owner=bank account=nostro");
+      invoke(payeeBank, "deposit_cash owner=bank account=nostro amount=777");
+      invoke(
+          bank,
+          "set_correspondent account=nostro bank_account=main limit=400 bank="
+              + payeeBank.organization().name());
+    }
+    invoke(bank, "deposit_cash owner=bank customer=A account=main amount=1000");
+    Caller customer = confineCaller(bank, "A");
+    HarnessCall payment = createPayment("other-bank", "400");
+
+    // The correspondent account covers only the first total, which the message must not show.
+    for (String amount : List.of("377", "378")) {
+      assertThatThrownBy(
+              () -> harness.invokeAll(customer, payment, createPayment("other-bank", amount)))
+          .hasMessageContaining("together exceed their limit");
+    }
+    harness.invokeAll(customer, payment, createPayment("third-bank", "400"));
+    assertFields(customer, "get_account bank=bank owner=bank customer=A account=main", "balance=200.00");
+  }
+
+  @Test
   void colludersCannotCopyAnotherSecretIntoAnOfferToIt() {
     invoke(seller, "request_withdrawal bank=bank account=main withdrawal=W1 amount=777");
     SecretMoney secret =
@@ -156,6 +184,11 @@ class ConfinementTest extends LoanTestBase {
           .isInstanceOf(ContractRejection.class)
           .hasMessageNotContaining("777");
     }
+  }
+
+  private static HarnessCall createPayment(String payeeBank, String amount) {
+    String arguments = "bank=bank account=main to=seller to_account=main to_bank=%s amount=%s";
+    return HarnessCall.of("grain", "transfer_cash", arguments.formatted(payeeBank, amount).split(" "));
   }
 
   private static Caller confineCaller(Caller member, String customer) {

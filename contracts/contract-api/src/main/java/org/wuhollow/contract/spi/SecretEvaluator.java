@@ -48,6 +48,7 @@ public final class SecretEvaluator implements SecretVault {
   private static final SecretAmount.Public PLACEHOLDER = new SecretAmount.Public(0);
 
   private final int callerId;
+  private final boolean isCallerConfined;
   private final SecretCipher cipher;
   private final AmountResolver amounts;
   private final List<Payment> payments = new ArrayList<>();
@@ -57,7 +58,7 @@ public final class SecretEvaluator implements SecretVault {
 
   private final Map<String, Outflow> outflowsByAccountKey;
 
-  /** The readable debits so far of the accounts that the caller's member does not guard. */
+  /** The readable debits so far of the accounts whose balances the caller may be unable to read. */
   private final Map<String, BigInteger> foreignDebitsByAccountKey;
 
   /** The least public maximum that each amount has passed, by the negation of that amount. */
@@ -68,7 +69,7 @@ public final class SecretEvaluator implements SecretVault {
   private boolean hasFailedStep;
 
   public SecretEvaluator(int callerId, List<String> parameterNames, SecretCipher cipher) {
-    this(callerId, parameterNames, cipher, null);
+    this(callerId, false, parameterNames, cipher, null);
   }
 
   /**
@@ -76,6 +77,7 @@ public final class SecretEvaluator implements SecretVault {
    */
   public SecretEvaluator(
       int callerId,
+      boolean isCallerConfined,
       List<String> parameterNames,
       SecretCipher cipher,
       @Nullable SecretEvaluator previous) {
@@ -84,6 +86,7 @@ public final class SecretEvaluator implements SecretVault {
     foreignDebitsByAccountKey =
         previous == null ? new HashMap<>() : previous.foreignDebitsByAccountKey;
     this.callerId = callerId;
+    this.isCallerConfined = isCallerConfined;
     this.cipher = cipher;
     amounts = new AmountResolver(callerId, parameterNames, cipher);
   }
@@ -215,8 +218,9 @@ public final class SecretEvaluator implements SecretVault {
     if (debitedKey != null) {
       List<Integer> guardIds = getReadingGuardIds(debitedKey, true, readerIds);
       BigInteger limit = guardIds.contains(callerId) ? null : getLimit(transfer.amount());
-      if (units != null && limit != null) {
-        checkForeignTotal(debitedKey, units, limit);
+      // A confined caller must not learn the balances that its member guards either.
+      if (units != null && (limit != null || isCallerConfined)) {
+        checkForeignTotal(debitedKey, units, getLimit(transfer.amount()));
       }
       if (units != null && amounts.hasKeysOfAny(guardIds)) {
         if (computeBalance(debitedKey).compareTo(units) < 0) {

@@ -22,12 +22,14 @@ final class TransactionVaults implements CallVaults {
 
   private final TransactionCipher cipher;
   private final int callerId;
+  private final boolean isCallerConfined;
   private final SortedMap<Integer, SecretEvaluator> lastEvaluatorsByContractId = new TreeMap<>();
   private final List<CallPayments> callPayments = new ArrayList<>(1);
 
-  TransactionVaults(TransactionCipher cipher, int callerId) {
+  TransactionVaults(TransactionCipher cipher, int callerId, boolean isCallerConfined) {
     this.cipher = cipher;
     this.callerId = callerId;
+    this.isCallerConfined = isCallerConfined;
   }
 
   @Override
@@ -40,7 +42,7 @@ final class TransactionVaults implements CallVaults {
         call.target().contractId(),
         (_, previous) ->
             new SecretEvaluator(
-                callerId, call.target().parameterNames(), cipher.forCall(call), previous));
+                callerId, isCallerConfined, call.target().parameterNames(), cipher.forCall(call), previous));
   }
 
   @Override
