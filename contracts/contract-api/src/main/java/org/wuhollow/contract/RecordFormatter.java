@@ -34,7 +34,11 @@ public interface RecordFormatter {
     return Optional.empty();
   }
 
-  /** Returns the record as a JSON object, with the secrets that {@code reader} reveals. */
+  /**
+   * Returns the record as a JSON object, with the secrets that {@code reader} reveals. It must ask
+   * for each of them even if {@code reader} knows none, since a first call finds out which to
+   * reveal.
+   */
   default Optional<String> formatValue(
       String key, byte[] value, OrganizationNames names, SecretReader reader) {
     return formatValue(key, value, names);

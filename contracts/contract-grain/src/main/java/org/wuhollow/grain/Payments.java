@@ -108,7 +108,12 @@ final class Payments {
           .requireAtLeast(
               SecretAmount.ofPublic(correspondent.limit()),
               amount.amount(),
-              _ -> describeRefusal(state, payer, payee.bankId(), "more than " + new Money(payer.currency(), correspondent.limit())));
+              _ ->
+                  describeRefusal(
+                      state,
+                      payer,
+                      payee.bankId(),
+                      "more than " + new Money(payer.currency(), correspondent.limit())));
       debited =
           new Account(payee.bankId(), payer.bankId(), payer.currency(), correspondent.account());
     }
@@ -166,10 +171,13 @@ final class Payments {
             Correspondent::decode)
         .filter(found -> found.limit() > 0)
         .orElseThrow(
-            () -> new ContractRejection(describeRefusal(state, payer, payeeBankId, payer.currency())));
+            () ->
+                new ContractRejection(
+                    describeRefusal(state, payer, payeeBankId, payer.currency())));
   }
 
-  private static String describeRefusal(GrainState state, Account payer, int payeeBankId, String amount) {
+  private static String describeRefusal(
+      GrainState state, Account payer, int payeeBankId, String amount) {
     return state.getName(payer.bankId())
         + " does not pay "
         + amount

@@ -163,7 +163,8 @@ class ConfinementTest extends LoanTestBase {
           .hasMessageContaining("together exceed their limit");
     }
     harness.invokeAll(customer, payment, createPayment("third-bank", "400"));
-    assertFields(customer, "get_account bank=bank owner=bank customer=A account=main", "balance=200.00");
+    assertFields(
+        customer, "get_account bank=bank owner=bank customer=A account=main", "balance=200.00");
   }
 
   @Test
@@ -187,8 +188,15 @@ class ConfinementTest extends LoanTestBase {
   }
 
   private static HarnessCall createPayment(String payeeBank, String amount) {
-    String arguments = "bank=bank account=main to=seller to_account=main to_bank=%s amount=%s";
-    return HarnessCall.of("grain", "transfer_cash", arguments.formatted(payeeBank, amount).split(" "));
+    return HarnessCall.of(
+        "grain",
+        "transfer_cash",
+        "bank=bank",
+        "account=main",
+        "to=seller",
+        "to_account=main",
+        "to_bank=" + payeeBank,
+        "amount=" + amount);
   }
 
   private static Caller confineCaller(Caller member, String customer) {

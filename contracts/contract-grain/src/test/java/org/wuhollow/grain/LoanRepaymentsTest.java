@@ -3,11 +3,17 @@ package org.wuhollow.grain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.contract.SecretAmount;
+import org.wuhollow.contract.SecretReader;
+import org.wuhollow.grain.model.LoanTerms;
 
 /** By weight, the three receipts secure 700, 200 and 100. */
 class LoanRepaymentsTest extends LoanTestBase {
@@ -22,6 +28,29 @@ class LoanRepaymentsTest extends LoanTestBase {
     invoke(seller, REQUEST + " receipts=elevator/1,elevator/2,elevator/3");
     invoke(bank, OPEN);
     invoke(bank, "deposit_cash owner=seller account=main amount=100");
+  }
+
+  /** The SDK formats a record once without keys, to find the secrets that it must have revealed. */
+  @Test
+  void formatterRequestsEverySecretOfTheTermsWithoutKnowingAny() {
+    invoke(seller, REPAY + " amount=1");
+    String key = "loan-terms/4/2/L1";
+    byte[] value = harness.findEntry(key).orElseThrow().value();
+    List<SecretAmount> requested = new ArrayList<>();
+    var recorder =
+        new SecretReader() {
+          @Override
+          public OptionalLong findUnits(byte[] encrypted) {
+            requested.add(new SecretAmount.Stored(encrypted));
+            return OptionalLong.empty();
+          }
+        };
+
+    var _ = new GrainRecordFormatter().formatValue(key, value, Integer::toString, recorder);
+
+    LoanTerms terms = LoanTerms.decode(value);
+    assertThat(requested)
+        .contains(terms.principal().amount(), terms.interest(), terms.servicing().repaid());
   }
 
   @Test

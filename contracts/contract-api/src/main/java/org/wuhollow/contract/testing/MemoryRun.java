@@ -131,6 +131,11 @@ final class MemoryRun implements CallSequence.Environment {
     return lastEvaluatorsByContractId.compute(
         contract.id,
         (id, previous) ->
-            new SecretEvaluator(callerId, caller.findCustomer().isPresent(), call.target().parameterNames(), cipher, previous));
+            new SecretEvaluator(
+                callerId,
+                caller.findCustomer().isPresent(),
+                call.target().parameterNames(),
+                cipher,
+                previous));
   }
 }

@@ -129,7 +129,9 @@ final class ProposalRun {
             && (values instanceof ValueWriter || signed.getIsRejectionContended());
     var reads = new ProposalReads(call.snapshot(), recordsRejection);
     TransactionCipher cipher = createCipher();
-    var vaults = new TransactionVaults(cipher, proposal.organizationId(), creator.findCustomer().isPresent());
+    var vaults =
+        new TransactionVaults(
+            cipher, proposal.organizationId(), creator.findCustomer().isPresent());
     try {
       CallSequence.Outcome outcome = runCalls(reads, vaults);
       return requireFit(encodeResult(cipher, () -> convertOutcome(outcome, cipher, vaults)));

@@ -42,7 +42,11 @@ final class TransactionVaults implements CallVaults {
         call.target().contractId(),
         (_, previous) ->
             new SecretEvaluator(
-                callerId, isCallerConfined, call.target().parameterNames(), cipher.forCall(call), previous));
+                callerId,
+                isCallerConfined,
+                call.target().parameterNames(),
+                cipher.forCall(call),
+                previous));
   }
 
   @Override

@@ -166,8 +166,7 @@ public final class CustomerSecrets {
           @Override
           public OptionalLong findUnits(byte[] encrypted) {
             secrets.add(new SecretAmount.Stored(encrypted));
-            // A sum asks for its second operand only if it knows the first.
-            return OptionalLong.of(0);
+            return OptionalLong.empty();
           }
 
           @Override
