@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,8 @@ class InstalledContractTest {
 
   /** Four for functions on a large machine, three for reports, and one each to index and format. */
   private static final int MAX_CHILD_COUNT = 9;
+
+  private static final int MAX_FUNCTION_PROCESS_COUNT = 4;
 
   @TempDir private Path directory;
   private final AtomicBoolean isLoadStopped = new AtomicBoolean();
@@ -203,6 +206,10 @@ class InstalledContractTest {
    */
   private void assertBlockedCallsLeaveWorkersFree(LedgerClient client, LedgerClient grainClient)
       throws IOException, InterruptedException {
+    Map<NodeDirectory, Long> earlierChildCounts = new HashMap<>();
+    for (NodeDirectory peer : peers) {
+      earlierChildCounts.put(peer, countChildren(peer));
+    }
     List<CompletableFuture<Outcome>> blocked = new ArrayList<>();
     for (int index = 0; index < 16; index++) {
       blocked.add(submitSample(client, "misbehave", "mode", "block", TestCluster.TIMEOUT));
@@ -217,10 +224,15 @@ class InstalledContractTest {
                     && refused.code() == ErrorCode.CONTRACT_FAILED)
         .hasSizeLessThan(8);
     for (NodeDirectory peer : peers) {
-      long pid = cluster.getProcesses().findPid(peer.loadSettings().name()).orElseThrow();
-      assertThat(ProcessHandle.of(pid).orElseThrow().children().count())
-          .isLessThanOrEqualTo(MAX_CHILD_COUNT);
+      assertThat(countChildren(peer))
+          .isLessThanOrEqualTo(MAX_CHILD_COUNT)
+          .isLessThanOrEqualTo(earlierChildCounts.get(peer) + MAX_FUNCTION_PROCESS_COUNT);
     }
+  }
+
+  private long countChildren(NodeDirectory peer) throws IOException {
+    long pid = cluster.getProcesses().findPid(peer.loadSettings().name()).orElseThrow();
+    return ProcessHandle.of(pid).orElseThrow().children().count();
   }
 
   /** Submits operations one by one, all of which must commit, and returns their count. */

@@ -1,18 +1,24 @@
 package org.wuhollow.system.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Joiner;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +34,7 @@ import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.client.reader.VerifiedProof;
+import org.wuhollow.contract.Contract;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.config.UpdateRules;
@@ -36,11 +43,13 @@ import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.governance.ClusterUpgrade;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeDirectory;
+import org.wuhollow.node.NodeRole;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
@@ -48,6 +57,7 @@ import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
 
 /**
@@ -134,7 +144,9 @@ final class FormatCompatibilityTest {
       network.startNodes();
       NetworkConfiguration current = network.getClient().refreshConfiguration().join();
       Configuration.Builder next = current.getMessage().toBuilder();
-      next.getContractsBuilder(1).setVersion(9).setCodeHash(current.getHash().toByteString());
+      next.getContractsBuilder(1)
+          .setVersion(DeclaredContract.VERSION)
+          .setCodeHash(installDeclaredContract(fixture, next.getContracts(1)));
       ByteString update = UpdateRules.createUpdate(current, next.build()).toByteString();
       SignedConfigurationUpdate.Builder signed =
           SignedConfigurationUpdate.newBuilder().setUpdate(update);
@@ -279,5 +291,50 @@ final class FormatCompatibilityTest {
               reader.exportReportProof(query),
               fixture.getCluster().loadGenesisConfiguration().getNetworkId());
     }
+  }
+
+  /** Returns the hash of the JAR. */
+  private ByteString installDeclaredContract(Fixture fixture, ContractDefinition definition)
+      throws IOException {
+    var text = new StringBuilder();
+    definition
+        .getGuardRulesList()
+        .forEach(
+            rule ->
+                text.append(
+                    "rule %s %s\n"
+                        .formatted(
+                            rule.getKeyType(),
+                            Joiner.on(' ').join(rule.getOrganizationSegmentsList()))));
+    definition
+        .getFunctionsList()
+        .forEach(
+            function ->
+                text.append(
+                    "%s %s %s\n"
+                        .formatted(
+                            function.getIsQuery() ? "query" : "transaction",
+                            function.getName(),
+                            String.join(" ", function.getParameterNamesList()))));
+    Path file = directory.resolve("declared.jar");
+    String classEntry = DeclaredContract.class.getName().replace('.', '/') + ".class";
+    try (var jar = new JarOutputStream(Files.newOutputStream(file));
+        InputStream input = DeclaredContract.class.getResourceAsStream("/" + classEntry)) {
+      jar.putNextEntry(new JarEntry("META-INF/services/" + Contract.class.getName()));
+      jar.write(DeclaredContract.class.getName().getBytes(UTF_8));
+      jar.putNextEntry(new JarEntry(DeclaredContract.RESOURCE_NAME));
+      jar.write(text.toString().getBytes(UTF_8));
+      jar.putNextEntry(new JarEntry(classEntry));
+      input.transferTo(jar);
+    }
+    for (String name : fixture.getCluster().listNodeNames()) {
+      NodeDirectory node = fixture.getCluster().getNode(name);
+      if (node.loadSettings().role() == NodeRole.PEER) {
+        CommandResult.runCommand(
+                List.of("contract", "install", file.toString(), "--dir", node.path().toString()))
+            .assertSuccess();
+      }
+    }
+    return ByteString.copyFrom(Hashing.sha256().hashBytes(Files.readAllBytes(file)).asBytes());
   }
 }
