@@ -29,7 +29,7 @@ The floor is one decoding (about 50 µs per transaction, measured below) plus on
 ## Measurements
 
 `cli/benchmark/run-feeds`, 12,000 tx/s of the default workload, 4 members, HTTP/1.1 without TLS, 15 s each. With 4 members the reader may read far more
-of the secrets than with 14. The machine was shared and oversubscribed throughout (load 45 to 140 on 32 cores, up to 27% steal), so
+of the secrets than with 14. The machine was shared and oversubscribed throughout (load 27 to 140 on 32 cores, up to 27% steal), so
 CPU time is the only figure that repeats.
 
 | Version | Consumers | Events/s each | Lag p50, p99 | Cores | µs per transaction |
@@ -45,9 +45,14 @@ CPU time is the only figure that repeats.
 | | 1,000 narrow | 2.1; 1.9 | 8 s; 12 s | 0.63; 0.46 | |
 | | 100 | 2,578 | 15 s | 0.49 | 190 |
 | | 8,000 narrow | under 0.1 | 51 s | 0.51 | |
+| A new gateway, warm, at a load of about 30; 12 s each | 1 | 12,153 | 10 ms, 105 ms | 0.62 | 51 |
+| Three runs, alternating with the next row | 20 | 11,997; 11,993; 12,000 | 15 ms, 98 ms at worst | 1.11; 0.93; 1.16 | 93; 78; 97 |
+| | 1,000 narrow | 3.6 | 19 ms, 128 ms at worst | 1.21; 1.37; 1.32 | 101; 114; 110 |
+| | 100 | 7,536 | 4.2 s, 7.4 s | 2.05 | 272 |
+| | 8,000 narrow | 3.6 | 223 ms, 622 ms | 3.25 | 271 |
 
-Twenty streams need under half of two cores, and a thousand narrow ones a little more. A hundred would need about 2.3 cores, so that goal is missed. The
-run with 8,000 shows only that the gateway got half a core. A narrow stream got one event in 3,300, not in 1,000. No run had two cores to itself.
+Both required figures fit in two cores. Both goals are missed: a hundred streams, and 8,000 narrow ones, would each need over three. A narrow stream got
+one event in 3,300, not in 1,000. No run had two cores to itself.
 
 ## Wrong guesses
 
