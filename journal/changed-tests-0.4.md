@@ -1,14 +1,14 @@
 # Changed tests of release 0.4
 
-Model-reviewed, by reading `git diff -M 95b98263 5645a9ba`. The model wrote none of the changes and ran nothing, so the
-fixes are untested. The audit fixtures `TestNetwork` and `AuditTestBase`, and `ContractHarness`, were not read.
+Model-reviewed, by reading `git diff -M 95b98263 5645a9ba`. The model wrote none of the changes and ran nothing.
+A second review read the fixes. The audit fixtures `TestNetwork` and `AuditTestBase`, and `ContractHarness`, were not read.
 
-| Test | Verdict | Smallest fix |
+| Test | Verdict | Fix |
 |---|---|---|
-| `BlockTimeTest.peersOutvoteTheClocksOfAllOrderers` | Weaker, [by design](block-time.md). Peers now report again. If they stay silent, the orderers' clocks win within 60 s. | Add a case with 50 s of silence, which asserts an empty chain before the reports. |
-| `SnapshotChainTest.memberThatWithholdsItsHashesDelaysNothing` | Weaker. A second correct member was added, so no case has a withholding member and too few sources. | Add the old setup. Expect `SourcesUnavailableException` and at most 3 withheld calls. |
-| `FinanceOperationsTest.bankCannotBlockARepaymentThroughItsOwnRecords` | Weaker. The bank no longer forges its account record. | Forge `account/4/4/USD/main` again, and assert that the receipt is freed. |
-| `LoanTendersTest` (deleted) | Weaker in one assertion: a late final repayment below the minimum succeeds. Its other cases moved, or concern tenders. | End `borrowerHasFewChangesAfterTheDisputePeriod` by repaying all but 0.01, then 0.01. |
+| `BlockTimeTest.peersOutvoteTheClocksOfAllOrderers` | Weaker, [by design](block-time.md). Peers now report again. If they stay silent, the orderers' clocks win within 60 s. | Done: a new case has 50 s of silence, and asserts an empty chain before the reports. |
+| `SnapshotChainTest.memberThatWithholdsItsHashesDelaysNothing` | Weaker. A second correct member was added, so no case has a withholding member and too few sources. | Done: a new case has the old setup, and expects `SourcesUnavailableException` and at most 3 withheld calls. |
+| `FinanceOperationsTest.bankCannotBlockARepaymentThroughItsOwnRecords` | Weaker. The bank no longer forges its account record. | Done: it forges that record again, and a freeze too. |
+| `LoanTendersTest` (deleted) | Weaker in one assertion: a late final repayment below the minimum succeeds. Its other cases moved, or concern tenders. | Done: `borrowerHasFewChangesAfterTheDisputePeriod` ends with a repayment of 0.01. |
 | `SettlementScenarioTest` | Changed outcome: an unfunded correspondent account gives `funds_unavailable`, not a rejection. The balance is still checked. | |
 | `RecoveryFuzzTest`, backup case (deleted) | Its parser is gone. `LedgerFuzzTest` mutates that log, and `FileFuzzTest` the updates file. | |
 | `ForgeryPropertyTest` | As strict, with the same seeds and step count. It still ignores a borrower's collateral. | |
@@ -23,9 +23,24 @@ fixes are untested. The audit fixtures `TestNetwork` and `AuditTestBase`, and `C
 | Test | Would it fail with the bug? | Limit |
 |---|---|---|
 | `LoanCollusionTest.disputeWhileTheBankRewritesItsRecord` | Yes. It has the script's coalition, key and 1 ms interval, and sees rewrites commit before and after the dispute. | It depends on a race. `LoanDisputeTest.borrowerGuardsEveryKeyOfItsDispute` is deterministic. |
-| `ForkedPeerTest` | Yes. It requires a halt, whereas the script also accepted a timeout. | Any halt passes, so it does not isolate the check before the installation from the backfill's. |
-| `LoanCollusionTest`, 7 of 14 members | Yes. Four forms of a forged transfer fail, with the bank and the issuer among the seven. An eighth member makes one succeed. | Only the receipt is forged. Also forge the terms, the dispute and the ruling, then expect `enforce_loan` to fail. |
+| `ForkedPeerTest` | Yes. It requires a halt, whereas the script also accepted a timeout. | It now requires a fork as the halt's cause, but still does not isolate the check before the installation from the backfill's. |
+| `LoanCollusionTest`, 7 of 14 members | Yes. Four forms of a forged transfer fail, with the bank and the issuer among the seven. An eighth member makes one succeed. | None now: it also forges the terms, the dispute and the ruling, and `enforce_loan` fails. |
 | `LoanCollusionTest`, enforcement | Yes. The bank enforces while the borrower's and the issuer's peers are paused. | The loan is undisputed. |
 
-Since this review, `bankCannotBlockARepaymentThroughItsOwnRecords` forges the bank's account again, and a freeze too; `borrowerHasFewChangesAfterTheDisputePeriod` ends with a repayment of 0.01;
-and `LoanCollusionTest` also forges the terms, the dispute and the ruling.
+## Second review
+
+Model-reviewed, by reading `git diff b0b0ca8f 964ed6b9`. The model wrote none of these changes. Of the deleted tests of reports and indexes it compared
+only the names with their replacements, and it did not read the browser tests.
+
+| Test | Verdict | Smallest fix |
+|---|---|---|
+| `ChaosTest`, the chaos tool | Stricter: debits of a nearly empty account run during the faults, and the audit must decrypt every member. Seeds and limits are unchanged. Only the audit judges the debits; no history compares their outcomes with the ledger. | |
+| `FailedMemberTest`, `BalanceRecoveryTest`, `PeerFaultTest`, `ReportHeightTest`, `LoanCollusionTest` | Stricter. Every earlier assertion remains. | |
+| `ForkedPeerTest` | Stricter: it checks the halt's cause. `deleteIfExists` is setup, and gives the same state. | |
+| `ReservationsTest` | As strict. Half of the simulated debits now come from a member with a limit, but the seeds, the minimum of valid debits and the mutants are unchanged. | |
+| `ForgeryPropertyTest` | As strict. The new permitted loss is exactly the 3.00 that the buyer requested, and the cancelled and declined requests permit none. More commands share the same number of steps. | |
+| `ContractProcessTest`, rejected scan | As strict: the process is now reused, and must give the next call's own answer. | |
+| `InstalledContractTest`, child processes | Was weaker: a bound of 9 for all pools replaced 2, so surplus processes for functions passed. | Done: it bounds the growth under blocked calls. |
+| `ForgedHistoryTest` of the reports; `ContractIndexesTest`, `HistoricalStateTest`, `PageSourceTest`, `ReplacedIntegersTest`, `InitialValuesTest` (deleted) | Stricter for answers: every read at every height equals a replay, and `HistoryRecoveryTest` damages each file. Weaker in two cases: a power loss, for which a copy of a running store stands, and a mutated file with a correct checksum. No test of these modules reads across a contract's upgrade. | Add an upgrade to `RandomLedger`. |
+| `ReportIndexAuditTest`, `BlockSummaryAuditTest` (deleted) | Weaker, as the audit is: it compares a history's rows, but only the checksums of its terms, sums and postings. | Recompute the sums in the audit. |
+| `ReportProgressTest`, `LongReductionTest`, `UnindexedHeightTest`, `RunTest`, `ChecksummedFileTest` (deleted) | Their mechanisms are gone. | |
