@@ -62,14 +62,6 @@ public final class StateFileIndex {
     return StateChunk.computeFileHash(chunkHashes);
   }
 
-  /** Returns the only chunk that can hold {@code stateKey}. */
-  public int findChunkIndex(ByteString stateKey) {
-    int position =
-        Collections.binarySearch(
-            firstKeys, stateKey, ByteString.unsignedLexicographicalComparator());
-    return Math.max(0, position >= 0 ? position : -position - 2);
-  }
-
   private static StateFileIndex decode(byte[] payload) {
     var reader = new ByteReader(payload);
     var index = new StateFileIndex();

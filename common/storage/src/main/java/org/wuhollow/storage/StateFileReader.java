@@ -60,11 +60,6 @@ public final class StateFileReader implements AutoCloseable {
     return readBytes(extent.offset(), extent.length());
   }
 
-  /** Like {@link #readChunk}, but returns only the records of the chunk's {@code page}. */
-  public ByteString readPage(int chunkIndex, StatePage page) {
-    return readBytes(extents.get(chunkIndex).offset() + page.offset(), page.length());
-  }
-
   private ByteString readBytes(long offset, int length) {
     try {
       return UnsafeByteOperations.unsafeWrap(handle.readBytes(offset, length));

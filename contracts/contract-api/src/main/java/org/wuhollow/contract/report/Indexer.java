@@ -16,7 +16,7 @@ public interface Indexer {
   Indexer NONE = new Indexer() {};
 
   /**
-   * The effects of a valid transaction on one key.
+   * The effects of one function call of a valid transaction on one key.
    *
    * @param value null unless the key was written
    * @param isReplacement whether a write or deletion replaced a value

@@ -13,9 +13,6 @@ import org.wuhollow.contract.StateEntry;
  * a page; the peer applies the caller's row limit and cursor to it.
  */
 public interface ReportSource {
-  /** The times of {@link #sumTotals} are multiples of this, which suits every time zone. */
-  long TOTAL_INTERVAL_MS = 15 * 60_000;
-
   /** A page ends with the first row that takes its encoded size above this. */
   int MAX_PAGE_BYTES = 2 << 20;
 

@@ -78,6 +78,13 @@ class GatewayScenarioTest {
         "offer_trade warehouse=warehouse1 serial=1 buyer=shipper1 bank=bank1 account=sale price_per_bushel=4.4725");
     assertThat(shipper.readGrain("reports/offers").at("/rows/0/offer/price").asText())
         .isEqualTo("22362.50");
+    assertThat(shipper.readGrain("reports/offers?at=" + Instant.now()).path("rows")).isNotEmpty();
+    JsonNode earlier = shipper.readGrain("reports/offers?at=2020-11-30T17:00:00-06:00");
+    // The cluster's first block is a configuration update, which has the time of the genesis.
+    assertThat(
+            shipper.readPath("/v1/blocks/" + earlier.path("height").asText()).path("time").asText())
+        .isEqualTo(Instant.EPOCH.toString());
+    assertThat(earlier.path("rows")).isEmpty();
 
     String settlement =
         "settle_trade warehouse=warehouse1 serial=1 price=22362.50 account=sale"
