@@ -130,3 +130,4 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [The promise check before the release](release-check.md)
 - [The promise check before release 0.2.0](release-check-0.2.md)
 - [Checks of the fixes after 0.2.0 on real processes](checks-after-0.2.md)
+- [Reports, events and replicas under faults and a rolling upgrade](read-fault-tests.md)
