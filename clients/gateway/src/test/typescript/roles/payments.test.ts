@@ -145,6 +145,7 @@ test("the review of a correction says that it voids the receipt", async () => {
   await issueReceipts([600_004], SITE);
   const page = await openConsole("warehouse1", "Holdings");
   await searchFor(page, "warehouse1/600004");
+  await waitForText(page, "Receipt warehouse1/600004");
   await clickButton(page, "Correct");
   assert.match(
     await reviewForm(page, { correction: "void-1", reason: "Duplicate" }),
