@@ -81,8 +81,7 @@ class GatewayScenarioTest {
     assertThat(shipper.readGrain("reports/offers?at=" + Instant.now()).path("rows")).isNotEmpty();
     JsonNode earlier = shipper.readGrain("reports/offers?at=2020-11-30T17:00:00-06:00");
     // The cluster's first block is a configuration update, which has the time of the genesis.
-    assertThat(
-            shipper.readPath("/v1/blocks/" + earlier.path("height").asText()).path("time").asText())
+    assertThat(bank.readPath("/v1/blocks/" + earlier.path("height").asText()).path("time").asText())
         .isEqualTo(Instant.EPOCH.toString());
     assertThat(earlier.path("rows")).isEmpty();
 
