@@ -34,5 +34,14 @@ Lapses count only if another member was waiting or in flight, since a starved bu
 The run with 1,448 ms misses both targets, 1 s and 1.05. It began as the killed peer returned. Suspected, and not confirmed: the SDK moved between the cold first peer and the second,
 and each move costs a commit latency of conflicts. At load averages of 70 to 160, both versions had a p99 of 1.5 to 5 s, up to 1.4 attempts, and unsettled debits; the balance was right in every run.
 
+**On an idle machine.** `run-hot-account 2000 12 2 --block-timeout-ms 350` on 32 cores, 038bf539 and 4015fbb5 in turn, three clusters each. All passed the audit, and every account ended at 0.
+
+| Version | p99 without a fault, ms | First kill: p99; attempts | Second kill: p99; attempts |
+|---|---|---|---|
+| Without the queue | 1,188; 1,158; 1,316 | 1,292, 1,158, 1,115; 1.027, 1.026, 1.032 | 1,283, 1,232, 1,147; 1.078, 1.068, 1.064 |
+| With it | 662; 676; 1,126 | 719, 714, 722; 1.028, 1.026, 1.027 | 764, 1,020, 895; 1.075, 1.047, 1.065 |
+
+One failover meets both targets. A run that also has the killed peer's return misses one of them each time, so load was not the cause. One run without any fault missed the p99.
+
 **Not done: spreading a bank's accounts over its peers.** A bundle has debits of many accounts, so routing by account needs an endorsement from each of the bank's peers
 in nearly every bundle. The bank's own client does not know the account before the execution. It has not been measured whether the first peer limits a bank.
