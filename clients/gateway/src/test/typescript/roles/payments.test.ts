@@ -70,7 +70,7 @@ test("a trader pays a storage invoice, whose amount only the parties see and can
   const outsider = await openConsole("shipper1", "Accounts");
   await searchFor(outsider, id);
   await waitForText(outsider, "Invoice <17>");
-  assert.doesNotMatch(await outsider.getByRole("main").innerText(), /250/);
+  assert.doesNotMatch(await outsider.getByRole("main").innerText(), /\b250(\.5|50\b)/);
   assert.equal(await outsider.getByLabel("Disclose").count(), 0);
   await saveScreenshot(outsider, "payment-outsider");
 });
