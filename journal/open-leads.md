@@ -27,5 +27,16 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 
 ## Clients and contracts
-- By reading: with one own peer paused, a transaction of an installed contract still waits 3 s before it moves to the other peer. [Queries wait 1 s](bugs/client-faults-of-0.3.md).
 - By reading: after two calls of `requireBlockTime`, a rejection can quote another deadline than the one that fails first at its block time.
+- Seen: a proof cannot disclose a permit's secret argument by name.
+- By reading: under rules version 3, only the SDK and the command refuse a confined identity. A raw `identity enroll` with that role gives one that 0.3.0 does not confine.
+- By reading: a JAR's slow check or report delays other contracts' proofs, and a hanging formatter all of its member's event streams.
+- `import payments` checks each row alone, so a file that exceeds the balance is paid in part.
+- The event filter `customer` misses a change of only a loan's or credit's status record.
+
+## History and replicas
+- Measured on a loaded host: the history takes 90 µs of CPU per transaction, and fell behind at 12,000 tx/s. No report was timed at that rate.
+- The audit compares a history's rows, but only the checksums of its terms, sums and postings. It passed while `daily_position` was wrong.
+- No test covers a history after a power loss, with a mutated file whose checksum is valid, or at heights before a contract upgrade.
+- A replica that catches up over blocks of one transaction makes a blocking call for each, and reached 25 to 350 transactions a second on a loaded host.
+- Seen once under load: the audit of a running peer missed block 1. The assumed cause, a `backfill` file whose gap was already closed, is fixed; the original race was not reproduced.
