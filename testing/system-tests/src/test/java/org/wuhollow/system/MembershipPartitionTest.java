@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.stub.ClientCalls;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -49,6 +50,9 @@ import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.peer.marker.MarkerService;
 import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.peer.validate.InvalidBlockException;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.OrderingServiceGrpc;
 import org.wuhollow.protocol.SubmitRequest;
@@ -182,13 +186,24 @@ class MembershipPartitionTest {
     return next;
   }
 
-  /** A new network waits for its marker peers. */
+  /**
+   * A new network waits for its marker peers. They also answer for their heads, since an orderer
+   * that finds them silent rejoins after an early update, and then waits for them.
+   */
   private void startMarkerService(NodeDirectory directory, int organizationId) throws IOException {
     NodeContext context = NodeContext.open(directory, Clock.systemUTC(), fatalErrors::add);
     resources.add(context);
     var service = new MarkerService(context, organizationId);
     resources.add(service);
-    resources.add(context.startServer(List.of(service)));
+    var emptyLedger =
+        new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+          @Override
+          public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+            responses.onNext(HeadResponse.getDefaultInstance());
+            responses.onCompleted();
+          }
+        };
+    resources.add(context.startServer(List.of(service, emptyLedger)));
   }
 
   private void startNode(NodeDirectory directory, Set<Integer> oldSide) throws IOException {
