@@ -44,3 +44,12 @@ only the names with their replacements, and it did not read the browser tests.
 | `ForgedHistoryTest` of the reports; `ContractIndexesTest`, `HistoricalStateTest`, `PageSourceTest`, `ReplacedIntegersTest`, `InitialValuesTest` (deleted) | Stricter for answers: every read at every height equals a replay, and `HistoryRecoveryTest` damages each file. Weaker in two cases: a power loss, for which a copy of a running store stands, and a mutated file with a correct checksum. No test of these modules reads across a contract's upgrade. | Add an upgrade to `RandomLedger`. |
 | `ReportIndexAuditTest`, `BlockSummaryAuditTest` (deleted) | Weaker, as the audit is: it compares a history's rows, but only the checksums of its terms, sums and postings. | Recompute the sums in the audit. |
 | `ReportProgressTest`, `LongReductionTest`, `UnindexedHeightTest`, `RunTest`, `ChecksummedFileTest` (deleted) | Their mechanisms are gone. | |
+
+## `MembershipPartitionTest`
+
+It failed once in a full run: orderer 1 and the replacement stayed `REJOINING`, and waited for all five peers. Those were only marker services, and never
+answered `GetHead`. Since [this fix](bugs/restored-orderers-forget-an-update.md), an orderer with silent peers rejoins after an update that follows its start at once, and two
+rejoining orderers of four need the peers' heads. The race was not reproduced; the cause is from reading. The stand-ins now answer with an empty ledger.
+
+Model-reviewed by a model that did not write the change: as strict, and no bug with running peers. Left: a deterministic case of a founder that rejoins during a replacement,
+and stand-ins that install the update. One stopped peer can apparently cause the same wait until it returns.
