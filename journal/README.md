@@ -84,6 +84,8 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [The cost of confidential amounts](cost-of-confidentiality.md)
 - [The bytes of a stored transaction](transaction-bytes.md)
 - [Atomic transactions](atomic-transactions.md)
+- [Grain's reports on the forward-built history](grain-reports.md)
+- [Entering scale tickets in the console](console-ticket-entry.md)
 - [Review of the confidential formats](confidentiality-review.md)
 - [Formation and governance between rivals](governance.md)
 - [Budgets per member](member-budgets.md)
@@ -131,3 +133,4 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [The promise check before release 0.2.0](release-check-0.2.md)
 - [Checks of the fixes after 0.2.0 on real processes](checks-after-0.2.md)
 - [Reports, events and replicas under faults and a rolling upgrade](read-fault-tests.md)
+- [Tests of customers, atomic transactions and permits](deal-tests.md)
