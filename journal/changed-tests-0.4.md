@@ -40,7 +40,7 @@ only the names with their replacements, and it did not read the browser tests.
 | `ReservationsTest` | As strict. Half of the simulated debits now come from a member with a limit, but the seeds, the minimum of valid debits and the mutants are unchanged. | |
 | `ForgeryPropertyTest` | As strict. The new permitted loss is exactly the 3.00 that the buyer requested, and the cancelled and declined requests permit none. More commands share the same number of steps. | |
 | `ContractProcessTest`, rejected scan | As strict: the process is now reused, and must give the next call's own answer. | |
-| `InstalledContractTest`, child processes | Was weaker: a bound of 9 for all pools replaced 2, so surplus processes for functions passed. | Done: it bounds the growth under blocked calls. |
+| `InstalledContractTest`, child processes | Was weaker: a bound of 9 for all pools replaced 2, so surplus processes for functions passed. | Partly done: the bounds follow the pool's size on the machine, but the count cannot tell a function process from the others. |
 | `ForgedHistoryTest` of the reports; `ContractIndexesTest`, `HistoricalStateTest`, `PageSourceTest`, `ReplacedIntegersTest`, `InitialValuesTest` (deleted) | Stricter for answers: every read at every height equals a replay, and `HistoryRecoveryTest` damages each file. Weaker in two cases: a power loss, for which a copy of a running store stands, and a mutated file with a correct checksum. No test of these modules reads across a contract's upgrade. | Add an upgrade to `RandomLedger`. |
 | `ReportIndexAuditTest`, `BlockSummaryAuditTest` (deleted) | Weaker, as the audit is: it compares a history's rows, but only the checksums of its terms, sums and postings. | Recompute the sums in the audit. |
 | `ReportProgressTest`, `LongReductionTest`, `UnindexedHeightTest`, `RunTest`, `ChecksummedFileTest` (deleted) | Their mechanisms are gone. | |
@@ -53,3 +53,15 @@ rejoining orderers of four need the peers' heads. The race was not reproduced; t
 
 Model-reviewed by a model that did not write the change: as strict, and no bug with running peers. Left: a deterministic case of a founder that rejoins during a replacement,
 and stand-ins that install the update. One stopped peer can apparently cause the same wait until it returns.
+
+## System tests, models and chaos against 95b98263
+
+Model-reviewed at 4202fcda, by reading the 27 such files that have removed lines. The reviewers wrote none of the changes. They did not read `TestCluster`
+and the other shared fixtures, or the browser scripts. All were as strict or stricter, except for these. Nobody has reviewed the fixes.
+
+| Test | Finding | Fix |
+|---|---|---|
+| `LayeringTest` | The client may use the contract API, and the gateway `csv`. | The product needs both, so each is now confined to one package. That is still weaker. |
+| `ReaderAccessTest` | Each block without an event restarted the timeout. | One deadline. |
+| `InstalledContractTest` | See above. | As above. |
+| `ReferenceRecoveryTest` | As strict, but it truncated the index files instead of damaging their headers. | It does both. The first attempt failed on a staging directory, which its setup took for a file. |

@@ -53,6 +53,21 @@ class LayeringTest {
         .check(CLASSES);
   }
 
+  /** Each of these modules needs the other one in a single package. */
+  @ParameterizedTest
+  @CsvSource({"client, reader, contract", "gateway, api, csv"})
+  void onlyOnePackageUses(String module, String allowedPackage, String usedModule) {
+    noClasses()
+        .that()
+        .resideInAPackage("org.wuhollow." + module + "..")
+        .and()
+        .resideOutsideOfPackage("org.wuhollow." + module + "." + allowedPackage + "..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.wuhollow." + usedModule + "..")
+        .check(CLASSES);
+  }
+
   /** Maven orders the peer's modules. These are the boundaries that it would let code cross. */
   @ParameterizedTest
   @CsvSource({

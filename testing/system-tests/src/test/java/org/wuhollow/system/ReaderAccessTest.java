@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,10 +86,14 @@ class ReaderAccessTest {
 
   /** Skips blocks without a valid transaction, such as one with a resubmitted bundle. */
   private static Optional<LedgerEvent> pollNextEvent(EventStream stream) {
+    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
     while (true) {
       EventCursor cursor = stream.getCursor();
-      Optional<LedgerEvent> event = stream.pollEvent(TestCluster.TIMEOUT);
-      if (event.isPresent() || stream.getCursor().equals(cursor)) {
+      Optional<LedgerEvent> event =
+          stream.pollEvent(Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime())));
+      if (event.isPresent()
+          || stream.getCursor().equals(cursor)
+          || System.nanoTime() - deadlineNanos >= 0) {
         return event;
       }
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -63,9 +64,11 @@ class ReferenceRecoveryTest {
     startAndAssertReferenceUsed();
 
     processes.killNodes(List.of(PEER));
-    for (String name : LocalFileSystem.INSTANCE.listNames(index)) {
-      Files.write(index.resolve(name), new byte[8]);
-    }
+    overwriteFiles(index, StandardOpenOption.WRITE);
+    startAndAssertReferenceUsed();
+
+    processes.killNodes(List.of(PEER));
+    overwriteFiles(index, StandardOpenOption.TRUNCATE_EXISTING);
     startAndAssertReferenceUsed();
 
     String backup = directory.resolve("backup").toString();
@@ -172,5 +175,14 @@ class ReferenceRecoveryTest {
     cluster
         .invokeGrain("bank1", OPERATION + "2", "--reference", "preloaded-0")
         .assertInvalidRequest("reference");
+  }
+
+  /** Zeroes 8 bytes of each file, also in the staging directory of an interrupted rebuild. */
+  private static void overwriteFiles(Path index, StandardOpenOption option) throws IOException {
+    try (Stream<Path> paths = Files.walk(index)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Files.write(file, new byte[8], option);
+      }
+    }
   }
 }

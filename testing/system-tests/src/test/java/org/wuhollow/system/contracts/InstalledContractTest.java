@@ -43,10 +43,12 @@ class InstalledContractTest {
   private static final String BANK = "bank1";
   private static final List<String> ORGANIZATIONS = List.of(BANK, "trader1", "warehouse1");
 
-  /** Four for functions on a large machine, three for reports, and one each to index and format. */
-  private static final int MAX_CHILD_COUNT = 9;
+  /** Half of a peer's 4 to 8 workers. Each of the four nodes is sized for half of the cores. */
+  private static final int MAX_FUNCTION_PROCESS_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 8) / 2;
 
-  private static final int MAX_FUNCTION_PROCESS_COUNT = 4;
+  /** Also three for reports, and one each to index and format. */
+  private static final int MAX_CHILD_COUNT = MAX_FUNCTION_PROCESS_COUNT + 5;
 
   @TempDir private Path directory;
   private final AtomicBoolean isLoadStopped = new AtomicBoolean();
