@@ -48,8 +48,13 @@ final class ContractHistory {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration READER_TIMEOUT = Duration.ofSeconds(1);
 
-  /** A peer whose commits are this far behind needs its cores for them. */
-  private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(200).toNanos();
+  /** The thread works for this long before it asks the {@link Pacer} again. */
+  private static final Duration SLICE = Duration.ofMillis(2);
+
+  private static final Duration PAUSE = Duration.ofMillis(10);
+
+  /** While a report waits, the thread gets a slice after this many pauses: 5% of a core. */
+  private static final int MAX_PAUSE_COUNT_WITH_READERS = 4;
 
   private enum Kind {
     COMPLETE,
@@ -58,6 +63,7 @@ final class ContractHistory {
 
   private final HistoryEnvironment environment;
   private final Supplier<StoreEngine> engine;
+  private final Pacer pacer;
   private final int contractId;
   private final Map<Kind, StoreBuilder> builders = new ConcurrentHashMap<>();
   private final Semaphore wakeups = new Semaphore(0);
@@ -74,10 +80,14 @@ final class ContractHistory {
   /** The modification time of an initial state file that was found damaged. */
   private long damagedFileTimeMs = -1;
 
+  private long sliceStartNanos = System.nanoTime();
+
   private volatile @Nullable String failure;
   private volatile boolean isStopped;
 
-  ContractHistory(HistoryEnvironment environment, Supplier<StoreEngine> engine, int contractId) {
+  ContractHistory(
+      HistoryEnvironment environment, Supplier<StoreEngine> engine, Pacer pacer, int contractId) {
+    this.pacer = pacer;
     this.environment = environment;
     this.engine = engine;
     this.contractId = contractId;
@@ -189,13 +199,9 @@ final class ContractHistory {
           environment.ledger().getHeight() == lastHeight ? IDLE_INTERVAL : BATCH_INTERVAL;
       lastHeight = environment.ledger().getHeight();
       try {
-        if (waitingReaderCount.get() > 0
-            || environment.ledger().getBacklogAgeNanos() < MAX_BACKLOG_NANOS) {
-          delay = takeSteps(lastHeight) ? Duration.ZERO : delay;
-          failure = null;
-        } else {
-          delay = BATCH_INTERVAL;
-        }
+        yieldToLedger();
+        delay = takeSteps(lastHeight) ? Duration.ZERO : delay;
+        failure = null;
       } catch (IOException | RocksDBException | RuntimeException | LinkageError e) {
         recordFailure(e);
         delay = RETRY_INTERVAL;
@@ -204,6 +210,21 @@ final class ContractHistory {
       wakeups.drainPermits();
     }
     builders.values().forEach(StoreBuilder::close);
+  }
+
+  /** Blocks at the end of a slice while the ledger needs the cores. */
+  private void yieldToLedger() {
+    if (System.nanoTime() - sliceStartNanos < SLICE.toNanos()) {
+      return;
+    }
+    for (int pauseCount = 0;
+        !isStopped
+            && !pacer.hasHeadroom()
+            && (pauseCount < MAX_PAUSE_COUNT_WITH_READERS || waitingReaderCount.get() == 0);
+        pauseCount++) {
+      Uninterruptibles.sleepUninterruptibly(PAUSE);
+    }
+    sliceStartNanos = System.nanoTime();
   }
 
   /** Returns whether a store has more to do to reach {@code ledgerHeight}. */
@@ -315,7 +336,9 @@ final class ContractHistory {
     }
     if (head.isPresent()) {
       builders.put(
-          kind, new StoreBuilder(environment, contractId, store, currentScope, head.get(), null));
+          kind,
+          new StoreBuilder(
+              environment, contractId, store, currentScope, head.get(), null, this::yieldToLedger));
     } else {
       store.close();
       Store.deleteDirectory(getDirectory(kind));
@@ -329,7 +352,13 @@ final class ContractHistory {
       builders.put(
           kind,
           new StoreBuilder(
-              environment, contractId, store, Objects.requireNonNull(scope), null, base));
+              environment,
+              contractId,
+              store,
+              Objects.requireNonNull(scope),
+              null,
+              base,
+              this::yieldToLedger));
     } catch (IOException | RocksDBException | RuntimeException e) {
       base.close();
       throw e;

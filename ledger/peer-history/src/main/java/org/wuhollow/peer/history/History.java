@@ -33,6 +33,7 @@ public final class History implements AutoCloseable {
   private final Predicate<NetworkConfiguration> isEnabled;
   private final BooleanSupplier isFallbackNeeded;
   private final Map<Integer, ContractHistory> historiesByContractId = new ConcurrentSkipListMap<>();
+  private final Pacer pacer;
   private final Object engineLock = new Object();
   private @Nullable StoreEngine engine;
   private volatile long configurationNumber = -1;
@@ -45,6 +46,7 @@ public final class History implements AutoCloseable {
     this.environment = environment;
     this.isEnabled = isEnabled;
     this.isFallbackNeeded = isFallbackNeeded;
+    pacer = Pacer.forThisProcess(environment.ledger()::getBacklogAgeNanos);
   }
 
   /**
@@ -138,7 +140,7 @@ public final class History implements AutoCloseable {
   private synchronized void addContracts(NetworkConfiguration configuration) {
     for (ContractDefinition contract : configuration.getContracts()) {
       if (!isClosed && !historiesByContractId.containsKey(contract.getId())) {
-        var history = new ContractHistory(environment, this::getEngine, contract.getId());
+        var history = new ContractHistory(environment, this::getEngine, pacer, contract.getId());
         historiesByContractId.put(contract.getId(), history);
         history.start();
       }

@@ -89,13 +89,17 @@ final class Store implements AutoCloseable {
 
   void flushIfDue() {
     if (System.nanoTime() - flushNanos > FLUSH_INTERVAL_NANOS) {
-      flushWrites();
+      flushWrites(false);
     }
   }
 
   void flushWrites() {
+    flushWrites(true);
+  }
+
+  private void flushWrites(boolean isAwaited) {
     try (FlushOptions options = new FlushOptions()) {
-      database.flush(options.setWaitForFlush(true));
+      database.flush(options.setWaitForFlush(isAwaited));
       flushNanos = System.nanoTime();
     } catch (RocksDBException e) {
       throw recordFailure(e);

@@ -23,15 +23,20 @@ final class StoreBatch {
     }
   }
 
+  private static final int YIELD_INTERVAL_WRITES = 64;
+
   private final StoreSnapshot snapshot;
+  private final Runnable yieldPoint;
+  private int writeCount;
 
   /** RocksDB inserts ascending keys faster. */
   private final NavigableMap<byte[], Write> writesByKey = new TreeMap<>(Arrays::compareUnsigned);
 
   private Map<ByteString, byte[]> prefetchedValues = Map.of();
 
-  StoreBatch(StoreSnapshot snapshot) {
+  StoreBatch(StoreSnapshot snapshot, Runnable yieldPoint) {
     this.snapshot = snapshot;
+    this.yieldPoint = yieldPoint;
   }
 
   StoreSnapshot getSnapshot() {
@@ -39,6 +44,7 @@ final class StoreBatch {
   }
 
   void putValue(byte[] key, byte[] value) {
+    countWrite();
     writesByKey.computeIfAbsent(key, _ -> new Write(false)).value = value;
   }
 
@@ -80,6 +86,7 @@ final class StoreBatch {
 
   void addWritesTo(WriteBatch writes) throws RocksDBException {
     for (Map.Entry<byte[], Write> entry : writesByKey.entrySet()) {
+      countWrite();
       byte[] key = entry.getKey();
       Write write = entry.getValue();
       // A single delete vanishes when it meets its put, whereas plain ones would pile up in the
@@ -92,6 +99,12 @@ final class StoreBatch {
       if (write.value != null) {
         writes.put(key, write.value);
       }
+    }
+  }
+
+  private void countWrite() {
+    if (++writeCount % YIELD_INTERVAL_WRITES == 0) {
+      yieldPoint.run();
     }
   }
 

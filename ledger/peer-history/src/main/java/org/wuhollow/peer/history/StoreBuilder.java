@@ -39,6 +39,7 @@ final class StoreBuilder implements AutoCloseable {
   private final int contractId;
   private final Store store;
   private final BatchIndexer.Scope scope;
+  private final Runnable yieldPoint;
   private final Map<SumLog, Integer> loggedCounts = new HashMap<>();
   private final Map<String, BigInteger> importedSums = new HashMap<>();
   private Map<ByteString, StoredPosting> lastPostings = new HashMap<>();
@@ -53,14 +54,20 @@ final class StoreBuilder implements AutoCloseable {
   private volatile boolean lacksNextBlock;
   private volatile String progress = "starting";
 
-  /** Continues a store that has {@code head}, or starts an empty one from {@code base}. */
+  /**
+   * Continues a store that has {@code head}, or starts an empty one from {@code base}.
+   *
+   * @param yieldPoint is called about every millisecond of a step, and can block
+   */
   StoreBuilder(
       HistoryEnvironment environment,
       int contractId,
       Store store,
       BatchIndexer.Scope scope,
       @Nullable StoreHead head,
-      @Nullable BaseState base) {
+      @Nullable BaseState base,
+      Runnable yieldPoint) {
+    this.yieldPoint = yieldPoint;
     this.environment = environment;
     this.contractId = contractId;
     this.store = store;
@@ -162,7 +169,7 @@ final class StoreBuilder implements AutoCloseable {
             0,
             ByteString.EMPTY);
     try (StoreSnapshot snapshot = store.openSnapshot()) {
-      var batch = new StoreBatch(snapshot);
+      var batch = new StoreBatch(snapshot, yieldPoint);
       var rows = new RowWriter(batch, indexer, scope);
       for (StateRecord record : records.orElse(List.of())) {
         if (!environment.isDebitKey(record.key())) {
@@ -229,12 +236,13 @@ final class StoreBuilder implements AutoCloseable {
     Map<ByteString, StoredPosting> postings = lastPostings;
     lastPostings = new HashMap<>();
     try (StoreSnapshot snapshot = store.openSnapshot()) {
-      var batch = new StoreBatch(snapshot);
+      var batch = new StoreBatch(snapshot, yieldPoint);
       var rows = new RowWriter(batch, indexer, scope);
       var writer = new BlockWriter(environment, contractId, batch, rows, postings);
       for (StoredBlock block : blocks) {
         requireHash(next, BlockSource.decodeHeader(block).previousHash());
         next = writeHeader(batch, next, block);
+        yieldPoint.run();
         writer.addBlock(block, next.height());
       }
       writer.writeTransactions();
@@ -284,7 +292,7 @@ final class StoreBuilder implements AutoCloseable {
     for (Map.Entry<SumLog, Integer> logged : loggedCounts.entrySet()) {
       if (logged.getValue() > MAX_LOGGED_CHANGE_COUNT) {
         try (StoreSnapshot snapshot = store.openSnapshot()) {
-          var batch = new StoreBatch(snapshot);
+          var batch = new StoreBatch(snapshot, yieldPoint);
           logged.getKey().writeCheckpoint(batch, height);
           store.writeBatch(batch);
         }

@@ -3,15 +3,19 @@ package org.wuhollow.peer.history;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -28,6 +32,10 @@ final class StoreEngine implements AutoCloseable {
   /** Each holds its index and its filter in memory, about 2 MiB. */
   private static final int MAX_OPEN_FILES = 256;
 
+  /** Flushes and compactions share the disk with the block log. */
+  private static final long MAX_WRITE_BYTES_PER_SECOND = 32 * MIB;
+
+  private final RateLimiter rateLimiter;
   private final Cache cache;
   private final Filter filter;
   private final Options options;
@@ -37,6 +45,11 @@ final class StoreEngine implements AutoCloseable {
     // The temporary directory may forbid execution, and a killed process would leave a copy there.
     NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
     RocksDB.loadLibrary();
+    // These threads run no Java code, so no safepoint and no thread of the ledger waits for them.
+    for (Priority pool : List.of(Priority.LOW, Priority.HIGH)) {
+      Env.getDefault().lowerThreadPoolCPUPriority(pool).lowerThreadPoolIOPriority(pool);
+    }
+    rateLimiter = new RateLimiter(MAX_WRITE_BYTES_PER_SECOND);
     cache = new LRUCache(Math.clamp(offHeapBudgetBytes / 64, 16 * MIB, 256 * MIB), 2);
     filter = new BloomFilter(FILTER_BITS_PER_KEY);
     options =
@@ -52,6 +65,7 @@ final class StoreEngine implements AutoCloseable {
             .setMaxOpenFiles(MAX_OPEN_FILES)
             // Small writes to the disk keep a compaction from delaying the block log's fsync.
             .setBytesPerSync(MIB)
+            .setRateLimiter(rateLimiter)
             .setAllowFAllocate(false)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
@@ -69,5 +83,6 @@ final class StoreEngine implements AutoCloseable {
     options.close();
     filter.close();
     cache.close();
+    rateLimiter.close();
   }
 }

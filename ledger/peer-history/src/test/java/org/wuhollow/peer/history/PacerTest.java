@@ -1,0 +1,67 @@
+package org.wuhollow.peer.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.base.Ticker;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PacerTest {
+  private static final long SLICE_NANOS = 2_000_000;
+  private static final long TICK_NANOS = 10_000_000;
+
+  private long nowNanos;
+  private long cpuNanos;
+  private long backlogNanos;
+
+  @ParameterizedTest
+  @CsvSource({"2, 0, 1", "2, 0.6, 0.8", "2, 1.3, 0.1", "2, 1.5, 0", "1, 0.5, 0.2", "1, 0.75, 0"})
+  void historyGetsWhatTheLedgerLeavesBelowTheLimit(
+      int coreCount, double ledgerCores, double expectedCores) {
+    assertThat(simulateHistory(createPacer(coreCount), ledgerCores, 10_000))
+        .isCloseTo(expectedCores, within(0.01));
+  }
+
+  @Test
+  void backlogPausesTheHistoryOnIdleCores() {
+    backlogNanos = Pacer.MAX_BACKLOG_NANOS;
+
+    assertThat(simulateHistory(createPacer(2), 0, 1_000)).isZero();
+  }
+
+  @Test
+  void neitherIdleTimeNorOverloadIsRememberedForLong() {
+    Pacer pacer = createPacer(2);
+    var _ = simulateHistory(pacer, 0, 100_000);
+    assertThat(simulateHistory(pacer, 2, 100_000)).isLessThan(0.001);
+    assertThat(simulateHistory(pacer, 0, 500)).isGreaterThan(0.8);
+  }
+
+  private Pacer createPacer(int coreCount) {
+    var ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return nowNanos;
+          }
+        };
+    return new Pacer(
+        coreCount, ticker, () -> cpuNanos / TICK_NANOS * TICK_NANOS, () -> backlogNanos);
+  }
+
+  /** Returns the share of a core that a history with unlimited work gets. */
+  private double simulateHistory(Pacer pacer, double ledgerCores, int sliceCount) {
+    int grantedCount = 0;
+    for (int slice = 0; slice < sliceCount; slice++) {
+      if (pacer.hasHeadroom()) {
+        grantedCount++;
+        cpuNanos += SLICE_NANOS;
+      }
+      cpuNanos += (long) (ledgerCores * SLICE_NANOS);
+      nowNanos += SLICE_NANOS;
+    }
+    return (double) grantedCount / sliceCount;
+  }
+}
