@@ -23,17 +23,17 @@ final class ControlTotalOptions {
   @Option(names = "--expect-net", paramLabel = "W", description = "Control total of net weight.")
   private @Nullable BigDecimal expectedNet;
 
-  @Option(names = "--expect-amount", paramLabel = "A", description = "Control total of payments.")
+  @Option(names = "--expect-amount", paramLabel = "A", description = "Control total of amounts and prices.")
   private @Nullable BigDecimal expectedAmount;
 
-  /** A file of payments has no {@code totals}, and any other file no {@code amountsByCurrency}. */
+  /** A file of payments or deals has no {@code totals}, and any other no {@code amountsByCurrency}. */
   void checkTotals(
       long rowCount, List<ControlTotal> totals, Map<String, BigDecimal> amountsByCurrency) {
     if (expectedAmount != null
         && (amountsByCurrency.size() != 1
             || amountsByCurrency.values().iterator().next().compareTo(expectedAmount) != 0)) {
       throw new IllegalArgumentException(
-          "--expect-amount is %s in one currency, but the payments sum to %s; nothing was imported"
+          "--expect-amount is %s in one currency, but the rows sum to %s; nothing was imported"
               .formatted(expectedAmount, amountsByCurrency));
     }
     if (expectedRowCount != null && expectedRowCount != rowCount) {

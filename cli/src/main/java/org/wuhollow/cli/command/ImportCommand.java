@@ -20,8 +20,8 @@ import org.wuhollow.csv.ControlTotal;
 import org.wuhollow.csv.CsvTable;
 import org.wuhollow.csv.ImportKind;
 import org.wuhollow.csv.ImportPlanner;
-import org.wuhollow.csv.PaymentLedger;
-import org.wuhollow.csv.PaymentPlan;
+import org.wuhollow.csv.DealLedger;
+import org.wuhollow.csv.DealPlan;
 import org.wuhollow.csv.PlannedRow;
 import org.wuhollow.csv.ReadOptions;
 import org.wuhollow.csv.RowError;
@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description =
-        "Issues receipts for scale tickets or opening receipts, or makes payments, from a CSV file.")
+        "Issues receipts for scale tickets or opening receipts, or makes payments or atomic deals, from a CSV file.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ImportCommand implements Callable<Integer>, OutcomeCommand {
   /**
@@ -63,7 +63,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
 
   @Parameters(
       index = "0",
-      paramLabel = "tickets|receipts|payments",
+      paramLabel = "tickets|receipts|payments|deals",
       description = "Kind of the rows.")
   private ImportKind kind;
 
@@ -98,12 +98,12 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
         LedgerReader reader = clientOptions.openReader(identityOption)) {
       ClientIdentity identity = clientOptions.loadIdentity(identityOption.identity);
       Duration timeout = SignerOptions.checkTimeout(timeoutSeconds);
-      if (kind == ImportKind.PAYMENTS) {
-        var ledger = new PaymentLedger(client, identity, timeout);
-        PaymentPlan plan = PaymentPlan.createPlan(table, options);
+      if (kind == ImportKind.PAYMENTS || kind == ImportKind.DEALS) {
+        var ledger = new DealLedger(client, identity, timeout);
+        DealPlan plan = DealPlan.createPlan(table, options);
         errors.addAll(plan.errors());
         amountsByCurrency = errors.isEmpty() ? plan.sumAmountsByCurrency() : Map.of();
-        importRows(rowCount, plan.payments(), ledger::compareRow, ledger::importRow);
+        importRows(rowCount, plan.deals(), ledger::compareRow, ledger::importRow);
       } else {
         var ledger = new WarehouseLedger(client, reader, identity, kind, timeout);
         ImportPlanner.Plan plan = ImportPlanner.createPlan(table, options, ledger.fetchWarehouse());
@@ -137,7 +137,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
     }
     hasStartedRows = true;
     List<RowResult> comparisons = runPhase("Checked", rows, comparison);
-    unknownCount = (long) rows.size() - comparisons.size();
+    unknownCount = rows.stream().skip(comparisons.size()).mapToLong(PlannedRow::countRows).sum();
     List<R> absentRows = countResults(rows, comparisons);
     if (errors.isEmpty() && !isDryRun) {
       countResults(absentRows, runPhase("Imported", absentRows, importer));
@@ -151,21 +151,22 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
         step,
         count ->
             output.printProgress(
-                String.format(Locale.ROOT, "%s %d of %d rows", verb, count, rows.size())));
+                String.format(Locale.ROOT, "%s %d of %d transactions", verb, count, rows.size())));
   }
 
   /** Returns the rows that are absent from the ledger. */
-  private <R> List<R> countResults(List<R> rows, List<RowResult> results) {
+  private <R extends PlannedRow> List<R> countResults(List<R> rows, List<RowResult> results) {
     List<R> absentRows = new ArrayList<>();
     for (int index = 0; index < results.size(); index++) {
-      switch (results.get(index)) {
+      int rowCount = rows.get(index).countRows();
+switch (results.get(index)) {
         case RowResult.Absent _ -> absentRows.add(rows.get(index));
-        case RowResult.Present _ -> presentCount++;
-        case RowResult.Imported _ -> importedCount++;
+        case RowResult.Present _ -> presentCount += rowCount;
+        case RowResult.Imported _ -> importedCount += rowCount;
         case RowResult.Failed failed -> errors.add(failed.error());
         case RowResult.Unresolved unresolved -> {
           errors.add(unresolved.error());
-          unknownCount++;
+          unknownCount += rowCount;
           isUnresolved = true;
         }
       }

@@ -3,7 +3,7 @@ package org.wuhollow.csv;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A kind of import file, and its columns. Each row issues one receipt, or makes one payment. */
+/** A kind of import file, and its columns. Each row is one call of the grain contract. */
 public enum ImportKind {
   TICKETS(
       List.of("ticket", "serial", "site", "owner", "commodity", "grade", "gross", "tare"),
@@ -13,7 +13,8 @@ public enum ImportKind {
       List.of("ticket", "crop_year", "unit", "memo", "customer")),
   PAYMENTS(
       List.of("reference", "bank", "account", "to", "to_account", "amount"),
-      List.of("to_bank", "currency", "memo", "customer", "to_customer"));
+      List.of("to_bank", "currency", "memo", "customer", "to_customer")),
+  DEALS(List.of("reference", "function"), List.of("warehouse", "serial", "site", "commodity", "grade", "quantity", "unit", "to", "buyer", "bank", "account", "to_bank", "to_account", "amount", "price", "price_per_bushel", "currency", "expires", "memo", "terms_hash", "customer", "to_customer", "buyer_customer"));
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<String> requiredColumns;

@@ -49,8 +49,7 @@ class AtomicTransactionTest {
       createReceiptsAndAccounts();
       sellAllReceiptsAsOneDeal();
       chainOperationsThroughCommandAndSdk();
-      refuseMalformedRequests();
-      installForwardContract();
+      importDeals(); refuseMalformedRequests(); installForwardContract();
       settleForward();
       cluster.assertConsistent();
     } finally {
@@ -166,6 +165,34 @@ class AtomicTransactionTest {
               rejected -> assertThat(rejected.findOperationIndex()).hasValue(1));
     }
     assertThat(getHolder(2)).isEqualTo("trader2");
+  }
+
+  private void importDeals() throws IOException {
+    Path file = directory.resolve("deals.csv");
+    String text =
+        """
+        Reference;Function;Warehouse;Serial;To;Bank;Account;To account;Amount
+        D1;transfer_receipt;warehouse1;10;trader1;;;;
+        D2;transfer_receipt;warehouse1;11;trader1;;;;
+        D1;transfer_cash;;;trader1;bank1;main;main;3.000,50
+        D1;transfer_cash;;;trader1;bank1;main;main;%s
+        """;
+    String command = "import deals --json --timeout-s 120 --as trader2";
+    Files.writeString(file, text.formatted("2.000,00"));
+    JsonNode errors = cluster.runCommand(command, file.toString()).parseJson().path("errors");
+    assertThat(errors).hasSize(1);
+    assertThat(errors.path(0).path("row").asInt()).isEqualTo(5);
+    assertThat(errors.path(0).path("message").asText()).contains("insufficient funds");
+    assertThat(List.of(getHolder(10), getHolder(11))).containsOnly("trader2");
+
+    Files.writeString(file, text.formatted("999,50"));
+    for (String field : List.of("imported_count", "present_count")) {
+      JsonNode summary = cluster.runCommand(command + " --expect-amount 4000", file.toString()).assertSuccess().parseJson();
+      assertThat(summary.path(field).asInt()).as(field).isEqualTo(4);
+      maxHeight.accumulateAndGet(summary.path("height").asLong(), Math::max);
+      assertThat(List.of(getHolder(10), getHolder(11), getBalance("trader2"))).containsExactly("trader1", "trader1", "1000.00");
+    }
+    gateways.get("trader1").commitCall("transfer_cash bank=bank1 account=main to=trader2 to_account=main amount=4000");
   }
 
   private void refuseMalformedRequests() {

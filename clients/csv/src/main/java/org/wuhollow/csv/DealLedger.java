@@ -1,0 +1,80 @@
+package org.wuhollow.csv;
+
+import java.util.List;
+import org.wuhollow.core.transaction.OperationResults;
+import java.time.Duration;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.Operation;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.grain.GrainContract;
+
+/**
+ * Checks and submits deals. Each has the reference of its rows, so the ledger itself is the only record
+ * of an import's progress. Methods block and are thread-safe.
+ */
+public record DealLedger(LedgerClient client, ClientIdentity identity, Duration timeout) {
+  /** Applies nothing: it simulates a new deal, and repeats one whose reference is taken. */
+  public RowResult compareRow(PlannedDeal deal) {
+    if (isSettled(deal)) {
+      return importRow(deal);
+    }
+    try {
+      var _ = createCalls().awaitRead(() -> client.simulate(createOperation(deal)));
+      return new RowResult.Absent();
+    } catch (LedgerException e) {
+      if (e.getCode() != ErrorCode.REJECTED && e.getCode() != ErrorCode.INVALID_REQUEST) {
+        throw e;
+      }
+      // The transaction of a killed or concurrent import can have spent the funds since the look-up.
+      return isSettled(deal)
+          ? importRow(deal)
+          : createFailure(deal, "", String.valueOf(e.getMessage()));
+    }
+  }
+
+  public RowResult importRow(PlannedDeal deal) {
+    return switch (createCalls()
+        .submitOperation(createOperation(deal).withReference(deal.reference()))) {
+      case Outcome.Committed _ -> new RowResult.Imported();
+      case Outcome.AlreadyCommitted _ -> new RowResult.Present();
+      case Outcome.Rejected rejected ->
+          new RowResult.Failed(new RowError(findRowNumber(deal, rejected.message()), "reference", "it was not applied, and needs a new reference: " + rejected.message()));
+      case Outcome.Failed failed ->
+          createFailure(
+              deal,
+              failed.code() == ErrorCode.REFERENCE_REUSED ? "reference" : "",
+              failed.message());
+      case Outcome.Unsettled unsettled ->
+          new RowResult.Unresolved(
+              new RowError(
+                  deal.rowNumber(),
+                  "",
+                  "not settled under reference " + deal.reference() + ": " + unsettled.message()));
+    };
+  }
+
+  private boolean isSettled(PlannedDeal deal) {
+    return createCalls().awaitRead(() -> client.findOutcome(identity, deal.reference())).isPresent();
+  }
+
+  private RetryingCalls createCalls() {
+    return new RetryingCalls(client, timeout);
+  }
+
+  private Operation createOperation(PlannedDeal deal) {
+    List<Operation> operations = deal.calls().stream().map(call -> Operation.of(identity, GrainContract.NAME, call.function(), call.arguments())).toList();
+return (operations.size() == 1 ? operations.getFirst() : Operation.ofAll(operations)).withTimeout(timeout);
+  }
+
+  private static RowResult createFailure(PlannedDeal deal, String column, String message) {
+    return new RowResult.Failed(new RowError(findRowNumber(deal, message), column, message)); }
+
+  /** Returns the row of the operation that {@code message} names, or else the first. */
+  private static long findRowNumber(PlannedDeal deal, String message) {
+    int index = OperationResults.findOperationIndex(message).orElse(0);
+    return deal.calls().get(Math.min(index, deal.calls().size() - 1)).rowNumber();
+  }
+}

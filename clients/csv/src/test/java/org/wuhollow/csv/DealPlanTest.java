@@ -1,0 +1,72 @@
+package org.wuhollow.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SuppressWarnings("NullAway.Init") // JUnit injects the directory.
+final class DealPlanTest {
+  private static final String HEADER = "reference;function;serial;price;amount;currency\n";
+
+  @TempDir private Path directory;
+
+  @Test
+  void groupsRowsByReferenceInTheOrderOfTheFile() throws IOException {
+    DealPlan plan =
+        createPlan(
+            ImportKind.DEALS,
+            HEADER + "A;Settle_Trade;7.0;1.200,50;;\nB;transfer_cash;;;5;eur\nA;transfer_cash;;;0,5;");
+
+    assertThat(plan.errors()).isEmpty();
+    assertThat(plan.deals().stream().map(PlannedDeal::reference)).containsExactly("A", "B");
+    assertThat(plan.deals().getFirst().calls())
+        .containsExactly(
+            new PlannedDeal.Call(2, "settle_trade", Map.of("serial", "7", "price", "1200.5")),
+            new PlannedDeal.Call(4, "transfer_cash", Map.of("amount", "0.5")));
+    assertThat(plan.sumAmountsByCurrency())
+        .isEqualTo(Map.of("EUR", new BigDecimal("5"), "USD", new BigDecimal("1201.0")));
+  }
+
+  @Test
+  void omitsTheWholeDealOfAnInvalidRow() throws IOException {
+    DealPlan plan =
+        createPlan(ImportKind.DEALS, HEADER + "A;f;1;;;\nA;f;2;1,200;;\nB;f;3;;;\nA;f;4;;;");
+
+    assertThat(plan.deals().stream().map(PlannedDeal::reference)).containsExactly("B");
+    assertThat(plan.errors().stream().map(RowError::formatMessage))
+        .singleElement()
+        .asString()
+        .startsWith("row 3, column price: '1,200' is ambiguous");
+  }
+
+  @Test
+  void refusesMoreRowsThanATransactionHolds() throws IOException {
+    String rows = HEADER + "A;f;1;;;\n".repeat(256);
+
+    assertThat(createPlan(ImportKind.DEALS, rows).deals().getFirst().countRows()).isEqualTo(256);
+    assertThat(createPlan(ImportKind.DEALS, rows + "A;f;1;;;").errors())
+        .containsExactly(new RowError(258, "reference", "deal A has more than 256 rows"));
+  }
+
+  @Test
+  void refusesARepeatedReferenceOfPayments() throws IOException {
+    String text = "reference,bank,account,to,to_account,amount\n" + "P,b,a,t,a,1\n".repeat(2);
+
+    assertThat(createPlan(ImportKind.PAYMENTS, text).errors())
+        .containsExactly(new RowError(3, "reference", "reference P is also in row 2"));
+  }
+
+  private DealPlan createPlan(ImportKind kind, String text) throws IOException {
+    var options = new ReadOptions(kind, UTF_8, null, Map.of(), List.of(), Map.of());
+    Path file = Files.writeString(directory.resolve("rows.csv"), text);
+    return DealPlan.createPlan(CsvTable.read(file, options), options);
+  }
+}
