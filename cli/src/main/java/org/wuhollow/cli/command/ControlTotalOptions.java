@@ -23,10 +23,15 @@ final class ControlTotalOptions {
   @Option(names = "--expect-net", paramLabel = "W", description = "Control total of net weight.")
   private @Nullable BigDecimal expectedNet;
 
-  @Option(names = "--expect-amount", paramLabel = "A", description = "Control total of amounts and prices.")
+  @Option(
+      names = "--expect-amount",
+      paramLabel = "A",
+      description = "Control total of amounts and prices.")
   private @Nullable BigDecimal expectedAmount;
 
-  /** A file of payments or deals has no {@code totals}, and any other no {@code amountsByCurrency}. */
+  /**
+   * A file of payments or deals has no {@code totals}, and any other no {@code amountsByCurrency}.
+   */
   void checkTotals(
       long rowCount, List<ControlTotal> totals, Map<String, BigDecimal> amountsByCurrency) {
     if (expectedAmount != null

@@ -18,10 +18,10 @@ import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.csv.ControlTotal;
 import org.wuhollow.csv.CsvTable;
-import org.wuhollow.csv.ImportKind;
-import org.wuhollow.csv.ImportPlanner;
 import org.wuhollow.csv.DealLedger;
 import org.wuhollow.csv.DealPlan;
+import org.wuhollow.csv.ImportKind;
+import org.wuhollow.csv.ImportPlanner;
 import org.wuhollow.csv.PlannedRow;
 import org.wuhollow.csv.ReadOptions;
 import org.wuhollow.csv.RowError;
@@ -159,7 +159,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
     List<R> absentRows = new ArrayList<>();
     for (int index = 0; index < results.size(); index++) {
       int rowCount = rows.get(index).countRows();
-switch (results.get(index)) {
+      switch (results.get(index)) {
         case RowResult.Absent _ -> absentRows.add(rows.get(index));
         case RowResult.Present _ -> presentCount += rowCount;
         case RowResult.Imported _ -> importedCount += rowCount;

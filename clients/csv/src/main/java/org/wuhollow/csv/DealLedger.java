@@ -1,19 +1,19 @@
 package org.wuhollow.csv;
 
-import java.util.List;
-import org.wuhollow.core.transaction.OperationResults;
 import java.time.Duration;
+import java.util.List;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.core.transaction.OperationResults;
 import org.wuhollow.grain.GrainContract;
 
 /**
- * Checks and submits deals. Each has the reference of its rows, so the ledger itself is the only record
- * of an import's progress. Methods block and are thread-safe.
+ * Checks and submits deals. Each has the reference of its rows, so the ledger itself is the only
+ * record of an import's progress. Methods block and are thread-safe.
  */
 public record DealLedger(LedgerClient client, ClientIdentity identity, Duration timeout) {
   /** Applies nothing: it simulates a new deal, and repeats one whose reference is taken. */
@@ -28,7 +28,8 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
       if (e.getCode() != ErrorCode.REJECTED && e.getCode() != ErrorCode.INVALID_REQUEST) {
         throw e;
       }
-      // The transaction of a killed or concurrent import can have spent the funds since the look-up.
+      // The transaction of a killed or concurrent import can have spent the funds since the
+      // look-up.
       return isSettled(deal)
           ? importRow(deal)
           : createFailure(deal, "", String.valueOf(e.getMessage()));
@@ -41,7 +42,11 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
       case Outcome.Committed _ -> new RowResult.Imported();
       case Outcome.AlreadyCommitted _ -> new RowResult.Present();
       case Outcome.Rejected rejected ->
-          new RowResult.Failed(new RowError(findRowNumber(deal, rejected.message()), "reference", "it was not applied, and needs a new reference: " + rejected.message()));
+          new RowResult.Failed(
+              new RowError(
+                  findRowNumber(deal, rejected.message()),
+                  "reference",
+                  "it was not applied, and needs a new reference: " + rejected.message()));
       case Outcome.Failed failed ->
           createFailure(
               deal,
@@ -57,7 +62,9 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
   }
 
   private boolean isSettled(PlannedDeal deal) {
-    return createCalls().awaitRead(() -> client.findOutcome(identity, deal.reference())).isPresent();
+    return createCalls()
+        .awaitRead(() -> client.findOutcome(identity, deal.reference()))
+        .isPresent();
   }
 
   private RetryingCalls createCalls() {
@@ -65,12 +72,19 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
   }
 
   private Operation createOperation(PlannedDeal deal) {
-    List<Operation> operations = deal.calls().stream().map(call -> Operation.of(identity, GrainContract.NAME, call.function(), call.arguments())).toList();
-return (operations.size() == 1 ? operations.getFirst() : Operation.ofAll(operations)).withTimeout(timeout);
+    List<Operation> operations =
+        deal.calls().stream()
+            .map(
+                call ->
+                    Operation.of(identity, GrainContract.NAME, call.function(), call.arguments()))
+            .toList();
+    return (operations.size() == 1 ? operations.getFirst() : Operation.ofAll(operations))
+        .withTimeout(timeout);
   }
 
   private static RowResult createFailure(PlannedDeal deal, String column, String message) {
-    return new RowResult.Failed(new RowError(findRowNumber(deal, message), column, message)); }
+    return new RowResult.Failed(new RowError(findRowNumber(deal, message), column, message));
+  }
 
   /** Returns the row of the operation that {@code message} names, or else the first. */
   private static long findRowNumber(PlannedDeal deal, String message) {

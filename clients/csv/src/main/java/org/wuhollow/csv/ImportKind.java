@@ -14,7 +14,32 @@ public enum ImportKind {
   PAYMENTS(
       List.of("reference", "bank", "account", "to", "to_account", "amount"),
       List.of("to_bank", "currency", "memo", "customer", "to_customer")),
-  DEALS(List.of("reference", "function"), List.of("warehouse", "serial", "site", "commodity", "grade", "quantity", "unit", "to", "buyer", "bank", "account", "to_bank", "to_account", "amount", "price", "price_per_bushel", "currency", "expires", "memo", "terms_hash", "customer", "to_customer", "buyer_customer"));
+  DEALS(
+      List.of("reference", "function"),
+      List.of(
+          "warehouse",
+          "serial",
+          "site",
+          "commodity",
+          "grade",
+          "quantity",
+          "unit",
+          "to",
+          "buyer",
+          "bank",
+          "account",
+          "to_bank",
+          "to_account",
+          "amount",
+          "price",
+          "price_per_bushel",
+          "currency",
+          "expires",
+          "memo",
+          "terms_hash",
+          "customer",
+          "to_customer",
+          "buyer_customer"));
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<String> requiredColumns;

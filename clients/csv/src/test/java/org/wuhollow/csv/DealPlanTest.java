@@ -23,7 +23,8 @@ final class DealPlanTest {
     DealPlan plan =
         createPlan(
             ImportKind.DEALS,
-            HEADER + "A;Settle_Trade;7.0;1.200,50;;\nB;transfer_cash;;;5;eur\nA;transfer_cash;;;0,5;");
+            HEADER
+                + "A;Settle_Trade;7.0;1.200,50;;\nB;transfer_cash;;;5;eur\nA;transfer_cash;;;0,5;");
 
     assertThat(plan.errors()).isEmpty();
     assertThat(plan.deals().stream().map(PlannedDeal::reference)).containsExactly("A", "B");

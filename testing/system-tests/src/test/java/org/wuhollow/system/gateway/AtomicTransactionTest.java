@@ -49,7 +49,9 @@ class AtomicTransactionTest {
       createReceiptsAndAccounts();
       sellAllReceiptsAsOneDeal();
       chainOperationsThroughCommandAndSdk();
-      importDeals(); refuseMalformedRequests(); installForwardContract();
+      importDeals();
+      refuseMalformedRequests();
+      installForwardContract();
       settleForward();
       cluster.assertConsistent();
     } finally {
@@ -187,12 +189,19 @@ class AtomicTransactionTest {
 
     Files.writeString(file, text.formatted("999,50"));
     for (String field : List.of("imported_count", "present_count")) {
-      JsonNode summary = cluster.runCommand(command + " --expect-amount 4000", file.toString()).assertSuccess().parseJson();
+      JsonNode summary =
+          cluster
+              .runCommand(command + " --expect-amount 4000", file.toString())
+              .assertSuccess()
+              .parseJson();
       assertThat(summary.path(field).asInt()).as(field).isEqualTo(4);
       maxHeight.accumulateAndGet(summary.path("height").asLong(), Math::max);
-      assertThat(List.of(getHolder(10), getHolder(11), getBalance("trader2"))).containsExactly("trader1", "trader1", "1000.00");
+      assertThat(List.of(getHolder(10), getHolder(11), getBalance("trader2")))
+          .containsExactly("trader1", "trader1", "1000.00");
     }
-    gateways.get("trader1").commitCall("transfer_cash bank=bank1 account=main to=trader2 to_account=main amount=4000");
+    gateways
+        .get("trader1")
+        .commitCall("transfer_cash bank=bank1 account=main to=trader2 to_account=main amount=4000");
   }
 
   private void refuseMalformedRequests() {

@@ -22,7 +22,7 @@ import org.wuhollow.cli.Main;
 import org.wuhollow.system.JavaProcesses;
 import org.wuhollow.system.TestCluster;
 
-/** The gateway as curl, a generated TypeScript client and a browser use it. */
+/** The gateway as curl, generated clients and a browser use it. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class WebClientsTest {
   private static final String OPEN_ACCOUNT = "/v1/contracts/grain/transactions/open_account";
@@ -265,6 +265,11 @@ class WebClientsTest {
   @Test
   void generatedTypeScriptClientWorks() throws IOException, InterruptedException {
     NodeTests.runScript("test:client", cluster, gateways, Map.of());
+  }
+
+  @Test
+  void generatedPythonClientWorks() throws IOException, InterruptedException {
+    PythonTests.runClientTest(directory, gateways);
   }
 
   private TestGateway.Answer postToBank(String token, String body, String... options)
