@@ -97,6 +97,7 @@ public final class LocalGateways implements Gateways, AutoCloseable {
     var builder =
         new ProcessBuilder(command)
             .redirectError(ProcessBuilder.Redirect.appendTo(getLogFile(index).toFile()));
+    ProcessVariables.removeSpecificVariables(builder);
     builder.environment().put("CLASSPATH", NodeLauncher.getAbsoluteClassPath());
     processes.put(index, builder.start());
   }

@@ -62,6 +62,7 @@ public final class NodeLauncher {
     Path logDirectory = Files.createDirectories(directory.getLogDirectory());
     ProcessBuilder builder =
         new ProcessBuilder(command).directory(logDirectory.toFile()).redirectErrorStream(true);
+    ProcessVariables.removeSpecificVariables(builder);
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     return builder;

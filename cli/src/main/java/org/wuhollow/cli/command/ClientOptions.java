@@ -10,11 +10,14 @@ import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.governance.Member;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.transport.OrganizationDirectory;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that select the organization for which a command acts. */
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ClientOptions {
+  @Mixin private ConfigurationDirectoryOption configurationDirectory;
+
   @Option(
       names = "--dir",
       required = true,
@@ -29,6 +32,7 @@ final class ClientOptions {
   private @Nullable String organizationName;
 
   OrganizationDirectory loadOrganization() throws IOException {
+    configurationDirectory.linkInto(path);
     if (Files.isDirectory(path.resolve("keys"))) {
       OrganizationDirectory organization = OrganizationDirectory.load(path);
       if (organizationName != null && !organizationName.equals(organization.getName())) {

@@ -48,7 +48,7 @@ final class DoctorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var node = new NodeDirectory(path);
+    NodeDirectory node = NodeDirectory.ofProcess(path);
     if (Files.exists(node.getSettingsFile())) {
       findings.addAll(DirectoryDoctor.checkNode(node, minFreePercent));
       checkNetwork(node.path(), List.of(), node.getCredentialFile());

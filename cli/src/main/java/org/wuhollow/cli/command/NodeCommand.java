@@ -19,6 +19,7 @@ import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground, until a signal or a fatal error ends the process. */
@@ -30,6 +31,8 @@ public abstract class NodeCommand implements Callable<Integer> {
       Pattern.compile("No space left|File too large|Disk quota exceeded");
 
   private final NodeRole role;
+
+  @Mixin private ConfigurationDirectoryOption configurationDirectory;
 
   @Option(names = "--dir", required = true, paramLabel = "N", description = "Node directory.")
   private Path path;
@@ -58,7 +61,8 @@ public abstract class NodeCommand implements Callable<Integer> {
       WarmUp.runTraining(path, BundledDefinitions::createDefinitions);
       return ExitCodes.SUCCESS;
     }
-    var directory = new NodeDirectory(path);
+    configurationDirectory.linkInto(path);
+    NodeDirectory directory = NodeDirectory.ofProcess(path);
     NodeRole actualRole = directory.loadSettings().role();
     if (actualRole != role) {
       throw new IllegalArgumentException(

@@ -50,7 +50,7 @@ final class VouchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    NodeDirectory directory = new NodeDirectory(path);
+    NodeDirectory directory = NodeDirectory.ofProcess(path);
     NodeSettings settings = directory.loadSettings();
     if (settings.role() != NodeRole.ORDERER) {
       throw new IllegalArgumentException(

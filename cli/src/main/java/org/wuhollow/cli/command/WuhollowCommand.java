@@ -71,6 +71,11 @@ public final class WuhollowCommand {
 
   /** Runs one command line and returns its exit code. */
   public static int execute(PrintWriter output, PrintWriter error, String... arguments) {
+    return execute(new EnvironmentOptions(System.getenv()), output, error, arguments);
+  }
+
+  static int execute(
+      EnvironmentOptions environment, PrintWriter output, PrintWriter error, String... arguments) {
     for (String argument : arguments) {
       if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
         error.println(
@@ -81,13 +86,19 @@ public final class WuhollowCommand {
     }
     var commandLine = new CommandLine(new WuhollowCommand());
     selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+    CommandLine.IParameterExceptionHandler usageHandler =
+        commandLine.getParameterExceptionHandler();
     return commandLine
+        .setDefaultValueProvider(environment)
+        .setParameterExceptionHandler(
+            (failure, line) ->
+                usageHandler.handleParseException(environment.addVariableName(failure), line))
         .setOut(output)
         .setErr(error)
         // An argument that starts with '@' is the user's text, not a file to read.
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionStrategy(WuhollowCommand::runCommand)
+        .setExecutionStrategy(parseResult -> runCommand(parseResult, environment))
         .setExecutionExceptionHandler(
             (exception, command, _) -> {
               int exitCode = reportFailure(exception, error);
@@ -98,13 +109,17 @@ public final class WuhollowCommand {
         .execute(arguments);
   }
 
-  private static int runCommand(CommandLine.ParseResult parseResult) {
+  private static int runCommand(
+      CommandLine.ParseResult parseResult, EnvironmentOptions environment) {
     CommandLine command = parseResult.asCommandLineList().getLast();
     try {
+      if (!command.isUsageHelpRequested()) {
+        environment.checkVariables(command.getCommandSpec());
+      }
       int exitCode = new CommandLine.RunLast().execute(parseResult);
       Output.checkWritten(command.getOut());
       return exitCode;
-    } catch (UncheckedIOException | Error e) {
+    } catch (UncheckedIOException | UsageException | Error e) {
       // An uncaught Error would exit with 1, which states an outcome.
       throw new CommandLine.ExecutionException(command, e.toString(), e);
     }

@@ -3,6 +3,8 @@ package org.wuhollow.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.wuhollow.core.config.GenesisApprovals;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -14,12 +16,31 @@ import org.wuhollow.transport.SigningKeyFiles;
 import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.UpdatesFile;
 
-/** The layout of one node's self-contained directory. */
-public record NodeDirectory(Path path) {
+/**
+ * The layout of one node's self-contained directory.
+ *
+ * @param environment the variables that override {@code node.yaml}
+ */
+public record NodeDirectory(Path path, Map<String, String> environment) {
   public static final String INITIAL_STATE_FILE_NAME = "initial-state.bin";
 
   public NodeDirectory {
     path = path.toAbsolutePath().normalize();
+  }
+
+  public NodeDirectory(Path path) {
+    this(path, Map.of());
+  }
+
+  /** Returns the one node that this process runs or maintains, to which its environment applies. */
+  public static NodeDirectory ofProcess(Path path) {
+    Map<String, String> variables = new HashMap<>(System.getenv());
+    variables.keySet().retainAll(listSettingVariables());
+    return new NodeDirectory(path, Map.copyOf(variables));
+  }
+
+  public static List<String> listSettingVariables() {
+    return NodeSettingsFile.listNames().stream().map(SettingVariables::formatName).toList();
   }
 
   /** Holds ledger data only: emptying it is losing a disk. */
@@ -54,7 +75,7 @@ public record NodeDirectory(Path path) {
           path
               + " is not a node directory: it has no node.yaml; 'wuhollow member init' and 'wuhollow cluster init' create one");
     }
-    return NodeSettingsFile.read(getSettingsFile());
+    return NodeSettingsFile.read(getSettingsFile(), environment);
   }
 
   /** Writes a commented {@code node.yaml} with the given settings, and defaults for the others. */

@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,16 +27,42 @@ final class NodeSettingsFile {
 
   private NodeSettingsFile() {}
 
-  static NodeSettings read(Path file) throws IOException {
+  static NodeSettings read(Path file, Map<String, String> environment) throws IOException {
+    List<String> usedVariables = new ArrayList<>();
     try {
       JsonNode values =
           YamlDocuments.parseMapping(
               Files.readString(file), Set.of("name", "listen_host", "monitoring_host"));
-      return YamlDocuments.bindRecord(mergeWithDefaults(values, file), NodeSettings.class);
+      ObjectNode settings = mergeWithDefaults(values, file);
+      for (String name : listNames()) {
+        String variable = SettingVariables.formatName(name);
+        String value = environment.getOrDefault(variable, "");
+        if (!value.isEmpty()) {
+          // Binding converts text to the setting's type.
+          settings.put(name, value);
+          usedVariables.add(variable + "=" + value);
+        }
+        if (settings.path(name).isNull()) {
+          throw new IOException(file + ": setting '" + name + "' needs a value");
+        }
+      }
+      return YamlDocuments.bindRecord(settings, NodeSettings.class);
     } catch (CharacterCodingException e) {
       throw new IOException(file + " is not UTF-8 text", e);
     } catch (IllegalArgumentException e) {
-      throw new IOException(file + ": " + e.getMessage(), e);
+      String variables = usedVariables.isEmpty() ? "" : " with " + String.join(", ", usedVariables);
+      throw new IOException(file + variables + ": " + e.getMessage(), e);
+    }
+  }
+
+  static List<String> listNames() {
+    try {
+      return YamlDocuments.parseMapping(readTemplate())
+          .propertyStream()
+          .map(Map.Entry::getKey)
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -69,17 +97,11 @@ final class NodeSettingsFile {
         continue;
       }
       if (!settings.has(entry.getKey())) {
-        List<String> knownNames = settings.propertyStream().map(Map.Entry::getKey).toList();
         throw new IOException(
             "%s: unknown setting '%s'; the settings are %s"
-                .formatted(file, entry.getKey(), String.join(", ", knownNames)));
+                .formatted(file, entry.getKey(), String.join(", ", listNames())));
       }
       settings.set(entry.getKey(), entry.getValue());
-    }
-    for (Map.Entry<String, JsonNode> entry : settings.properties()) {
-      if (entry.getValue().isNull()) {
-        throw new IOException(file + ": setting '" + entry.getKey() + "' needs a value");
-      }
     }
     return settings;
   }

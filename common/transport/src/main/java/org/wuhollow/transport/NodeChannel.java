@@ -2,6 +2,7 @@ package org.wuhollow.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.Empty;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -61,6 +62,7 @@ final class NodeChannel extends ManagedChannel {
 
   NodeChannel(
       NodeDefinition node,
+      AddressOverrides overrides,
       int windowBytes,
       SslContext sslContext,
       CertificateVerifier verifier,
@@ -72,7 +74,7 @@ final class NodeChannel extends ManagedChannel {
     this.tracerFactory = tracing.createClientTracerFactory();
     this.responseMeter = new PartialResponseMeter(node.getName());
     this.delegate =
-        createBuilder(node)
+        createBuilder(node, overrides)
             .proxyDetector(address -> null)
             .disableServiceConfigLookUp()
             .sslContext(sslContext)
@@ -97,11 +99,14 @@ final class NodeChannel extends ManagedChannel {
   /**
    * gRPC throws on an invalid host. No server can have port 0, so such a node is just unavailable.
    */
-  private static NettyChannelBuilder createBuilder(NodeDefinition node) {
-    return HostNames.isValid(node.getHost())
-        ? NettyChannelBuilder.forAddress(node.getHost(), node.getPort())
-        : NettyChannelBuilder.forAddress(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  private static NettyChannelBuilder createBuilder(
+      NodeDefinition node, AddressOverrides overrides) {
+    if (!HostNames.isValid(node.getHost())) {
+      return NettyChannelBuilder.forAddress(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    }
+    HostAndPort address = overrides.resolveAddress(node.getHost(), node.getPort());
+    return NettyChannelBuilder.forAddress(address.getHost(), address.getPort());
   }
 
   /**

@@ -46,6 +46,7 @@ public final class Transport implements AutoCloseable {
 
   private final TrafficCounters counters = new TrafficCounters();
   private final TrafficTracing tracing = new TrafficTracing(counters);
+  private final AddressOverrides addressOverrides = AddressOverrides.readEnvironment();
   private final Clock clock;
   private final CertificateVerifier verifier;
   private final ReloadingKeyManager keyManager;
@@ -200,7 +201,14 @@ public final class Transport implements AutoCloseable {
       sessions.setSessionCacheEnabled(false);
     }
     var channel =
-        new NodeChannel(node, windowBytes, sslContext, verifier, tracing, openChannels::remove);
+        new NodeChannel(
+            node,
+            addressOverrides,
+            windowBytes,
+            sslContext,
+            verifier,
+            tracing,
+            openChannels::remove);
     openChannels.add(channel);
     if (isClosed) {
       channel.shutdownNow();
