@@ -93,6 +93,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Overridable guards, and disputes instead of tenders](overridable-guards-and-loans.md)
 - [The overdraft rule in a model](overdraft-model.md)
 - [A queue and a bound for reservations](debit-queue.md)
+- [Which peer reserves a debit](debit-routing.md)
 - [Disclosing amounts to outsiders, auditors and successors](disclosure.md)
 
 ## Runtime
@@ -122,6 +123,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Where the ordering path waits](ordering-path.md)
 - [Tuning the path of a transaction on 63 two-core machines](tuning-the-reference-setup.md)
 - [Runs of rules version 2 on separate machines](reference-runs.md)
+- [Runs of rules version 4 on separate machines](reference-runs-0.4.md)
 - [What each mechanism of rules version 2 gains by itself](gains-by-mechanism.md)
 - [Many clients and many organizations](scaling.md)
 - [Failures at peak load, on separate machines](failures-at-peak.md)

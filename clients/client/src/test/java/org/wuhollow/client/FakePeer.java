@@ -1,5 +1,6 @@
 package org.wuhollow.client;
 
+import org.wuhollow.protocol.RecentDebit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -91,6 +92,9 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   int proposalCount;
   int queryCount;
   int bundlingWindowMs;
+
+/** Given with each result of a proposal that has conflicted. */
+List<RecentDebit> recentDebits = List.of();
 
   private final FakeLedger ledger;
   private final int peerId;
@@ -455,7 +459,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
       return outcome.setFailure(
           createFailure(Failure.Code.REJECTED).setMessage(arguments.get("refusal")));
     }
-    return outcome.setResult(createResult(proposal, contract, arguments).encode());
+    return outcome.setResult(createResult(proposal, contract, arguments).encode()).addAllRecentDebits(signed.getHasConflicted() ? recentDebits : List.of());
   }
 
   private TransactionResult createResult(
@@ -469,7 +473,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
         ByteString.copyFrom(new byte[Integer.parseInt(arguments.getOrDefault("value_bytes", "8"))]);
     KeyEntry entry =
         new KeyEntry(
-            StateKeys.create(contract.getId(), "counter/" + arguments.get("key")),
+            StateKeys.create(contract.getId(), (ledger.hasDebitKeys ? "counter-debit/" + guardId + "/" : "counter/") + arguments.get("key")),
             counter.version(),
             new Change.Write(value, null));
     return new TransactionResult(

@@ -23,7 +23,9 @@ public record Reservation(long tableId, long balanceHeight, List<Generation> gen
   /** The table of a debit that nobody has reserved. It equals no table, not even itself. */
   public static final long NO_TABLE = 0;
 
-  private static final Comparator<Generation> ORDER =
+  private static final int PEER_SHIFT = Long.SIZE - Byte.SIZE;
+
+private static final Comparator<Generation> ORDER =
       Comparator.comparingInt(Generation::position).thenComparingInt(Generation::keyIndex);
 
   /**
@@ -32,6 +34,15 @@ public record Reservation(long tableId, long balanceHeight, List<Generation> gen
    * @param position the index of the transaction among the entries of the subset
    */
   public record Generation(int position, int keyIndex, int number) {}
+
+  /** Returns an ID that names its peer, so that clients can find a table. No rule depends on that. */
+  public static long createTableId(int peerId, long randomBits) {
+    return ((long) peerId << PEER_SHIFT) | (randomBits >>> Byte.SIZE);
+  }
+
+  public static boolean isTableOf(long tableId, int peerId) {
+    return tableId >>> PEER_SHIFT == (peerId & 0xff);
+  }
 
   /** Returns the ID of the table that holds one debit. */
   public long getTableId(int position, int keyIndex) {

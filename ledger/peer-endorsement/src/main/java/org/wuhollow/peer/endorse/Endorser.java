@@ -251,6 +251,7 @@ public final class Endorser {
               .setResult(encoded.bytes())
               .setSecrets(encoded.forwardedValues())
               .setRejectionMessage(encoded.rejectionMessage())
+.addAllRecentDebits(signed.getHasConflicted() ? RecentDebits.listRecentDebits(snapshot, encoded.result()) : List.of())
               .build()
           : ProposalOutcome.getDefaultInstance();
     }

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.session;
 
+import org.wuhollow.core.transaction.Reservation;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -86,8 +87,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private final ConflictSketch conflicts = new ConflictSketch(System::nanoTime);
   private final Authenticator authenticator;
   private final KeyClaims claims;
-  private final Reservations reservations =
-      new Reservations(new SecureRandom()::nextLong, System::nanoTime);
+  private final Reservations reservations;
   private final LoadMeter loadMeter;
   private final RootSigner signer;
   private final StatusWatcher watcher;
@@ -117,6 +117,8 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             timer);
     SessionMetrics metrics = new SessionMetrics(context.getMeterRegistry());
     claims = new KeyClaims(organizationId, conflicts, System::nanoTime, this::scheduleTask);
+    var random = new SecureRandom();
+    reservations = new Reservations(() -> Reservation.createTableId(context.getNodeId(), random.nextLong()), System::nanoTime);
     loadMeter = new LoadMeter(organizationId);
     watcher = new StatusWatcher(ledger);
     long sweepIntervalMs = StatusWatcher.SWEEP_INTERVAL.toMillis();

@@ -26,7 +26,7 @@ import org.wuhollow.node.ClusterDirectory;
 public final class HotAccountBenchmark {
   private static final String BANK = "bank1";
   private static final String OWNER = "trader1";
-  private static final List<String> FIRST_PEER = List.of("bank1-peer1");
+  private static final List<String> BANK_PEERS = List.of("bank1-peer1", "bank1-peer2");
   private static final int MAX_CENTS = 199;
 
   /** The account covers this share of the debits, so the last ones are rejected. */
@@ -71,15 +71,16 @@ public final class HotAccountBenchmark {
       benchmark.drainAccount("warm-up", rate, durationS, () -> false);
       benchmark.drainAccount("no fault", rate, durationS, () -> false);
       for (int run = 0; run < Integer.parseInt(arguments[3]); run++) {
-        cluster.startNodes(FIRST_PEER);
-        cluster.waitUntilReady(FIRST_PEER, Duration.ofMinutes(5), _ -> {});
+        // The debits stay at the peer that survived the last run.
+        List<String> reservingPeer = List.of(BANK_PEERS.get(run % BANK_PEERS.size()));
+        cluster.startNodes(BANK_PEERS); cluster.waitUntilReady(BANK_PEERS, Duration.ofMinutes(5), _ -> {});
         benchmark.drainAccount(
             "kill",
             rate,
             durationS,
             () -> {
               Thread.sleep(Duration.ofSeconds(durationS).dividedBy(2));
-              cluster.killNodes(FIRST_PEER);
+              cluster.killNodes(reservingPeer);
               return true;
             });
       }

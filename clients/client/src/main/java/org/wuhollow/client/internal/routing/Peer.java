@@ -52,10 +52,9 @@ public final class Peer extends Node {
             response -> {
               lastMessageTimeMs = loop.getTimeMs();
               if (response.hasEndorse() || response.hasQuery()) {
-                utilizationPercent = computeUtilizationPercent(response);
-                utilizationTimeMs = loop.getTimeMs();
-              }
-              listener.onMessage(this, response);
+                recordUtilization(response);
+}
+listener.onMessage(this, response);
             },
             () -> {
               recordFailure();
@@ -76,6 +75,19 @@ public final class Peer extends Node {
     }
     double ratio = SPILLOVER_UTILIZATION_PERCENT / Math.max(1, utilizationPercent);
     return super.getShare() * Math.min(1, ratio * ratio);
+  }
+
+  /** Returns whether the peer's last report was above the utilization at which load spreads. */
+  boolean isBusy() {
+    return hasCurrentUtilization() && utilizationPercent > SPILLOVER_UTILIZATION_PERCENT;
+  }
+
+  boolean hasCurrentUtilization() {
+    return !breaker.isOpen() && score.hasSample() && loop.getTimeMs() - utilizationTimeMs <= UTILIZATION_LIFETIME_MS;
+  }
+
+  int getUtilizationPercent() {
+    return utilizationPercent;
   }
 
   /** Sends a request whose latency counts towards the peer's score. */
@@ -134,6 +146,7 @@ public final class Peer extends Node {
           isProbeOpen = false;
           if (!response.hasFailure()) {
             breaker.recordSuccess(sendTimeMs, loop.getTimeMs());
+recordUtilization(response);
           }
         });
   }
@@ -149,9 +162,10 @@ public final class Peer extends Node {
         createHeightRequest(minHeight, configurationNumber), response -> callback.run());
   }
 
-  private static int computeUtilizationPercent(SessionResponse response) {
+  private void recordUtilization(SessionResponse response) {
     long excessMs = Math.max(0, response.getBacklogAgeMs() - NORMAL_BACKLOG_AGE_MS);
-    return Math.clamp(response.getUtilizationPercent() + excessMs / BACKLOG_MS_PER_PERCENT, 0, 100);
+    utilizationPercent = Math.clamp(response.getUtilizationPercent() + excessMs / BACKLOG_MS_PER_PERCENT, 0, 100);
+utilizationTimeMs = loop.getTimeMs();
   }
 
   private static SessionRequest createHeightRequest(long minHeight, long configurationNumber) {

@@ -33,6 +33,7 @@ public final class PeerGroup {
   private final List<Peer> peers;
   private final NodeSelector<Peer> selector;
   private final Consumer<Peer> prober;
+private final DebitRouter debitRouter;
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final LatencyEstimator endorsementLatency = new LatencyEstimator();
   private final GradientLimit endorsementLimit = new GradientLimit();
@@ -49,8 +50,7 @@ public final class PeerGroup {
   PeerGroup(
       EventLoop loop,
       String name,
-      List<Peer> peers,
-      long rootWindowMs,
+      List<Peer> peers, int clientMemberId, long rootWindowMs,
       RandomGenerator random,
       Consumer<Peer> prober) {
     this.loop = loop;
@@ -59,6 +59,7 @@ public final class PeerGroup {
     // The wait for a root is no sign of a queue.
     this.selector = new NodeSelector<>(peers, Math.max(MIN_TOLERANCE_MS, 2 * rootWindowMs), random);
     this.prober = prober;
+this.debitRouter = new DebitRouter(loop, selector, clientMemberId, prober);
     this.throttle = new OverloadThrottle(random);
     this.requestsBeforeSecondConnection =
         MIN_REQUESTS_BEFORE_SECOND_CONNECTION
@@ -139,6 +140,15 @@ public final class PeerGroup {
         needsClaims ? Affinity.PINNED : affinity,
         allowsFailover,
         /* callsInstalledContract= */ false);
+  }
+
+  /** Returns the route of an endorsement with debits that this organization reserves. */
+  public PeerCall.Route createDebitRoute() {
+    return createEndorsementRoute(true, true).withStartIndex(debitRouter.selectIndex());
+  }
+
+  public DebitRouter getDebitRouter() {
+    return debitRouter;
   }
 
   /** Stops spreading endorsements for a while, so that their key claims meet at the first peer. */

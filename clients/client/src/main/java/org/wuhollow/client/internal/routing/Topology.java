@@ -217,8 +217,7 @@ public final class Topology {
     return new PeerGroup(
         loop,
         configuration.getOrganizationName(id),
-        members,
-        RootWindows.computeMaxWindowMs(configuration),
+        members, getOrganizationId(), RootWindows.computeMaxWindowMs(configuration),
         random,
         peer -> peer.sendProbe(getHeight(), configuration.getNumber()));
   }

@@ -199,17 +199,14 @@ final class EndorsementCollector {
       // Waiting for executionHeight would add the lag of the slowest endorser to every bundle.
       long minHeight = Math.max(0, executionHeight - topology.getMaxEndorserLag());
       boolean needsClaims = false;
+boolean hasDebit = false;
       for (Attempt attempt : endorsedSet.getAttempts(indexes)) {
         boolean hasConflicted = attempt.operation.hasConflicted();
         minHeight =
             Math.max(
                 minHeight,
                 hasConflicted ? executionHeight : attempt.getReadHeight(executionHeight));
-        // Concurrent debits of one account conflict unless the same peer reserves them.
-        if (attempt.hasArbitratedKey(
-            configuration, organizationId, entry -> AccountKeys.isDebitKey(entry.stateKey()))) {
-          group.preferFirstPeer();
-        }
+        hasDebit = hasDebit || attempt.hasArbitratedKey(configuration, organizationId, entry -> AccountKeys.isDebitKey(entry.stateKey()));
         needsClaims =
             needsClaims
                 || attempt.hasArbitratedKey(
@@ -223,8 +220,7 @@ final class EndorsementCollector {
       call =
           PeerCall.start(
               loop,
-              group
-                  .createEndorsementRoute(needsClaims, true)
+              (hasDebit ? group.createDebitRoute() : group.createEndorsementRoute(needsClaims, true))
                   .withInstalledContract(
                       endorsedSet.getAttempt(0).operation.getCall().isInstalled(configuration)),
               SessionRequest.newBuilder().setMinHeight(minHeight).setEndorse(request).build(),

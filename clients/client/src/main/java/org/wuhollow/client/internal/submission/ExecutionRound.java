@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.submission;
 
+import org.wuhollow.protocol.RecentDebit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -84,6 +85,7 @@ final class ExecutionRound implements PeerCall.Listener {
               .createExecutionMessage()
               .setOperationNumber(operations.get(index).getOperationNumber())
               .setRecordsRejection(true)
+.setHasConflicted(operations.get(index).hasConflicted())
               .setIsRejectionContended(operations.get(index).isRejectionContended()));
     }
     if (session != null) {
@@ -98,7 +100,7 @@ final class ExecutionRound implements PeerCall.Listener {
             topology.getLoop(),
             group
                 .createEndorsementRoute(needsClaims, false)
-                .withStartIndex(peerIndex)
+                .withStartIndex(needsClaims && peerIndex == 0 ? group.getDebitRouter().getIndex() : peerIndex)
                 .withInstalledContract(operations.getFirst().getCall().isInstalled(configuration)),
             topology.createRequest().setEndorse(request).build(),
             this);
@@ -187,8 +189,8 @@ final class ExecutionRound implements PeerCall.Listener {
     }
     for (int index = 0; index < operations.size(); index++) {
       ProposalOutcome outcome = response.getEndorse().getOutcomes(index);
-      if (outcome.hasFailure()) {
-        handleFailure(
+outcome.getRecentDebitsList().forEach(this::recordRecentDebit);
+if (outcome.hasFailure()) { handleFailure(
             index,
             group.interpretClockSkew(
                 peer,
@@ -202,6 +204,12 @@ final class ExecutionRound implements PeerCall.Listener {
       recordResults(results);
       collector = new EndorsementCollector(context, configuration, results);
       collector.start(response.getHeight());
+    }
+  }
+
+  private void recordRecentDebit(RecentDebit debit) {
+    if (configuration.findOrganization(debit.getArbiterId()) != null) {
+      topology.getGroup(debit.getArbiterId()).getDebitRouter().recordWinningTable(debit.getTableId());
     }
   }
 

@@ -1,0 +1,24 @@
+# Which peer reserves a debit
+
+**Problem.** On the [reference setup](reference-runs-0.4.md), settlements took 1.43 ordered attempts between 60,000 and 112,500 tx/s, and 5,145 were refused after ten conflicts.
+The p99 was 2.0 s at 75,000 tx/s, where release 0.3.0 had 0.5 s. The thread samples showed why. A bank's first peer reserved all of its debits, at about 30% of a core.
+When that peer was slow, each request chose a peer by itself, so one account's debits were spread over up to four tables. The table that wrote last wins
+for as long as it is in use, so nearly every debit elsewhere conflicted, came back, and added load.
+
+The earlier guess was that spreading must go by account, and so needs an endorsement from each of the bank's peers in every bundle. But an account's debits come
+from its owner, and a bundle from one member. Spreading by member costs no endorsement.
+
+| Option | Result |
+|---|---|
+| Each table may spend a share of the balance, and such debits never conflict | Not built. Validators must see when a debit exceeds its share, which tells rivals its ratio to the balance. |
+| Any peer executes, and asks one peer for the reservation | Not built. It spreads the CPU time, but one slow peer still delays all of the bank's debits. |
+| A fixed peer for each member | Not built. Every bank would have four signers even at low load, which lengthens the root window of a large network. |
+| A client stays at one peer until that is slow or busy | Chosen |
+
+**Two clients of one account.** With stickiness alone, a new client starts at the first peer while a busy one has failed over to the second. `DebitFailoverTest` then refuses the
+new client's debit after ten conflicts. So a table's ID names its peer, the own peer reports the account's last table to a client that has conflicted, and the client joins it at the second report.
+A move for load happens only in the member's second of every seven, by the wall clock. Its clients thus move together, and members one at a time.
+
+**Cost.** A peer that has returned gets no debits back, so a bank can keep a second signer. A correspondent account that several members debit pulls them to one peer.
+
+`run-hot-account` now kills the peer that holds the table, in turn the first and the second. It used to kill the first again, which would no longer be a fault.
