@@ -6,3 +6,19 @@
 and what stalls when a site or every node loses power? One machine cannot say: 63 nodes need 126 cores, a shared host hides the network's CPU time,
 which was 30% of a peer's, and the round trips decide the latency. The smallest cluster that answers it is the reference setup, since the number
 of signers and the length of the delivery chains set those costs.
+
+Commit 14fc5bac under `bft`, one run each, with `history: never`. The generators had 4 cores, and the largest 8. Both networks passed `audit --history` with
+all members' keys and the summaries of all nodes. The cluster took 85 core-hours.
+
+| Load | Result |
+|---|---|
+| 12,000 tx/s and 6,000 reads a second through gateways, 60 s | p50 292 ms, p99 377 ms; 346 stored bytes per transaction |
+| Mean stages at 12,000 tx/s through the SDK, ms | Bundling 10, execution 5, endorsement 51, stragglers 12, submission 6, ordering and commit 210 |
+| A bank's first peer is killed and restarts; another pauses; a trader's is slow; the leader is killed | None refused. Worst seconds: 843; 498; 526; 1,310 ms. Seconds without a fault reached 925 ms. |
+| 60,000 tx/s for 25 s; 75,000 for 30 s; 90,000 for 25 s | p99 891 ms; 2,028 ms; 3.9% refused. The cause was [conflicts between debits](debit-routing.md). |
+| 112,500 tx/s for 15 s | 88,300 committed a second. A peer's machine was at 158% of a core, and an orderer sent 79 MB/s, the busiest 102. |
+| Peers 1 and 2 in a member's site, 3 and 4 in another; the leader's site is cut off and loses power for a minute | None refused. The worst second had 1,567 ms, and the return did not show. |
+| The same network loses power everywhere, and two orderers stay away | First commits 15 s after the start, and a p99 under 1 s after 28 s. Three later seconds had up to 1,116 ms. |
+
+After that power loss, orderers listened after 3.6 s and peers after 5.9 s. The markers confirmed the disks only after 13.3 s.
+An idle network had reached view 20 by the end of its warm-up, without a fault.

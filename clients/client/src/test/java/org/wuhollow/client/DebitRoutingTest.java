@@ -60,7 +60,10 @@ final class DebitRoutingTest {
   @Test
   void joinsTheWinningTableOnlyAfterRepeatedConflicts() {
     RecentDebit winner =
-        RecentDebit.newBuilder().setArbiterId(2).setTableId(Reservation.createTableId(24, -1)).build();
+        RecentDebit.newBuilder()
+            .setArbiterId(2)
+            .setTableId(Reservation.createTableId(24, -1))
+            .build();
     network.peers.forEach(peer -> peer.recentDebits = List.of(winner));
 
     network.network.ledger.scriptedFlags.add(ValidityFlag.READ_CONFLICT);

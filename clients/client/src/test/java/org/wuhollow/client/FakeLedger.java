@@ -58,8 +58,8 @@ final class FakeLedger {
   int blockCapacity = 2_000;
   boolean dropsOversizedBundles;
 
-/** Makes each counter a debit key of its guard. */
-boolean hasDebitKeys;
+  /** Makes each counter a debit key of its guard. */
+  boolean hasDebitKeys;
 
   private final EventLoop loop;
   private final Runnable commitListener;

@@ -1,6 +1,5 @@
 package org.wuhollow.client;
 
-import org.wuhollow.protocol.RecentDebit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -36,6 +35,7 @@ import org.wuhollow.protocol.EndorseResponse;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.QueryOutcome;
+import org.wuhollow.protocol.RecentDebit;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.SignedProposal;
@@ -93,8 +93,8 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   int queryCount;
   int bundlingWindowMs;
 
-/** Given with each result of a proposal that has conflicted. */
-List<RecentDebit> recentDebits = List.of();
+  /** Given with each result of a proposal that has conflicted. */
+  List<RecentDebit> recentDebits = List.of();
 
   private final FakeLedger ledger;
   private final int peerId;
@@ -459,7 +459,9 @@ List<RecentDebit> recentDebits = List.of();
       return outcome.setFailure(
           createFailure(Failure.Code.REJECTED).setMessage(arguments.get("refusal")));
     }
-    return outcome.setResult(createResult(proposal, contract, arguments).encode()).addAllRecentDebits(signed.getHasConflicted() ? recentDebits : List.of());
+    return outcome
+        .setResult(createResult(proposal, contract, arguments).encode())
+        .addAllRecentDebits(signed.getHasConflicted() ? recentDebits : List.of());
   }
 
   private TransactionResult createResult(
@@ -473,7 +475,10 @@ List<RecentDebit> recentDebits = List.of();
         ByteString.copyFrom(new byte[Integer.parseInt(arguments.getOrDefault("value_bytes", "8"))]);
     KeyEntry entry =
         new KeyEntry(
-            StateKeys.create(contract.getId(), (ledger.hasDebitKeys ? "counter-debit/" + guardId + "/" : "counter/") + arguments.get("key")),
+            StateKeys.create(
+                contract.getId(),
+                (ledger.hasDebitKeys ? "counter-debit/" + guardId + "/" : "counter/")
+                    + arguments.get("key")),
             counter.version(),
             new Change.Write(value, null));
     return new TransactionResult(

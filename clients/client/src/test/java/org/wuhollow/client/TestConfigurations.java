@@ -125,7 +125,11 @@ public final class TestConfigurations {
                     .setVersion(1)
                     .setPolicy(Policies.requireAny(3))
                     .addGuardRules(
-                        GuardRule.newBuilder().setKeyType("counter").addOrganizationSegments(1)).addGuardRules(GuardRule.newBuilder().setKeyType("counter-debit").addOrganizationSegments(1))
+                        GuardRule.newBuilder().setKeyType("counter").addOrganizationSegments(1))
+                    .addGuardRules(
+                        GuardRule.newBuilder()
+                            .setKeyType("counter-debit")
+                            .addOrganizationSegments(1))
                     .addFunctions(
                         FunctionDefinition.newBuilder()
                             .setName("increment")

@@ -25,7 +25,7 @@ public record Reservation(long tableId, long balanceHeight, List<Generation> gen
 
   private static final int PEER_SHIFT = Long.SIZE - Byte.SIZE;
 
-private static final Comparator<Generation> ORDER =
+  private static final Comparator<Generation> ORDER =
       Comparator.comparingInt(Generation::position).thenComparingInt(Generation::keyIndex);
 
   /**
@@ -35,7 +35,9 @@ private static final Comparator<Generation> ORDER =
    */
   public record Generation(int position, int keyIndex, int number) {}
 
-  /** Returns an ID that names its peer, so that clients can find a table. No rule depends on that. */
+  /**
+   * Returns an ID that names its peer, so that clients can find a table. No rule depends on that.
+   */
   public static long createTableId(int peerId, long randomBits) {
     return ((long) peerId << PEER_SHIFT) | (randomBits >>> Byte.SIZE);
   }

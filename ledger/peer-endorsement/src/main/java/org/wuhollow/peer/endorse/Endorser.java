@@ -251,7 +251,10 @@ public final class Endorser {
               .setResult(encoded.bytes())
               .setSecrets(encoded.forwardedValues())
               .setRejectionMessage(encoded.rejectionMessage())
-.addAllRecentDebits(signed.getHasConflicted() ? RecentDebits.listRecentDebits(snapshot, encoded.result()) : List.of())
+              .addAllRecentDebits(
+                  signed.getHasConflicted()
+                      ? RecentDebits.listRecentDebits(snapshot, encoded.result())
+                      : List.of())
               .build()
           : ProposalOutcome.getDefaultInstance();
     }

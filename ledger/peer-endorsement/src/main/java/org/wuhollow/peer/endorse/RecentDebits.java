@@ -1,16 +1,16 @@
 package org.wuhollow.peer.endorse;
 
-import org.wuhollow.core.transaction.IntegerValues;
-import org.wuhollow.peer.state.StateEntry;
-import org.wuhollow.core.transaction.Versions;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.wuhollow.core.transaction.AccountKeys;
+import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.protocol.RecentDebit;
 
 /** Tells a client whose debit has conflicted which table is winning, from the public state. */
@@ -30,7 +30,11 @@ final class RecentDebits {
           && snapshot.getHeight() - Versions.getHeight(entry.version()) <= MAX_AGE_BLOCKS) {
         debits.add(
             RecentDebit.newBuilder()
-                .setArbiterId(snapshot.getConfiguration().getGuardRules(StateKeys.getContractId(stateKey)).findArbiter(stateKey))
+                .setArbiterId(
+                    snapshot
+                        .getConfiguration()
+                        .getGuardRules(StateKeys.getContractId(stateKey))
+                        .findArbiter(stateKey))
                 .setTableId(IntegerValues.decode(entry.value()))
                 .build());
       }

@@ -1,6 +1,5 @@
 package org.wuhollow.peer.session;
 
-import org.wuhollow.core.transaction.Reservation;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -17,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.wuhollow.core.transaction.Reservation;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.contract.ContractRuntime;
@@ -118,7 +118,10 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     SessionMetrics metrics = new SessionMetrics(context.getMeterRegistry());
     claims = new KeyClaims(organizationId, conflicts, System::nanoTime, this::scheduleTask);
     var random = new SecureRandom();
-    reservations = new Reservations(() -> Reservation.createTableId(context.getNodeId(), random.nextLong()), System::nanoTime);
+    reservations =
+        new Reservations(
+            () -> Reservation.createTableId(context.getNodeId(), random.nextLong()),
+            System::nanoTime);
     loadMeter = new LoadMeter(organizationId);
     watcher = new StatusWatcher(ledger);
     long sweepIntervalMs = StatusWatcher.SWEEP_INTERVAL.toMillis();

@@ -24,14 +24,33 @@ class DebitFailoverTest {
   private final AtomicLong committedCount = new AtomicLong();
   private final Semaphore permits = new Semaphore(OPEN_DEBIT_COUNT);
 
-  /** The busy client's debits would win at the second peer, and the other's conflict at the first. */
+  /**
+   * The busy client's debits would win at the second peer, and the other's conflict at the first.
+   */
   @Test
   void newClientJoinsThePeerToWhichABusyOneHasFailedOver(@TempDir Path directory) throws Exception {
     try (var cluster = new TestCluster(directory)) {
-      cluster.startCluster("--orgs", "3", "--peers-per-org", "2", "--orderers", "1", "--ordering", "raft", "--block-timeout-ms", "100").assertSuccess();
+      cluster
+          .startCluster(
+              "--orgs",
+              "3",
+              "--peers-per-org",
+              "2",
+              "--orderers",
+              "1",
+              "--ordering",
+              "raft",
+              "--block-timeout-ms",
+              "100")
+          .assertSuccess();
       cluster.invokeGrain("bank1", "open_account owner=trader1 account=main").assertSuccess();
       long height =
-          cluster.invokeGrain("bank1", "deposit_cash owner=trader1 account=main amount=" + DEPOSIT).assertSuccess().parseJson().path("height").asLong();
+          cluster
+              .invokeGrain("bank1", "deposit_cash owner=trader1 account=main amount=" + DEPOSIT)
+              .assertSuccess()
+              .parseJson()
+              .path("height")
+              .asLong();
       Path member = cluster.getDirectory().getOrganizationPath("trader1");
       Operation debit = createDebit(member).withMinHeight(height);
 
@@ -55,7 +74,12 @@ class DebitFailoverTest {
         }
       }
 
-      assertThat(cluster.queryGrain("trader1", "get_account bank=bank1 owner=trader1 account=main").assertSuccess().parseJson().findValuesAsText("balance"))
+      assertThat(
+              cluster
+                  .queryGrain("trader1", "get_account bank=bank1 owner=trader1 account=main")
+                  .assertSuccess()
+                  .parseJson()
+                  .findValuesAsText("balance"))
           .containsExactly((DEPOSIT - committedCount.get()) + ".00");
       cluster.assertConsistent();
     }

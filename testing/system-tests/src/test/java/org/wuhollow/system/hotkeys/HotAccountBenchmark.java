@@ -73,7 +73,8 @@ public final class HotAccountBenchmark {
       for (int run = 0; run < Integer.parseInt(arguments[3]); run++) {
         // The debits stay at the peer that survived the last run.
         List<String> reservingPeer = List.of(BANK_PEERS.get(run % BANK_PEERS.size()));
-        cluster.startNodes(BANK_PEERS); cluster.waitUntilReady(BANK_PEERS, Duration.ofMinutes(5), _ -> {});
+        cluster.startNodes(BANK_PEERS);
+        cluster.waitUntilReady(BANK_PEERS, Duration.ofMinutes(5), _ -> {});
         benchmark.drainAccount(
             "kill",
             rate,

@@ -53,8 +53,8 @@ public final class Peer extends Node {
               lastMessageTimeMs = loop.getTimeMs();
               if (response.hasEndorse() || response.hasQuery()) {
                 recordUtilization(response);
-}
-listener.onMessage(this, response);
+              }
+              listener.onMessage(this, response);
             },
             () -> {
               recordFailure();
@@ -83,7 +83,9 @@ listener.onMessage(this, response);
   }
 
   boolean hasCurrentUtilization() {
-    return !breaker.isOpen() && score.hasSample() && loop.getTimeMs() - utilizationTimeMs <= UTILIZATION_LIFETIME_MS;
+    return !breaker.isOpen()
+        && score.hasSample()
+        && loop.getTimeMs() - utilizationTimeMs <= UTILIZATION_LIFETIME_MS;
   }
 
   int getUtilizationPercent() {
@@ -146,7 +148,7 @@ listener.onMessage(this, response);
           isProbeOpen = false;
           if (!response.hasFailure()) {
             breaker.recordSuccess(sendTimeMs, loop.getTimeMs());
-recordUtilization(response);
+            recordUtilization(response);
           }
         });
   }
@@ -164,8 +166,9 @@ recordUtilization(response);
 
   private void recordUtilization(SessionResponse response) {
     long excessMs = Math.max(0, response.getBacklogAgeMs() - NORMAL_BACKLOG_AGE_MS);
-    utilizationPercent = Math.clamp(response.getUtilizationPercent() + excessMs / BACKLOG_MS_PER_PERCENT, 0, 100);
-utilizationTimeMs = loop.getTimeMs();
+    utilizationPercent =
+        Math.clamp(response.getUtilizationPercent() + excessMs / BACKLOG_MS_PER_PERCENT, 0, 100);
+    utilizationTimeMs = loop.getTimeMs();
   }
 
   private static SessionRequest createHeightRequest(long minHeight, long configurationNumber) {

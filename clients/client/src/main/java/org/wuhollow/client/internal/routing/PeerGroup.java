@@ -33,7 +33,7 @@ public final class PeerGroup {
   private final List<Peer> peers;
   private final NodeSelector<Peer> selector;
   private final Consumer<Peer> prober;
-private final DebitRouter debitRouter;
+  private final DebitRouter debitRouter;
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final LatencyEstimator endorsementLatency = new LatencyEstimator();
   private final GradientLimit endorsementLimit = new GradientLimit();
@@ -50,7 +50,9 @@ private final DebitRouter debitRouter;
   PeerGroup(
       EventLoop loop,
       String name,
-      List<Peer> peers, int clientMemberId, long rootWindowMs,
+      List<Peer> peers,
+      int clientMemberId,
+      long rootWindowMs,
       RandomGenerator random,
       Consumer<Peer> prober) {
     this.loop = loop;
@@ -59,7 +61,7 @@ private final DebitRouter debitRouter;
     // The wait for a root is no sign of a queue.
     this.selector = new NodeSelector<>(peers, Math.max(MIN_TOLERANCE_MS, 2 * rootWindowMs), random);
     this.prober = prober;
-this.debitRouter = new DebitRouter(loop, selector, clientMemberId, prober);
+    this.debitRouter = new DebitRouter(loop, selector, clientMemberId, prober);
     this.throttle = new OverloadThrottle(random);
     this.requestsBeforeSecondConnection =
         MIN_REQUESTS_BEFORE_SECOND_CONNECTION

@@ -217,7 +217,9 @@ public final class Topology {
     return new PeerGroup(
         loop,
         configuration.getOrganizationName(id),
-        members, getOrganizationId(), RootWindows.computeMaxWindowMs(configuration),
+        members,
+        getOrganizationId(),
+        RootWindows.computeMaxWindowMs(configuration),
         random,
         peer -> peer.sendProbe(getHeight(), configuration.getNumber()));
   }

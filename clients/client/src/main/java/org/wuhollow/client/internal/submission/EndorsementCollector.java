@@ -199,14 +199,19 @@ final class EndorsementCollector {
       // Waiting for executionHeight would add the lag of the slowest endorser to every bundle.
       long minHeight = Math.max(0, executionHeight - topology.getMaxEndorserLag());
       boolean needsClaims = false;
-boolean hasDebit = false;
+      boolean hasDebit = false;
       for (Attempt attempt : endorsedSet.getAttempts(indexes)) {
         boolean hasConflicted = attempt.operation.hasConflicted();
         minHeight =
             Math.max(
                 minHeight,
                 hasConflicted ? executionHeight : attempt.getReadHeight(executionHeight));
-        hasDebit = hasDebit || attempt.hasArbitratedKey(configuration, organizationId, entry -> AccountKeys.isDebitKey(entry.stateKey()));
+        hasDebit =
+            hasDebit
+                || attempt.hasArbitratedKey(
+                    configuration,
+                    organizationId,
+                    entry -> AccountKeys.isDebitKey(entry.stateKey()));
         needsClaims =
             needsClaims
                 || attempt.hasArbitratedKey(
@@ -220,7 +225,9 @@ boolean hasDebit = false;
       call =
           PeerCall.start(
               loop,
-              (hasDebit ? group.createDebitRoute() : group.createEndorsementRoute(needsClaims, true))
+              (hasDebit
+                      ? group.createDebitRoute()
+                      : group.createEndorsementRoute(needsClaims, true))
                   .withInstalledContract(
                       endorsedSet.getAttempt(0).operation.getCall().isInstalled(configuration)),
               SessionRequest.newBuilder().setMinHeight(minHeight).setEndorse(request).build(),

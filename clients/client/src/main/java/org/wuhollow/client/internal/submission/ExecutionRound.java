@@ -1,6 +1,5 @@
 package org.wuhollow.client.internal.submission;
 
-import org.wuhollow.protocol.RecentDebit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +19,7 @@ import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.EndorseResponse;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ProposalOutcome;
+import org.wuhollow.protocol.RecentDebit;
 import org.wuhollow.protocol.SessionResponse;
 
 /**
@@ -85,7 +85,7 @@ final class ExecutionRound implements PeerCall.Listener {
               .createExecutionMessage()
               .setOperationNumber(operations.get(index).getOperationNumber())
               .setRecordsRejection(true)
-.setHasConflicted(operations.get(index).hasConflicted())
+              .setHasConflicted(operations.get(index).hasConflicted())
               .setIsRejectionContended(operations.get(index).isRejectionContended()));
     }
     if (session != null) {
@@ -100,7 +100,8 @@ final class ExecutionRound implements PeerCall.Listener {
             topology.getLoop(),
             group
                 .createEndorsementRoute(needsClaims, false)
-                .withStartIndex(needsClaims && peerIndex == 0 ? group.getDebitRouter().getIndex() : peerIndex)
+                .withStartIndex(
+                    needsClaims && peerIndex == 0 ? group.getDebitRouter().getIndex() : peerIndex)
                 .withInstalledContract(operations.getFirst().getCall().isInstalled(configuration)),
             topology.createRequest().setEndorse(request).build(),
             this);
@@ -189,8 +190,9 @@ final class ExecutionRound implements PeerCall.Listener {
     }
     for (int index = 0; index < operations.size(); index++) {
       ProposalOutcome outcome = response.getEndorse().getOutcomes(index);
-outcome.getRecentDebitsList().forEach(this::recordRecentDebit);
-if (outcome.hasFailure()) { handleFailure(
+      outcome.getRecentDebitsList().forEach(this::recordRecentDebit);
+      if (outcome.hasFailure()) {
+        handleFailure(
             index,
             group.interpretClockSkew(
                 peer,
@@ -209,7 +211,10 @@ if (outcome.hasFailure()) { handleFailure(
 
   private void recordRecentDebit(RecentDebit debit) {
     if (configuration.findOrganization(debit.getArbiterId()) != null) {
-      topology.getGroup(debit.getArbiterId()).getDebitRouter().recordWinningTable(debit.getTableId());
+      topology
+          .getGroup(debit.getArbiterId())
+          .getDebitRouter()
+          .recordWinningTable(debit.getTableId());
     }
   }
 
