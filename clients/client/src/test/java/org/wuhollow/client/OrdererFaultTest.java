@@ -117,6 +117,29 @@ class OrdererFaultTest extends SimulatedClientTest {
   }
 
   @Test
+  void resubmitsAcceptedBundlesWhenTheirOrdererDisconnects() {
+    network.getOrderer(101).censor();
+    loop.schedule(200, () -> network.getOrderer(101).kill());
+    assertAllCommitted(List.of(network.run(client, createIncrement("a"))), 300);
+  }
+
+  @Test
+  void resubmitsAcceptedBundlesWhenTheirOrdererFallsSilent() {
+    loop.schedule(900, () -> network.getOrderer(101).censor());
+    loop.schedule(1_000, () -> network.getOrderer(101).isPaused = true);
+    assertAllCommitted(
+        network.runLoad(client, 2_000, 1_000, index -> createIncrement("k" + index)), 700);
+  }
+
+  @Test
+  void resubmitsBundlesThatLaterOnesHaveOvertaken() {
+    loop.schedule(900, () -> network.getOrderer(101).censor());
+    loop.schedule(1_000, () -> network.getOrderer(101).ordersBundle = _ -> true);
+    assertAllCommitted(
+        network.runLoad(client, 2_000, 1_000, index -> createIncrement("k" + index)), 550);
+  }
+
+  @Test
   void doesNotMultiplyBacklogDuringStall() {
     loop.schedule(1_000, () -> ledger.setStalled(true));
     loop.schedule(5_000, () -> ledger.setStalled(false));

@@ -17,13 +17,15 @@ public final class Orderer extends Node {
   private static final Backoff PROBE_BACKOFF = new Backoff(1_000, 32_000);
 
   private final OrdererConnection connection;
+  private final Consumer<Orderer> disconnectListener;
   private long lastDisconnectMs = -1;
 
   /** The time of the first submission after the last response. */
   private long silenceStartMs = Long.MAX_VALUE;
 
-  Orderer(EventLoop loop, Connector connector, NodeDefinition definition) {
+  Orderer(EventLoop loop, Connector connector, NodeDefinition definition, Consumer<Orderer> disconnectListener) {
     super(loop, definition, PROBE_BACKOFF);
+    this.disconnectListener = disconnectListener;
     this.connection = new OrdererConnection(loop, connector, definition, this::onDisconnect);
   }
 
@@ -76,5 +78,6 @@ public final class Orderer extends Node {
   private void onDisconnect() {
     lastDisconnectMs = loop.getTimeMs();
     recordFailure();
+    disconnectListener.accept(this);
   }
 }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.client.internal.runtime.EventLoop;
@@ -19,6 +20,7 @@ public final class OrdererRouter {
   private final EventLoop loop;
   private final Connector connector;
   private final RandomGenerator random;
+  private final List<Consumer<Orderer>> disconnectListeners = new ArrayList<>();
   private NodeSelector<Orderer> selector;
 
   OrdererRouter(EventLoop loop, Connector connector, RandomGenerator random) {
@@ -26,6 +28,15 @@ public final class OrdererRouter {
     this.connector = connector;
     this.random = random;
     this.selector = new NodeSelector<>(List.of(), TOLERANCE_MS, random);
+  }
+
+  /** {@code listener} runs in a task of its own after an orderer's stream has ended. */
+  public void addDisconnectListener(Consumer<Orderer> listener) {
+    disconnectListeners.add(listener);
+  }
+
+  private void reportDisconnect(Orderer orderer) {
+    loop.execute(() -> disconnectListeners.forEach(listener -> listener.accept(orderer)));
   }
 
   /** Returns all orderers, in order of preference. */
@@ -63,7 +74,7 @@ public final class OrdererRouter {
           previousOrderers.stream()
               .filter(known -> known.getDefinition().equals(definition))
               .findFirst()
-              .orElseGet(() -> new Orderer(loop, connector, definition));
+              .orElseGet(() -> new Orderer(loop, connector, definition, this::reportDisconnect));
       (definition.getSite().equals(site) ? orderers : farOrderers).add(orderer);
     }
     Collections.rotate(orderers, -indexAtSite);

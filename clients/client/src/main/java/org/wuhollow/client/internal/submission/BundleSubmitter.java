@@ -17,6 +17,7 @@ final class BundleSubmitter {
   final Topology topology;
   final StatusTracker tracker;
   final RandomGenerator random;
+  final AcceptedBundles acceptedBundles = new AcceptedBundles();
   private final LatencyEstimator commitLatency = new LatencyEstimator();
   private long lastCommitMs = -1;
   private long latestCommittedSendTimeMs = -1;
@@ -27,6 +28,7 @@ final class BundleSubmitter {
     this.topology = topology;
     this.tracker = tracker;
     this.random = random;
+    topology.getOrdererRouter().addDisconnectListener(acceptedBundles::resubmitBundlesOf);
   }
 
   /** Submits transactions for the first time. From here on, only a final status ends them. */

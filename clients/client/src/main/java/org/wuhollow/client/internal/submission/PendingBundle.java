@@ -55,6 +55,7 @@ final class PendingBundle {
   private boolean isCommitRecorded;
   private boolean isCheckingStatus;
   private boolean isRenewingWatch;
+  private boolean isOvertaken;
 
   /** Takes {@code attempts} over from the bundles that hold them now. */
   PendingBundle(
@@ -84,6 +85,8 @@ final class PendingBundle {
     int sendNumber = ++sendCount;
     sendTimeMs = loop.getTimeMs();
     heightAtLastCheck = -1;
+    isOvertaken = false;
+    submitter.acceptedBundles.removeBundle(this);
     lastResponse = "has not answered";
     enterStage(Stage.SUBMISSION);
     silenceTimer.cancel();
@@ -105,6 +108,7 @@ final class PendingBundle {
       timer.cancel();
       silenceTimer.cancel();
       watchHedgeTimer.cancel();
+      submitter.acceptedBundles.removeBundle(this);
     }
   }
 
@@ -119,6 +123,7 @@ final class PendingBundle {
   }
 
   void recordCommit() {
+    submitter.acceptedBundles.removeBundle(this);
     // A verdict that only a check has found measures the watching peer, not the orderer.
     if (!isCommitRecorded && !isCheckingStatus) {
       isCommitRecorded = true;
@@ -126,7 +131,31 @@ final class PendingBundle {
       // After a timeout it is unknown which copy committed.
       if (timeoutCount == 0) {
         orderer.recordCommit(sendTimeMs);
+        submitter.acceptedBundles.checkOvertakenBundles(sendTimeMs, loop.getTimeMs());
       }
+    }
+  }
+
+  Orderer getOrderer() {
+    return orderer;
+  }
+
+  long getSendTimeMs() {
+    return sendTimeMs;
+  }
+
+  void resubmitAfterFailure() {
+    timeoutCount++;
+    orderer.recordFailure();
+    resubmit();
+  }
+
+  void checkAfterOvertaking() {
+    submitter.acceptedBundles.removeBundle(this);
+    isOvertaken = true;
+    if (!isCheckingStatus) {
+      timer.cancel();
+      timer = loop.schedule(0, this::checkStatus);
     }
   }
 
@@ -151,6 +180,9 @@ final class PendingBundle {
     if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
       lastResponse = "accepted the bundle, but no block holds it";
       enterStage(Stage.COMMIT);
+      if (timeoutCount < IMMEDIATE_RESUBMISSION_COUNT && !isCommitRecorded) {
+        submitter.acceptedBundles.addBundle(this);
+      }
       return;
     }
     lastResponse = "answered " + response.getStatus() + ": " + response.getMessage();
@@ -167,9 +199,8 @@ final class PendingBundle {
 
   private void resubmitIfSilent() {
     if (orderer.isSilentSince(sendTimeMs)) {
-      timeoutCount++;
-      orderer.recordFailure();
-      resubmit();
+      submitter.acceptedBundles.resubmitBundlesOf(orderer);
+      resubmitAfterFailure();
     }
   }
 
@@ -201,19 +232,16 @@ final class PendingBundle {
     long nowMs = loop.getTimeMs();
     long timeoutMs = submitter.getCommitTimeoutMs();
     long recentMs = nowMs - timeoutMs / 2;
-    boolean isConnected =
-        !orderer.hasDisconnectedSince(sendTimeMs)
+    boolean mayBeInTransit =
+        !isOvertaken && !orderer.hasDisconnectedSince(sendTimeMs)
             && !orderer.isSilentSince(nowMs - SILENCE_TIMEOUT_MS);
-    if (isConnected && nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS && submitter.isQueued(sendTimeMs)) {
+    if (mayBeInTransit && nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS && submitter.isQueued(sendTimeMs)) {
       scheduleCheck(timeoutMs / 2);
-    } else if (isConnected && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
+    } else if (mayBeInTransit && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
       heightAtLastCheck = topology.getHeight();
       scheduleCheck(timeoutMs);
     } else {
-      timeoutCount++;
-      orderer.recordFailure();
-
-      resubmit();
+      resubmitAfterFailure();
     }
   }
 
