@@ -8,6 +8,7 @@ import org.wuhollow.consensus.bft.message.Message.Certified;
 import org.wuhollow.consensus.bft.message.Message.Heartbeat;
 import org.wuhollow.consensus.bft.message.Message.Resignation;
 import org.wuhollow.consensus.bft.message.Rank;
+import org.wuhollow.orderer.consensus.Consensus;
 import org.wuhollow.orderer.consensus.Scheduler;
 
 /**
@@ -37,6 +38,7 @@ final class Heartbeats {
   private Rank lastCommitRank = Certificate.ORIGIN.getRank();
   private long quorumRoundTripMs;
   private long silenceTimeoutMs = Timeouts.SILENCE_TIMEOUT_MS;
+  private long coldMs;
   private boolean hasResigned;
 
   Heartbeats(Environment environment, Scheduler scheduler) {
@@ -59,6 +61,17 @@ final class Heartbeats {
     return contact != null && contact.notVotingMs >= silenceTimeoutMs;
   }
 
+  /** Returns whether, with this replica, enough orderers vote for any leader to make progress. */
+  boolean isQuorumVoting() {
+    long votingCount = contacts.keySet().stream().filter(id -> !isUnableToLead(id)).count();
+    return votingCount + 1 >= environment.membership().quorumSize();
+  }
+
+  /** See {@link Consensus#COLD_START_MS}. */
+  boolean isCold() {
+    return coldMs > 0;
+  }
+
   void resign() {
     hasResigned = true;
     environment.outbox().broadcast(new Resignation());
@@ -72,7 +85,9 @@ final class Heartbeats {
   }
 
   /** Gives orderers that rejoined along with this one the time to finish. */
-  void onRejoinComplete() {
+  void onRejoinComplete(boolean isRestart) {
+    coldMs = isRestart ? Consensus.COLD_START_MS : 0;
+    updateSilenceTimeout();
     contacts.values().forEach(contact -> contact.notVotingMs = contact.silentMs);
   }
 
@@ -91,6 +106,11 @@ final class Heartbeats {
       contact.silentMs += Timeouts.TICK_MS;
       contact.notVotingMs += Timeouts.TICK_MS;
     }
+    coldMs = Math.max(0, coldMs - Timeouts.TICK_MS);
+    updateSilenceTimeout();
+  }
+
+  private void updateSilenceTimeout() {
     // On starved machines every leader has such gaps, so replacing it gains nothing. Skipping the f
     // longest keeps faulty orderers from extending the timeout.
     long gapMs =
@@ -100,7 +120,8 @@ final class Heartbeats {
             .skip(environment.membership().getMaxFaultyCount())
             .findFirst()
             .orElse(0L);
-    silenceTimeoutMs = computeTimeoutMs(gapMs);
+    silenceTimeoutMs =
+        Math.max(computeTimeoutMs(gapMs), isCold() ? Timeouts.COLD_SILENCE_TIMEOUT_MS : 0);
   }
 
   private static long computeTimeoutMs(long gapMs) {

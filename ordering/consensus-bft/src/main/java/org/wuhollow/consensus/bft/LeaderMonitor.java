@@ -55,7 +55,7 @@ final class LeaderMonitor {
     long decidedSequence = environment.chain().getDecidedSequence();
     if (hasTimedOut
         && decidedSequence == viewStartSequence
-        && getBackoffFactor() >= Timeouts.MAX_BACKOFF_FACTOR) {
+        && getLinearFactor() == Timeouts.MAX_BACKOFF_FACTOR) {
       doublingCount = Math.min(doublingCount + 1, Timeouts.MAX_DOUBLING_COUNT);
     }
     viewStartSequence = decidedSequence;
@@ -93,6 +93,12 @@ final class LeaderMonitor {
     viewAgeMs += Timeouts.TICK_MS;
     slownessMsByLeader.replaceAll(
         (_, slownessMs) -> Math.max(0, slownessMs - Timeouts.TICK_MS / SLOWNESS_DECAY_DIVISOR));
+    if (!heartbeats.isQuorumVoting()) {
+      // A timeout would discard a correct leader, and later skip it, just as the quorum returns.
+      viewAgeMs = 0;
+      undecidedMs = 0;
+      return null;
+    }
     Suspicion suspicion = isFarBehind() ? null : findExpiredTimeout(viewState);
     hasTimedOut |= suspicion != null;
     healthyMs =
@@ -142,7 +148,7 @@ final class LeaderMonitor {
     if (isSlow) {
       return Suspicion.PERSISTENTLY_SLOW;
     }
-    return environment.application().isLeaderUnfit() ? Suspicion.SLOW_OR_FLOODING : null;
+    return environment.application().isLeaderUnfit() && !heartbeats.isCold() ? Suspicion.SLOW_OR_FLOODING : null;
   }
 
   /** Returns whether the leader is slow now, and has been for over {@code timeoutMs} in total. */
@@ -161,7 +167,11 @@ final class LeaderMonitor {
   }
 
   private int getBackoffFactor() {
+    return (heartbeats.isCold() ? Timeouts.MAX_BACKOFF_FACTOR : getLinearFactor()) << doublingCount;
+  }
+
+  private int getLinearFactor() {
     int excessCount = timedOutViewCount - environment.membership().getMaxFaultyCount();
-    return Math.clamp(1L + excessCount, 1, Timeouts.MAX_BACKOFF_FACTOR) << doublingCount;
+    return Math.clamp(1L + excessCount, 1, Timeouts.MAX_BACKOFF_FACTOR);
   }
 }

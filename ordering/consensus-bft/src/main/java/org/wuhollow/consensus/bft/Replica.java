@@ -241,7 +241,7 @@ final class Replica {
   private void onRejoinComplete() {
     isCurrent = rejoiner.isNewEpoch();
     environment.durability().runWhenLockRecorded(() -> {});
-    heartbeats.onRejoinComplete();
+    heartbeats.onRejoinComplete(!rejoiner.isNewEpoch() && store.getLock().getSequence() > 0);
     viewState.startVoting(this::advance);
     advance();
   }

@@ -52,6 +52,7 @@ final class RaftConsensus implements Consensus {
   private boolean isLeaderSuspected;
   private long slowTerm = -1;
   private long suspicionEndMs;
+  private long coldEndMs = Long.MIN_VALUE;
   private long lastPurgeRequestIndex;
   private boolean isClosed;
   private CompletableFuture<Void> closure = CompletableFuture.completedFuture(null);
@@ -187,7 +188,7 @@ final class RaftConsensus implements Consensus {
     long term = getStatus().view();
     long nowMs = context.scheduler().getMonotonicTimeMs();
     boolean isSlow = pendingAgeMs > SLOW_PENDING_AGE_MS || application.isLeaderUnfit();
-    if (isFollower && slownessBackoff.shouldReport(term, isSlow, nowMs)) {
+    if (isFollower && nowMs >= coldEndMs && slownessBackoff.shouldReport(term, isSlow, nowMs)) {
       slowTerm = term;
       suspicionEndMs = nowMs + SUSPICION_DURATION_MS;
       thread.executeTask(() -> getReplica().reportSlowLeader(term));
@@ -219,6 +220,11 @@ final class RaftConsensus implements Consensus {
   private void applyStatus(ReplicaStatus newStatus) {
     if (!newStatus.canPropose() || newStatus.consensusStatus().view() != getStatus().view()) {
       undecidedValues.clear();
+    }
+    if (!getStatus().isRejoinComplete()
+        && !context.isContinuation()
+        && context.lastApplied().sequence() > 0) {
+      coldEndMs = context.scheduler().getMonotonicTimeMs() + COLD_START_MS;
     }
     status = newStatus;
     application.onStatusChanged();

@@ -11,6 +11,13 @@ import java.util.function.Consumer;
  */
 public interface Consensus extends AutoCloseable {
   /**
+   * For this long after it has rejoined an epoch with decisions, a replica is <em>cold</em>, and
+   * should tolerate a slow leader. Its own code is not compiled yet. After a power loss the same
+   * holds for every other candidate, so a change of leader would only add to the backlog.
+   */
+  long COLD_START_MS = 20_000;
+
+  /**
    * Recovers from disk and begins the rejoin. Called once, before any other method. If it throws,
    * the instance is only closed.
    */
