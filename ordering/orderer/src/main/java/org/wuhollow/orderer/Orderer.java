@@ -482,6 +482,7 @@ public final class Orderer implements AutoCloseable {
       return;
     }
     fetcher.fetchIfBehind(!status.isCurrent());
+    peerFetcher.observeHead();
     // The peers' blocks end no wait while orderers are missing, which may bring the blocks too.
     // A later configuration may not need those orderers.
     if (epoch == null

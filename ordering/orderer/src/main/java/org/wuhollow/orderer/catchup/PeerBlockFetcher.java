@@ -45,11 +45,16 @@ public final class PeerBlockFetcher {
     this.applyBlock = applyBlock;
   }
 
-  public void fetchIfStalled() {
+  /** Starts the stall timeout also while fetching is not yet allowed. */
+  public void observeHead() {
     if (lastSeenHeight != store.getHeight()) {
       lastSeenHeight = store.getHeight();
       fetchTimeMs = scheduler.getMonotonicTimeMs() + MAX_STALL_MS;
     }
+  }
+
+  public void fetchIfStalled() {
+    observeHead();
     if (isFetching || store.isBacklogged() || scheduler.getMonotonicTimeMs() < fetchTimeMs) {
       return;
     }

@@ -133,7 +133,10 @@ public final class StatusExchange {
   }
 
   public void setDiskAccepted(boolean isAccepted) {
-    isDiskAccepted = isAccepted;
+    if (isAccepted != isDiskAccepted) {
+      isDiskAccepted = isAccepted;
+      listOtherIds().forEach(this::sendStatus);
+    }
   }
 
   public void setLostBatchPhase(LostBatchPhase phase) {
