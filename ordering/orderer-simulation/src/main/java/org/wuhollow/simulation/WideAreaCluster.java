@@ -75,7 +75,8 @@ public final class WideAreaCluster {
   private final SplittableRandom random;
   private final int siteRotation;
   private final UnaryOperator<OrdererEnvironment> decorator;
-  private final List<SimulatedScheduler> schedulers = new ArrayList<>();
+  private final Map<Integer, SimulatedScheduler> schedulers = new TreeMap<>();
+  private final Map<Integer, InMemoryFileSystem> fileSystems = new TreeMap<>();
   private final FinalityLatencies finalityLatencies = new FinalityLatencies();
   private final Map<Integer, Orderer> orderers = new TreeMap<>();
   private final double[] linkIdleTimesMs = new double[ORDERER_COUNT + 1];
@@ -87,6 +88,7 @@ public final class WideAreaCluster {
   private long wastedBytes;
   private int refusedCount;
   private int copyingOrdererId;
+  private boolean retainsPeerBlocks;
 
   /** The orderers {@code faultyIds} ignore the peers' reports, and have twice the window. */
   public WideAreaCluster(Set<Integer> faultyIds) {
@@ -137,7 +139,7 @@ public final class WideAreaCluster {
 
   /** From now on, pauses each orderer about once a second for up to {@code maxPauseMs}. */
   public void startPauses(int maxPauseMs) {
-    schedulers.forEach(scheduler -> schedulePause(scheduler, maxPauseMs));
+    schedulers.values().forEach(scheduler -> schedulePause(scheduler, maxPauseMs));
   }
 
   private void schedulePause(SimulatedScheduler scheduler, int maxPauseMs) {
@@ -147,6 +149,34 @@ public final class WideAreaCluster {
           scheduler.pause(random.nextInt(maxPauseMs + 1));
           schedulePause(scheduler, maxPauseMs);
         });
+  }
+
+  /** Stops the orderer without a message to anyone, and drops its unsynced writes. */
+  public void cutPower(int ordererId) {
+    getScheduler(ordererId).stop();
+    Objects.requireNonNull(fileSystems.get(ordererId)).crash();
+  }
+
+  /** From now on the peers hold each final block, and so are ahead after a power loss. */
+  public void retainPeerBlocks() {
+    retainsPeerBlocks = true;
+  }
+
+  public void restartOrderer(int ordererId) {
+    orderers.put(ordererId, createOrderer(ordererId));
+    getOrderer(ordererId).start();
+  }
+
+  public SimulatedScheduler getScheduler(int ordererId) {
+    return Objects.requireNonNull(schedulers.get(ordererId));
+  }
+
+  public EventQueue getEvents() {
+    return events;
+  }
+
+  public SimulatedPeers getPeers() {
+    return peers;
   }
 
   public long getTimeMs() {
@@ -181,11 +211,11 @@ public final class WideAreaCluster {
     return Objects.requireNonNull(getOrderer(ORDERER_COUNT).getStatus().consensus()).leaderId();
   }
 
-  private Orderer getOrderer(int id) {
+  public Orderer getOrderer(int id) {
     return Objects.requireNonNull(orderers.get(id));
   }
 
-  private int getSiteIndex(int ordererId) {
+  public int getSiteIndex(int ordererId) {
     return Math.floorMod(ordererId - 1 + siteRotation, ORDERER_COUNT) / 2;
   }
 
@@ -204,7 +234,7 @@ public final class WideAreaCluster {
             failure -> {
               throw failure;
             });
-    schedulers.add(scheduler);
+    schedulers.put(id, scheduler);
     return new Orderer(
         decorator.apply(
             new OrdererEnvironment(
@@ -215,7 +245,7 @@ public final class WideAreaCluster {
                 new SimulatedSigner(id),
                 scheduler,
                 (recipientId, message) -> sendMessage(id, recipientId, message),
-                new InMemoryFileSystem(),
+                fileSystems.computeIfAbsent(id, _ -> new InMemoryFileSystem()),
                 Path.of("/data"),
                 random.split(),
                 new OrdererMetrics(new CompositeMeterRegistry()))),
@@ -225,6 +255,9 @@ public final class WideAreaCluster {
           @Override
           public void onFinalBlock(long height, Block block) {
             recordFinalBundles(id, block);
+            if (retainsPeerBlocks) {
+              peers.addBlock(height, block);
+            }
             for (int index = 0; id == ORDERER_COUNT && index < block.getPayloadsCount(); index++) {
               commitPayload(height, index, block.getPayloads(index));
             }
@@ -240,12 +273,14 @@ public final class WideAreaCluster {
     events.schedule(
         (long) queueDelayMs + SITE_DELAYS_MS[getSiteIndex(senderId)][getSiteIndex(recipientId)],
         () ->
-            schedulers
-                .get(recipientId - 1)
+            getScheduler(recipientId)
                 .runTask(() -> getOrderer(recipientId).handleMessage(senderId, message)));
   }
 
   private void submitBundle(Load load) {
+    if (getScheduler(load.ordererId()).isStopped()) {
+      return;
+    }
     ByteString bundle =
         new ByteWriter()
             .writeUvarint(load.transactionCount())
@@ -317,7 +352,9 @@ public final class WideAreaCluster {
     orderers.forEach(
         (id, orderer) -> {
           for (int organizationId = 1;
-              !faultyIds.contains(id) && organizationId <= ORDERER_COUNT;
+              !faultyIds.contains(id)
+                  && !getScheduler(id).isStopped()
+                  && organizationId <= ORDERER_COUNT;
               organizationId++) {
             orderer.reportPeerHeight(organizationId, height);
             orderer.reportPeerWaste(organizationId, height, unreportedWaste);

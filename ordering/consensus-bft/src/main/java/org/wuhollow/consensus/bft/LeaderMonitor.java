@@ -148,7 +148,9 @@ final class LeaderMonitor {
     if (isSlow) {
       return Suspicion.PERSISTENTLY_SLOW;
     }
-    return environment.application().isLeaderUnfit() && !heartbeats.isCold() ? Suspicion.SLOW_OR_FLOODING : null;
+    return environment.application().isLeaderUnfit() && !heartbeats.isCold()
+        ? Suspicion.SLOW_OR_FLOODING
+        : null;
   }
 
   /** Returns whether the leader is slow now, and has been for over {@code timeoutMs} in total. */

@@ -21,7 +21,9 @@ final class Timeouts {
 
   static final int MAX_BACKOFF_FACTOR = 4;
 
-  /** The silence timeout of a cold replica. Class loading stalls a leader that restarted with it. */
+  /**
+   * The silence timeout of a cold replica. Class loading stalls a leader that restarted with it.
+   */
   static final long COLD_SILENCE_TIMEOUT_MS = 1_500;
 
   /** Beyond that factor, each view that times out without a decision doubles it this often. */

@@ -23,7 +23,11 @@ public final class Orderer extends Node {
   /** The time of the first submission after the last response. */
   private long silenceStartMs = Long.MAX_VALUE;
 
-  Orderer(EventLoop loop, Connector connector, NodeDefinition definition, Consumer<Orderer> disconnectListener) {
+  Orderer(
+      EventLoop loop,
+      Connector connector,
+      NodeDefinition definition,
+      Consumer<Orderer> disconnectListener) {
     super(loop, definition, PROBE_BACKOFF);
     this.disconnectListener = disconnectListener;
     this.connection = new OrdererConnection(loop, connector, definition, this::onDisconnect);

@@ -233,9 +233,12 @@ final class PendingBundle {
     long timeoutMs = submitter.getCommitTimeoutMs();
     long recentMs = nowMs - timeoutMs / 2;
     boolean mayBeInTransit =
-        !isOvertaken && !orderer.hasDisconnectedSince(sendTimeMs)
+        !isOvertaken
+            && !orderer.hasDisconnectedSince(sendTimeMs)
             && !orderer.isSilentSince(nowMs - SILENCE_TIMEOUT_MS);
-    if (mayBeInTransit && nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS && submitter.isQueued(sendTimeMs)) {
+    if (mayBeInTransit
+        && nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS
+        && submitter.isQueued(sendTimeMs)) {
       scheduleCheck(timeoutMs / 2);
     } else if (mayBeInTransit && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
       heightAtLastCheck = topology.getHeight();
