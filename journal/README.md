@@ -78,6 +78,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 
 - [Records of the grain contract](grain-records.md)
 - [Customers, confined identities and freezes](customers-and-freezes.md)
+- [Limits per identity, and approvals](identity-limits.md)
 - [Consent in version 2 of the grain contract](grain-consent.md)
 - [Installed contracts](installed-contracts.md), [their calls in batches](installed-contract-batches.md) and [their reports](installed-contract-reports.md)
 - [Confidential amounts](confidential-amounts.md)

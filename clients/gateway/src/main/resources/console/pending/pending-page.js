@@ -12,12 +12,14 @@ import { createElement, createLink } from "../ui/dom.js";
 import { formatLabel, formatNumber, formatParty } from "../ui/format.js";
 import { createPagedTable } from "../ui/tables.js";
 import { createCard, createHeader, createPlaceholder, createTile } from "../ui/widgets.js";
+import { createApprovalTable, fetchApprovals } from "./approvals.js";
 
 /** The peer stops counting there. */
 const MAX_COUNT = 1_000;
 
 /** @type {Record<string, string>} */
 const LABELS_BY_KIND = {
+  approval: "Operations to approve",
   offer: "Offers to you",
   correction: "Corrections to approve",
   reversal: "Reversals to approve",
@@ -46,9 +48,16 @@ async function fetchCounts(signal) {
   );
 }
 
-/** Returns "" if nothing waits. */
-export async function fetchPendingTotal() {
-  return formatPendingCount((await fetchCounts()).reduce((sum, [, count]) => sum + count, 0));
+/** Returns "" if nothing waits. @param {PageContext["operations"]} operations */
+export async function fetchPendingTotal(operations) {
+  const [counts, approvals] = await Promise.all([
+    fetchCounts(),
+    fetchApprovals(operations, MAX_COUNT),
+  ]);
+  const othersCount = approvals.filter(
+    ({ requester }) => requester !== operations.session.identity,
+  ).length;
+  return formatPendingCount(counts.reduce((sum, [, count]) => sum + count, othersCount));
 }
 
 /** @param {number} count */
@@ -64,14 +73,25 @@ export async function renderPending(context) {
     `What waits for ${formatParty(session.organization, findOwnCustomer(session))}, the earliest deadline first.`,
     operations.hasRole("warehouse") && createLink("Enter scale tickets", "tickets"),
   );
-  const counts = await fetchCounts(signal);
+  const [counts, approvals] = await Promise.all([
+    fetchCounts(signal),
+    fetchApprovals(operations, MAX_COUNT, signal),
+  ]);
+  if (approvals.length > 0) {
+    counts.unshift(["approval", approvals.length]);
+  }
   if (counts.length === 0) {
     return [header, createCard("", createPlaceholder("Nothing waits for you."))];
   }
   const sections = await Promise.all(
     counts.map(async ([kind, count]) => {
       const label = LABELS_BY_KIND[kind] ?? formatLabel(kind);
-      const card = createCard(label, ...(await createRecordTable(context, kind)));
+      const card = createCard(
+        label,
+        ...(kind === "approval"
+          ? [createApprovalTable(operations, approvals)]
+          : await createRecordTable(context, kind)),
+      );
       const tile = createTile(
         label,
         formatPendingCount(count),

@@ -31,7 +31,7 @@ export class Navigation {
       isUrgent || (!this.#isCounting && !document.hidden && Date.now() >= this.#nextCountMs);
     if (isDue && hasReport(this.#operations, "pending_actions")) {
       this.#isCounting = true;
-      this.#pendingBadge.textContent = await fetchPendingTotal().catch(() => "?");
+      this.#pendingBadge.textContent = await fetchPendingTotal(this.#operations).catch(() => "?");
       this.#isCounting = false;
       this.#nextCountMs = Date.now() + COUNT_INTERVAL_MS;
     }

@@ -14,7 +14,12 @@ const MAX_PART_LIST_LENGTH = 200;
 /** @typedef {import("./submissions.js").Submission} Submission */
 
 /** @param {Submission} submission @returns {Content[]} */
-export function describeOutcome({ outcome, cause, isCancelling, hasOtherEffects }) {
+export function describeOutcome({ outcome, cause, isCancelling, hasOtherEffects, needsApproval }) {
+  if (!outcome && needsApproval && !isCancelling) {
+    return [
+      "Waits for approval: another identity finds it under To do, for 72 hours. Repeat renews the request.",
+    ];
+  }
   if (!outcome) {
     const state = isCancelling ? "The cancellation is pending" : "The outcome is not known yet";
     return [`${state}: it can still be applied, and at most once.`, cause && ` (${cause})`];

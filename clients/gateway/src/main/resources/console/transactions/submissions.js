@@ -37,6 +37,7 @@ const TAB_START_KEY = "wuhollow-tab-start-ms";
  * @property {string} [cause] why the last attempt settled nothing
  * @property {Review} [review] absent if release 0.2.0 stored the submission
  * @property {boolean} [hasOtherEffects] than those of its review, which cancels it
+ * @property {boolean} [needsApproval] by a second identity, whose decision settles it
  * @property {boolean} [isCancelling]
  * @property {Outcome} [outcome]
  * @property {number} [acknowledgedMs] when the first tab acknowledged the outcome
@@ -210,6 +211,7 @@ export class Submissions extends EventTarget {
       return this.cancelSubmission(key);
     }
     return isWritable &&
+      !submission.needsApproval &&
       identity === this.#session.identity &&
       Date.now() - timeMs < MAX_REPEAT_AGE_MS
       ? this.sendSubmission(submission)
@@ -241,7 +243,10 @@ export class Submissions extends EventTarget {
         key,
         error.isSettled
           ? { outcome: { state: code === "cancelled" ? code : "rejected", detail: message } }
-          : { cause: message.replace(/^not settled: .*?Cause: /, "") },
+          : {
+              cause: message.replace(/^not settled: .*?Cause: /, ""),
+              ...(code === "approval_required" && { needsApproval: true }),
+            },
       );
     }
   }

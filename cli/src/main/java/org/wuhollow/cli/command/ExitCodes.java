@@ -27,7 +27,7 @@ public final class ExitCodes {
 
   private static boolean isTransient(ErrorCode code) {
     return switch (code) {
-      case REJECTED, INVALID_REQUEST, UNAUTHORIZED, REFERENCE_REUSED -> false;
+      case REJECTED, INVALID_REQUEST, UNAUTHORIZED, NOT_PERMITTED, REFERENCE_REUSED -> false;
       default -> true;
     };
   }

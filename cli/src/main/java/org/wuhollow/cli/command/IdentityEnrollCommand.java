@@ -5,12 +5,16 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.IdentityAdministration;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.core.transaction.IdentityLimits;
 import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.transport.OrganizationDirectory;
 import picocli.CommandLine.Command;
@@ -20,11 +24,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "enroll",
-    description = "Enrolls a client identity, and generates its key if it has none.")
+    description = "Enrolls a client identity or changes it, and generates its key if it has none.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class IdentityEnrollCommand implements Callable<Integer> {
   @Mixin private ClientOptions clientOptions;
   @Mixin private Output output;
+  @Mixin private LimitOptions limitOptions;
 
   @Parameters(paramLabel = "NAME", description = "Name of the identity.")
   private String name;
@@ -60,12 +65,30 @@ final class IdentityEnrollCommand implements Callable<Integer> {
     VerifyingKey publicKey = UsageException.callWithArguments(() -> getPublicKey());
     try (LedgerClient client = clientOptions.openClient()) {
       var identities = new IdentityAdministration(client, admin);
+      if (limitOptions.isAnyPresent()) {
+        var _ = client.refreshConfiguration().join();
+        IdentityLimits current = fetchLimits(identities);
+        identities =
+            identities.withLimits(
+                UsageException.callWithArguments(() -> limitOptions.applyOptions(current)));
+      }
       return new OutcomePrinter(output, "")
           .printOutcome(
               (customer == null
                       ? identities.enrollIdentity(name, publicKey, roles)
                       : identities.enrollConfinedIdentity(name, publicKey, roles, customer))
                   .join());
+    }
+  }
+
+  private IdentityLimits fetchLimits(IdentityAdministration identities) {
+    try {
+      return identities.getLimits(name).join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof LedgerException cause && cause.getCode() == ErrorCode.REJECTED) {
+        return IdentityLimits.NONE;
+      }
+      throw e;
     }
   }
 

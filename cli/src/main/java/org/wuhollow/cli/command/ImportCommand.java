@@ -40,8 +40,8 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ImportCommand implements Callable<Integer>, OutcomeCommand {
   /**
-   * {@code remainingCount} rows are absent or in error; {@code unknownCount} rows may be on the
-   * ledger.
+   * {@code remainingCount} rows are absent, in error or waiting for approval; {@code unknownCount}
+   * rows may be on the ledger.
    */
   private record Summary(
       boolean dryRun,
@@ -53,6 +53,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
       long height,
       List<ControlTotal> totals,
       Map<String, String> amounts,
+      List<RowResult.AwaitingApproval> approvals,
       List<RowError> errors) {}
 
   @Mixin private IdentityOption identityOption = new IdentityOption();
@@ -80,6 +81,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
   private int timeoutSeconds = 30;
 
   private final List<RowError> errors = new ArrayList<>();
+  private final List<RowResult.AwaitingApproval> approvals = new ArrayList<>();
   private List<ControlTotal> totals = List.of();
   private Map<String, BigDecimal> amountsByCurrency = Map.of();
   private long importedCount;
@@ -113,7 +115,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
       }
       printSummary(rowCount, client.getHeight());
     }
-    if (isUnresolved) {
+    if (isUnresolved || (errors.isEmpty() && !approvals.isEmpty())) {
       return ExitCodes.UNSETTLED;
     }
     return errors.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
@@ -163,6 +165,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
         case RowResult.Absent _ -> absentRows.add(rows.get(index));
         case RowResult.Present _ -> presentCount += rowCount;
         case RowResult.Imported _ -> importedCount += rowCount;
+        case RowResult.AwaitingApproval approval -> approvals.add(approval);
         case RowResult.Failed failed -> errors.add(failed.error());
         case RowResult.Unresolved unresolved -> {
           errors.add(unresolved.error());
@@ -186,6 +189,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
           (errors.size() > firstErrors.size() ? "Further errors are not shown. " : "")
               + "Correct the cause and run the command again; it omits the rows already imported.");
     }
+    printApprovals();
     long remainingCount = rowCount - importedCount - presentCount - unknownCount;
     String text =
         String.format(
@@ -217,8 +221,24 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
             height,
             totals,
             amounts,
+            approvals,
             firstErrors),
         totals.isEmpty() ? text : formatTotals(totals) + System.lineSeparator() + text);
+  }
+
+  private void printApprovals() {
+    approvals.stream()
+        .limit(RowRunner.MAX_ERROR_COUNT)
+        .forEach(
+            approval ->
+                output.printProgress(
+                    "row %s waits for approval %s"
+                        .formatted(approval.row(), approval.approvalId())));
+    if (!approvals.isEmpty()) {
+      output.printProgress(
+          "Transactions that wait for another identity: %s. See 'wuhollow approval list', and run this command again after the decisions."
+              .formatted(approvals.size()));
+    }
   }
 
   private static String formatTotals(List<ControlTotal> totals) {

@@ -46,6 +46,18 @@ final class OutcomePrinter {
         printFailure(createDocument("failed").put("code", code.name()), message);
         yield ExitCodes.INVALID_REQUEST;
       }
+      case Outcome.Refused refused when refused.findApprovalId().isPresent() -> {
+        String id = refused.findApprovalId().orElseThrow();
+        printFailure(
+            createDocument("awaiting_approval")
+                .put("code", refused.code().name())
+                .put("approval_id", id),
+            refused.message()
+                + ". Not settled: another identity runs 'wuhollow approval approve "
+                + id
+                + "'");
+        yield ExitCodes.UNSETTLED;
+      }
       case Outcome.Refused refused ->
           printUnsettled(createDocument("refused"), refused, "repeat the command");
       case Outcome.Unresolved unresolved ->

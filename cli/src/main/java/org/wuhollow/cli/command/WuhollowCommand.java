@@ -53,6 +53,7 @@ public final class WuhollowCommand {
           ReplicateCommand.class,
           ProofCommand.class,
           IdentityCommand.class,
+          ApprovalCommand.class,
           GatewayCommand.class,
           TokenCommand.class,
           MemberCommand.class,

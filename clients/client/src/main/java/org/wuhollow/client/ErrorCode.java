@@ -8,6 +8,10 @@ public enum ErrorCode {
   INVALID_REQUEST,
   /** The identity is unknown or revoked, or its key is wrong. */
   UNAUTHORIZED,
+  /** The identity's limits forbid the operation, or the identity cannot approve the request. */
+  NOT_PERMITTED,
+  /** The ledger holds a request for the operation, which a second identity must approve. */
+  APPROVAL_REQUIRED,
   /** Another request, with a different contract, function or arguments, holds the reference. */
   REFERENCE_REUSED,
   /** The contract threw an unexpected exception, or exceeded its time or memory. */

@@ -1,11 +1,16 @@
 package org.wuhollow.client;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.internal.engine.IdentityDocuments;
+import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.core.transaction.IdentityLimits;
 
 /** Manages an organization's client identities through the identity contract. */
 public final class IdentityAdministration {
@@ -13,16 +18,44 @@ public final class IdentityAdministration {
 
   private final LedgerClient client;
   private final ClientIdentity admin;
+  private final @Nullable IdentityLimits limits;
 
   public IdentityAdministration(LedgerClient client, ClientIdentity admin) {
+    this(client, admin, null);
+  }
+
+  private IdentityAdministration(
+      LedgerClient client, ClientIdentity admin, @Nullable IdentityLimits limits) {
+    this.limits = limits;
     this.client = client;
     this.admin = admin;
+  }
+
+  /**
+   * Returns an instance whose enrollments replace the identity's limits. Any other enrollment keeps
+   * them. The change invalidates the identity's transactions in flight and its approval requests.
+   *
+   * @throws LedgerException while a peer of the network can be one that would ignore limits
+   */
+  public IdentityAdministration withLimits(IdentityLimits limits) {
+    requireLimitsSupport();
+    return new IdentityAdministration(client, admin, limits);
+  }
+
+  /** Returns an identity's limits. Fails as {@code REJECTED} if it was never enrolled. */
+  public CompletableFuture<IdentityLimits> getLimits(String name) {
+    return getIdentity(name).thenApply(result -> IdentityDocuments.parseLimits(result.value()));
   }
 
   public CompletableFuture<Outcome> enrollIdentity(
       String name, VerifyingKey publicKey, Collection<String> roles) {
     Map<String, String> arguments =
-        Map.of("name", name, "public_key", publicKey.toHex(), "roles", String.join(",", roles));
+        new HashMap<>(
+            Map.of(
+                "name", name, "public_key", publicKey.toHex(), "roles", String.join(",", roles)));
+    if (limits != null) {
+      arguments.put("limits", limits.formatText());
+    }
     return client.submit(Operation.of(admin, CONTRACT, "enroll", arguments));
   }
 
@@ -64,5 +97,16 @@ public final class IdentityAdministration {
   /** Returns the page of identities that follows {@code lastName}. */
   public CompletableFuture<QueryResult> listIdentitiesAfter(String lastName) {
     return client.evaluate(Query.of(admin, CONTRACT, "list_identities", Map.of("after", lastName)));
+  }
+
+  private void requireLimitsSupport() {
+    if (client
+        .getConfiguration()
+        .getContracts()
+        .contains(ConfigurationDefaults.IDENTITY_CONTRACT)) {
+      throw new LedgerException(
+          ErrorCode.INVALID_REQUEST,
+          "an identity can have limits only once the members have activated the rules and contracts of release 0.4.0 with 'wuhollow config propose upgrade', since earlier peers would not enforce them");
+    }
   }
 }

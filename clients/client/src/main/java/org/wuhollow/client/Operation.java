@@ -33,7 +33,12 @@ public final class Operation {
     }
   }
 
-  private record Call(ClientIdentity identity, List<Part> parts, boolean isAtomic) {}
+  private record Call(
+      ClientIdentity identity, List<Part> parts, boolean isAtomic, String approvalId) {
+    Call(ClientIdentity identity, List<Part> parts, boolean isAtomic) {
+      this(identity, parts, isAtomic, "");
+    }
+  }
 
   private final Call call;
   private final String reference;
@@ -125,6 +130,21 @@ public final class Operation {
 
   public Operation withListener(AttemptListener listener) {
     return new Operation(call, reference, timeout, minHeight, listener);
+  }
+
+  /** See {@link ApprovalRequest#createApproval}. */
+  Operation withApprovalId(String approvalId) {
+    return new Operation(
+        new Call(identity(), parts(), isAtomic(), approvalId),
+        reference,
+        timeout,
+        minHeight,
+        listener);
+  }
+
+  /** Returns the ID of the request that this operation approves, or "". */
+  public String approvalId() {
+    return call.approvalId();
   }
 
   public ClientIdentity identity() {

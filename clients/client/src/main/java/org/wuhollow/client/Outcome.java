@@ -1,8 +1,10 @@
 package org.wuhollow.client;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.ApprovalNotice;
 import org.wuhollow.core.transaction.OperationResults;
 
 /**
@@ -54,16 +56,23 @@ public sealed interface Outcome {
   }
 
   /**
-   * The request is wrong: {@code INVALID_REQUEST}, {@code UNAUTHORIZED} or {@code
-   * REFERENCE_REUSED}. No transaction of this call can commit.
+   * The request is wrong: {@code INVALID_REQUEST}, {@code UNAUTHORIZED}, {@code NOT_PERMITTED} or
+   * {@code REFERENCE_REUSED}. No transaction of this call can commit.
    */
   record Failed(ErrorCode code, String message, int orderedAttemptCount) implements Outcome {}
 
   /**
-   * {@code OVERLOADED}, {@code UNAVAILABLE}, {@code CONFLICT}, {@code CONTRACT_FAILED} or {@code
-   * CLOSED}. No transaction of this call can commit.
+   * {@code OVERLOADED}, {@code UNAVAILABLE}, {@code CONFLICT}, {@code CONTRACT_FAILED}, {@code
+   * APPROVAL_REQUIRED} or {@code CLOSED}. No transaction of this call can commit.
    */
-  record Refused(ErrorCode code, String message, int orderedAttemptCount) implements Unsettled {}
+  record Refused(ErrorCode code, String message, int orderedAttemptCount) implements Unsettled {
+    /** Returns the ID of the request if the operation waits for an approval. */
+    public Optional<String> findApprovalId() {
+      return code == ErrorCode.APPROVAL_REQUIRED
+          ? ApprovalNotice.parseMessage(message).map(ApprovalNotice::approvalId)
+          : Optional.empty();
+    }
+  }
 
   /**
    * A transaction of this call has no final status yet and can still commit. Without a reference,

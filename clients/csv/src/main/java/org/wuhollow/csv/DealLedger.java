@@ -25,7 +25,9 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
       var _ = createCalls().awaitRead(() -> client.simulate(createOperation(deal)));
       return new RowResult.Absent();
     } catch (LedgerException e) {
-      if (e.getCode() != ErrorCode.REJECTED && e.getCode() != ErrorCode.INVALID_REQUEST) {
+      if (e.getCode() != ErrorCode.REJECTED
+          && e.getCode() != ErrorCode.INVALID_REQUEST
+          && e.getCode() != ErrorCode.NOT_PERMITTED) {
         throw e;
       }
       // The transaction of a killed or concurrent import can have spent the funds since the
@@ -52,6 +54,9 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
               deal,
               failed.code() == ErrorCode.REFERENCE_REUSED ? "reference" : "",
               failed.message());
+      case Outcome.Refused refused when refused.findApprovalId().isPresent() ->
+          new RowResult.AwaitingApproval(
+              deal.rowNumber(), deal.reference(), refused.findApprovalId().orElseThrow());
       case Outcome.Unsettled unsettled ->
           new RowResult.Unresolved(
               new RowError(

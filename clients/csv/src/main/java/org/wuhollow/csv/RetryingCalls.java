@@ -20,7 +20,9 @@ record RetryingCalls(LedgerClient client, Duration timeout) {
   Outcome submitOperation(Operation operation) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Outcome outcome = client.submit(operation).join();
-    while (outcome instanceof Outcome.Refused && System.nanoTime() - deadlineNanos < 0) {
+    while (outcome instanceof Outcome.Refused refused
+        && refused.code() != ErrorCode.APPROVAL_REQUIRED
+        && System.nanoTime() - deadlineNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       outcome = client.submit(operation).join();
     }

@@ -10,6 +10,9 @@ public sealed interface RowResult {
 
   record Imported() implements RowResult {}
 
+  /** The ledger holds a request for it, which a second identity must approve. */
+  record AwaitingApproval(long row, String reference, String approvalId) implements RowResult {}
+
   /** It contradicts the ledger, or was not applied. */
   record Failed(RowError error) implements RowResult {}
 

@@ -91,6 +91,7 @@ public final class GenesisAssembler {
               var given = Objects.requireNonNullElse(values, new CommoditySettings(null, null));
               draft.putCommodity(name, given.poundsPerBushel(), given.baseMoisture(), false);
             });
+    ConfigurationDefaults.upgradeIdentityContract(draft.getBuilder());
     Configuration configuration = draft.build();
     ConfigurationValidator.validate(configuration);
     ByteString genesis =

@@ -38,6 +38,7 @@ public final class ReleaseUpgrade {
 
   static boolean isComplete(Configuration current) {
     return current.getRulesVersion() == NetworkConfiguration.RULES_VERSION
+        && !current.getContractsList().contains(ConfigurationDefaults.IDENTITY_CONTRACT)
         && listContractUpgrades(current, UnaryOperator.identity()).isEmpty();
   }
 
@@ -63,6 +64,8 @@ public final class ReleaseUpgrade {
       throw new IllegalArgumentException(
           "this release's contracts need an encryption key of every unsuspended member; "
               + describeMissingKeys(current));
+    } else {
+      ConfigurationDefaults.upgradeIdentityContract(draft.getBuilder());
     }
     listContractUpgrades(current, versionSelector)
         .forEach(descriptor -> draft.putContract(descriptor, ByteString.EMPTY));

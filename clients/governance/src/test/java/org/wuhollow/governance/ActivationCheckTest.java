@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.Release;
 import org.wuhollow.core.config.UpdateRules;
@@ -120,6 +121,7 @@ final class ActivationCheckTest {
                 .setOrdererCount(4)
                 .setOrderingPlugin(plugin));
     Genesis.Builder genesis = cluster.loadGenesisConfiguration().getGenesis().toBuilder();
+    genesis.getConfigurationBuilder().setContracts(0, ConfigurationDefaults.IDENTITY_CONTRACT);
     next = genesis.getConfiguration();
     genesis.getConfigurationBuilder().setRulesVersion(NetworkConfiguration.PREVIOUS_RULES_VERSION);
     current = NetworkConfiguration.fromGenesis(genesis.build().toByteString());

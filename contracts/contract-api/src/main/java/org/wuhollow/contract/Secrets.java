@@ -57,6 +57,15 @@ public interface Secrets extends SecretReader {
    */
   void transferAmount(String debitedKey, String creditedKey, SecretAmount amount, Message message);
 
+  /**
+   * States the money that this call moves or commits, which counts against the limits of the
+   * caller's identity. Of several, the largest counts. Without any, the call's transfers or its
+   * secret amount arguments count, whichever sum is larger.
+   *
+   * @param scale the number of decimals of {@code amount}, 0 to 18
+   */
+  void countAmount(SecretAmount amount, int scale);
+
   /** Like {@link #transferAmount}, but debits no account. */
   void depositAmount(String creditedKey, SecretAmount amount);
 

@@ -40,6 +40,7 @@ final class CreditOperations {
     SecretMoney amount =
         arguments.getSecretMoney(
             "amount", arguments.getCurrency(), 1, List.of(id.bankId(), id.beneficiaryId()));
+    state.countMoney(amount);
     Secrets secrets = request.context().getSecrets();
     Optional<SecretMoney> unconfirmedAmount =
         unconfirmed
@@ -131,6 +132,7 @@ final class CreditOperations {
     GrainState state = request.state();
     CreditId id = parseAsBank(request);
     CreditTerms terms = id.getTerms(state);
+    state.countMoney(terms.amount());
     var credit =
         new Credit(Credit.Status.OPEN, id.applicantId(), id.beneficiaryId(), null, List.of());
     state.createRecord(id.buildStatusKey(), credit.encode(), () -> id.describeCredit(state));

@@ -20,6 +20,7 @@ import org.wuhollow.grain.model.Freeze;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Offer;
 import org.wuhollow.grain.model.Party;
 import org.wuhollow.grain.model.Receipt;
@@ -294,6 +295,11 @@ final class GrainState implements MemberView {
     }
   }
 
+  /** Counts money that the call moves, or consents to move later, against the caller's limits. */
+  void countMoney(SecretMoney money) {
+    context.getSecrets().countAmount(money.amount(), Money.getScale(money.currency()));
+  }
+
   /** Moves cash between two accounts of one bank and currency. */
   void transferCash(Account debited, Account credited, SecretMoney money) {
     requireUnfrozen(debited);
@@ -302,6 +308,7 @@ final class GrainState implements MemberView {
 
   /** Only for a payment to the bank itself, which a freeze must not be able to prevent. */
   void transferCashDespiteFreeze(Account debited, Account credited, SecretMoney money) {
+    countMoney(money);
     context
         .getSecrets()
         .transferAmount(
@@ -313,6 +320,7 @@ final class GrainState implements MemberView {
 
   /** Records cash that enters the ledger. */
   void depositCash(Account credited, SecretMoney money) {
+    countMoney(money);
     context.getSecrets().depositAmount(getAccountKey(credited), money.amount());
   }
 
@@ -324,6 +332,7 @@ final class GrainState implements MemberView {
 
   /** Only for cash that the bank itself has asked back. */
   void withdrawCashDespiteFreeze(Account debited, SecretMoney money) {
+    countMoney(money);
     context
         .getSecrets()
         .withdrawAmount(getAccountKey(debited), money.amount(), describeOverdraft(debited, money));

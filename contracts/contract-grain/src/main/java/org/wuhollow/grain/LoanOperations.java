@@ -51,6 +51,7 @@ final class LoanOperations {
         SecretAmount.ofPublic(Long.MAX_VALUE),
         principal.amount().add(interest.amount()),
         _ -> "overflow: principal plus interest does not fit in 64 bits");
+    request.state().countMoney(principal.withAmount(principal.amount().add(interest.amount())));
     var terms =
         new LoanTerms(
             TermsStatus.REQUESTED,

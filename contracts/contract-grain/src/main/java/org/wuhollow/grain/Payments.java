@@ -26,6 +26,7 @@ final class Payments {
     int bankId = request.requireRole(Roles.BANK);
     int otherBankId = request.getCounterpartyId("bank");
     Money limit = arguments.getMoney("limit", 0);
+    request.state().countMoney(SecretMoney.ofPublic(limit));
     var correspondent =
         new Correspondent(
             limit.minorUnits(),

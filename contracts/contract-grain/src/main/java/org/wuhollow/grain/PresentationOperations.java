@@ -38,6 +38,7 @@ final class PresentationOperations {
     OpenedCredit opened = loadAsBeneficiary(request, Credit.Status.OPEN);
     CreditId id = opened.id();
     opened.requireOpenTerms(state);
+    state.countMoney(opened.terms().amount());
     if (!request.arguments().isPresent("applicant")) {
       requireUniqueName(request, id, "name it with the argument applicant");
     } else if (request.arguments().getOrganizationId("applicant") != id.applicantId()) {

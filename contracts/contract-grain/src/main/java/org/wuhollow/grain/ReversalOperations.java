@@ -28,6 +28,7 @@ final class ReversalOperations {
             arguments.getText("reason", GrainArguments.MAX_TEXT_BYTES),
             arguments.getOptionalHash("deposit"),
             account.customer());
+    state.countMoney(reversal.amount());
     state.requireAccount(account);
     if (!reversal.depositId().isEmpty()
         && findCoveringDeposit(request, account, reversal).isEmpty()) {

@@ -54,7 +54,7 @@ final class TradeOperations {
         new Offer(
             buyer.memberId(),
             buyer.customer(),
-            parsePrice(request, receipt, buyer.memberId())
+            countPrice(request, parsePrice(request, receipt, buyer.memberId()))
                 .toStorable(request.context().getSecrets()),
             arguments.getOrganizationId("bank", Roles.BANK),
             arguments.getIdentifier("account"),
@@ -130,6 +130,11 @@ final class TradeOperations {
               + "; the pledge ends with its repayment or enforcement");
     }
     request.putReceiptWithNote(title, receipt.withStatus(TitleStatus.LIVE));
+  }
+
+  private static SecretMoney countPrice(Request request, SecretMoney price) {
+    request.state().countMoney(price);
+    return price;
   }
 
   private static SecretMoney parsePrice(Request request, Receipt receipt, int buyerId) {

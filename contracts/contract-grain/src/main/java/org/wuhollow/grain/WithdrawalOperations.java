@@ -65,6 +65,7 @@ final class WithdrawalOperations {
             account.bankId(), account.ownerId(), request.arguments().getIdentifier("withdrawal"));
     SecretMoney amount =
         CashOperations.getAmount(request, account).toStorable(request.context().getSecrets());
+    state.countMoney(amount);
     state.requireAccount(account);
     state.createRecord(
         id.buildKey(),

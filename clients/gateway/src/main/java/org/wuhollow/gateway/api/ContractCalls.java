@@ -95,6 +95,7 @@ final class ContractCalls {
     router.addRoute(
         "POST", "/v1/batch", new BatchRoute(this, authenticator, requestMemory)::admitBatch);
     router.addRoute("POST", "/v1/references/cancel", this::admitCancellation);
+    new ApprovalRoutes(client, authenticator).addRoutes(router);
   }
 
   private Endpoint.Admission admitQuery(Request request, Caller caller) {
@@ -232,7 +233,7 @@ final class ContractCalls {
                 responder::sendResponse));
   }
 
-  private static <T> void respondWhenDone(
+  static <T> void respondWhenDone(
       CompletableFuture<T> future, Function<T, Response> encoder, Consumer<Response> consumer) {
     var _ =
         future

@@ -100,6 +100,11 @@ final class OutcomeResponses {
   }
 
   private static Problem createUnsettledProblem(Outcome.Unsettled outcome) {
+    if (outcome instanceof Outcome.Refused refused && refused.findApprovalId().isPresent()) {
+      return new Problem(
+              ProblemCode.APPROVAL_REQUIRED, "not settled: the operation " + refused.message())
+          .addExtension("approval_id", refused.findApprovalId().orElseThrow());
+    }
     Problem problem =
         new Problem(
             ProblemCode.fromErrorCode(outcome.code()),

@@ -7,6 +7,9 @@ public enum ProblemCode {
   INVALID_REQUEST(400),
   UNAUTHENTICATED(401),
   FORBIDDEN(403),
+  NOT_PERMITTED(403),
+  /** Not 202, which a client that checks only for success would take for a commit. */
+  APPROVAL_REQUIRED(428),
   NOT_FOUND(404),
   METHOD_NOT_ALLOWED(405),
   /**
@@ -41,6 +44,8 @@ public enum ProblemCode {
     return switch (code) {
       case REJECTED -> REJECTED;
       case INVALID_REQUEST -> INVALID_REQUEST;
+      case NOT_PERMITTED -> NOT_PERMITTED;
+      case APPROVAL_REQUIRED -> APPROVAL_REQUIRED;
       case UNAUTHORIZED -> FORBIDDEN;
       case REFERENCE_REUSED -> IDEMPOTENCY_KEY_REUSED;
       case TIMEOUT -> UNRESOLVED;

@@ -228,6 +228,31 @@ paths:
         "200":
           description: The key is settled. Only the outcome committed means that the operation was applied.
           content: {application/json: {schema: {$ref: "#/components/schemas/Settlement"}}}
+  /v1/approvals/{id}/approve:
+    post:
+      operationId: approve_request
+      summary: Execute another identity's operation that waits for approval. It is safe to repeat.
+      description: The identity contract's query list_approvals lists the pending requests.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      responses:
+        "200":
+          description: The operation has committed, under the requester's Idempotency-Key.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+  /v1/approvals/{id}/decline:
+    post:
+      operationId: decline_request
+      summary: Cancel the Idempotency-Key of an operation that waits for approval
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      responses:
+        "200":
+          description: The key is settled. The outcome committed means that an approval came first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settlement"}}}
   /v1/events:
     get:
       operationId: stream_events
@@ -403,10 +428,12 @@ components:
         status: {type: integer}
         code:
           type: string
-          enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict,
+          enum: [invalid_request, unauthenticated, forbidden, not_permitted, approval_required, not_found,
+            method_not_allowed, conflict,
             effects_changed, too_large, unsupported_media_type, rejected, cancelled, idempotency_key_reused,
             internal_error, not_implemented, contract_failed, funds_unavailable, overloaded, unavailable, unresolved]
         detail: {type: string}
+        approval_id: {type: string, description: The request that a second identity must approve.}
         operation_index: {type: integer, description: "The operation of an atomic transaction that is the cause, from 0."}
         idempotency_key: {type: string}
         settled: {type: boolean, description: "For a transaction: whether this is its key's final outcome."}

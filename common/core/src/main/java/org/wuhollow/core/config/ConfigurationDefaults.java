@@ -35,7 +35,32 @@ public final class ConfigurationDefaults {
           .addFunctions(defineFunction("list_identities", true, "organization", "after", "limit"))
           .build();
 
+  /** Adds limits and approvals. It needs rules version 4, and an encryption key of each member. */
+  public static final ContractDefinition IDENTITY_CONTRACT_VERSION_2 =
+      IDENTITY_CONTRACT.toBuilder()
+          .setVersion(2)
+          .addGuardRules(GuardRule.newBuilder().setKeyType("approval").addOrganizationSegments(1))
+          .addGuardRules(
+              GuardRule.newBuilder().setKeyType("approval-queue").addOrganizationSegments(1))
+          .setFunctions(
+              0,
+              IDENTITY_CONTRACT.getFunctions(0).toBuilder()
+                  .addParameterNames("limits")
+                  .addSecretParameters(3))
+          .addFunctions(defineFunction("request_approval", false, "request"))
+          .addFunctions(defineFunction("get_approval", true, "id"))
+          .addFunctions(defineFunction("list_approvals", true, "after", "limit"))
+          .build();
+
   private ConfigurationDefaults() {}
+
+  /** Replaces version 1 of the identity contract, if {@code configuration} has it. */
+  public static void upgradeIdentityContract(Configuration.Builder configuration) {
+    int index = configuration.getContractsList().indexOf(IDENTITY_CONTRACT);
+    if (index >= 0) {
+      configuration.setContracts(index, IDENTITY_CONTRACT_VERSION_2);
+    }
+  }
 
   /** Returns configuration 0 without organizations, nodes, next IDs and application contracts. */
   public static Configuration.Builder createBuilder(String orderingPlugin) {

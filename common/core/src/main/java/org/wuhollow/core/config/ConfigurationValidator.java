@@ -44,7 +44,8 @@ public final class ConfigurationValidator {
     OrganizationSet organizations = validateOrganizations(configuration);
     validateNodes(configuration, organizations);
     validateOrdererShares(configuration);
-    validateContracts(configuration.getContractsList(), organizations);
+    validateContracts(
+        configuration.getContractsList(), organizations, configuration.getRulesVersion());
     validateLimits(configuration.getLimits());
     Policies.validate("governance_policy", configuration.getGovernancePolicy(), organizations, 1);
     validateSuspensions(configuration, organizations);
@@ -154,9 +155,11 @@ public final class ConfigurationValidator {
   }
 
   private static void validateContracts(
-      List<ContractDefinition> contracts, OrganizationSet organizations) {
+      List<ContractDefinition> contracts, OrganizationSet organizations, int rulesVersion) {
     require(
-        contracts.contains(ConfigurationDefaults.IDENTITY_CONTRACT),
+        contracts.contains(ConfigurationDefaults.IDENTITY_CONTRACT)
+            || (RulesFeature.IDENTITY_LIMITS.isActiveUnder(rulesVersion)
+                && contracts.contains(ConfigurationDefaults.IDENTITY_CONTRACT_VERSION_2)),
         "the identity contract is missing or changed");
     requireDistinct("contract ID", contracts, ContractDefinition::getId);
     requireNames("contract", contracts, ContractDefinition::getName);

@@ -38,6 +38,8 @@ public enum RulesFeature {
   /** Encryption keys and secret parameters in the configuration, and secrets in results. */
   SECRETS(4),
 
+  /** Version 2 of the identity contract, whose limits a peer of an earlier release would ignore. */
+  IDENTITY_LIMITS(4),
   /** Atomic proposals, and results of several contracts. */
   COMPOSITION(4);
 

@@ -26,7 +26,8 @@ public enum HashDomain {
   COMMITMENT(0x22),
   SECRET_BODY(0x23),
   RESERVED_SUBSET(0x25),
-  ACCOUNT(0x2f);
+  ACCOUNT(0x2f),
+  APPROVAL_REQUEST(0x30);
 
   final byte code;
 

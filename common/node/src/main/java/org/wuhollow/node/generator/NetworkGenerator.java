@@ -95,6 +95,7 @@ public final class NetworkGenerator {
         member.addEncryptionKeys(
             EncryptionKeyFiles.generateKey(cluster.getOrganizationPath(member.getName())));
       }
+      ConfigurationDefaults.upgradeIdentityContract(configuration);
     }
     for (int index = 0; index < nodeNames.size(); index++) {
       if (index < specification.ordererCount) {

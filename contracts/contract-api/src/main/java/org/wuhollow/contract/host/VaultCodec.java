@@ -21,6 +21,7 @@ final class VaultCodec {
   private static final int EQUALITY = 1;
   private static final int MINIMUM = 2;
   private static final int TRANSFER = 3;
+  private static final int COUNT = 4;
 
   private VaultCodec() {}
 
@@ -33,6 +34,11 @@ final class VaultCodec {
       case SecretStep.Comparison comparison -> {
         writer.writeInt(comparison.allowsExcess() ? MINIMUM : EQUALITY);
         writeAmount(comparison.difference(), writer);
+      }
+      case SecretStep.Count count -> {
+        writer.writeInt(COUNT);
+        writeAmount(count.amount(), writer);
+        writer.writeInt(count.scale());
       }
       case SecretStep.Transfer transfer -> {
         writer.writeInt(TRANSFER);
@@ -49,6 +55,7 @@ final class VaultCodec {
     return switch (kind) {
       case DECLARATION -> new SecretStep.Declaration(amount);
       case EQUALITY, MINIMUM -> new SecretStep.Comparison(amount, kind == MINIMUM);
+      case COUNT -> readCount(amount, reader.readInt());
       case TRANSFER ->
           new SecretStep.Transfer(
               amount,
@@ -56,6 +63,14 @@ final class VaultCodec {
               reader.readOptionalText().orElse(null));
       default -> throw new StreamCorruptedException("step kind " + kind + " is unknown");
     };
+  }
+
+  private static SecretStep readCount(SecretAmount amount, int scale) throws IOException {
+    try {
+      return new SecretStep.Count(amount, scale);
+    } catch (IllegalArgumentException e) {
+      throw new StreamCorruptedException(e.getMessage());
+    }
   }
 
   static void writeAmount(SecretAmount amount, MessageWriter writer) {

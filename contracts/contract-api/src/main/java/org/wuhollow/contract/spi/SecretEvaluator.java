@@ -64,6 +64,7 @@ public final class SecretEvaluator implements SecretVault {
   /** The least public maximum that each amount has passed, by the negation of that amount. */
   private final Map<SecretAmount, BigInteger> limitsByNegatedAmount = new HashMap<>();
 
+  private final List<SecretStep> passedSteps = new ArrayList<>();
   private @Nullable RuntimeException failure;
   private boolean hasEncodedOutOfRange;
   private boolean hasFailedStep;
@@ -118,6 +119,14 @@ public final class SecretEvaluator implements SecretVault {
 
   public List<Payment> listPayments() {
     return payments;
+  }
+
+  /**
+   * Returns what the completed call counts against its caller's limits, or nothing if this endorser
+   * cannot read that.
+   */
+  public Optional<BigDecimal> computeAmount() {
+    return CallAmounts.computeAmount(passedSteps, amounts);
   }
 
   public Map<String, Outflow> getOutflowsByAccountKey() {
@@ -185,6 +194,7 @@ public final class SecretEvaluator implements SecretVault {
     if (hasEncodedOutOfRange) {
       throw rejectRange();
     }
+    passedSteps.addAll(steps);
     return PASSED;
   }
 
@@ -204,6 +214,7 @@ public final class SecretEvaluator implements SecretVault {
         }
         yield units == null || units.signum() == 0 || (allowsExcess && units.signum() > 0);
       }
+      case SecretStep.Count count -> true;
       case SecretStep.Transfer transfer -> evaluateTransfer(transfer);
     };
   }

@@ -18,7 +18,7 @@ import org.wuhollow.contract.Secrets;
 
 /** Collects the secret steps of one simulation, and has the vault verify them at its end. */
 final class SecretRecorder implements Secrets {
-  private static final int MAX_SCALE = 18;
+  static final int MAX_SCALE = 18;
 
   /** Changes an account's version and needs its guards, but conflicts with nothing. */
   private static final Change.Delta CREDIT_DELTA = new Change.Delta(0, 0, Long.MAX_VALUE);
@@ -101,6 +101,11 @@ final class SecretRecorder implements Secrets {
     addStep(
         new SecretStep.Transfer(amount, requireAccount(debitedKey), requireAccount(creditedKey)),
         message);
+  }
+
+  @Override
+  public void countAmount(SecretAmount amount, int scale) {
+    addStep(new SecretStep.Count(amount, scale), NO_MESSAGE);
   }
 
   @Override

@@ -11,6 +11,15 @@ public sealed interface SecretStep {
   /** Requires that {@code difference} is 0, or else positive if {@code allowsExcess}. */
   record Comparison(SecretAmount difference, boolean allowsExcess) implements SecretStep {}
 
+  /** Counts against the caller's limits, and never changes the result. */
+  record Count(SecretAmount amount, int scale) implements SecretStep {
+    public Count {
+      if (scale < 0 || scale > SecretRecorder.MAX_SCALE) {
+        throw new IllegalArgumentException("scale must be 0 to 18, but is " + scale);
+      }
+    }
+  }
+
   /** Moves {@code amount}, if the debited account covers it. At most one key is null. */
   record Transfer(SecretAmount amount, @Nullable String debitedKey, @Nullable String creditedKey)
       implements SecretStep {}

@@ -15,6 +15,7 @@ import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.protocol.ContractDefinition;
 
 /** Runs the contracts that ship with the peer, in the version in force, inside its process. */
@@ -34,7 +35,11 @@ public final class BundledContracts implements ContractRuntime {
   /** Adds the identity contract to {@code contracts}. */
   public BundledContracts(Iterable<Contract> contracts) {
     contracts.forEach(this::addContract);
-    addContract(new IdentityContract());
+    versionsByName.put(
+        ConfigurationDefaults.IDENTITY_CONTRACT.getName(),
+        new Versions(
+            new Code(new IdentityContract()),
+            new Code(new IdentityContract(ConfigurationDefaults.IDENTITY_CONTRACT))));
   }
 
   @Override

@@ -34,6 +34,9 @@ import org.wuhollow.protocol.FunctionDefinition;
 
 /** Lets an organization's admin enroll and revoke its client identities. */
 public final class IdentityContract implements Contract {
+  /** Endorsers accept no larger record of an identity. */
+  public static final int MAX_RECORD_BYTES = 2_048;
+
   private static final Pattern ROLE = Pattern.compile("[a-z][a-z0-9_-]{0,31}");
   private static final Pattern CUSTOMER_ROLE =
       Pattern.compile(Caller.CUSTOMER_ROLE_PREFIX + "[A-Za-z0-9._-]{1,32}");
@@ -44,9 +47,19 @@ public final class IdentityContract implements Contract {
   /** Keeps a record within the 2 KiB that endorsers accept. */
   private static final int MAX_REVOKED_KEY_COUNT = 100;
 
+  private final ContractDefinition definition;
+
+  /** Creates the newest version. */
+  public IdentityContract() {
+    this(ConfigurationDefaults.IDENTITY_CONTRACT_VERSION_2);
+  }
+
+  IdentityContract(ContractDefinition definition) {
+    this.definition = definition;
+  }
+
   @Override
   public ContractDescriptor getDescriptor() {
-    ContractDefinition definition = ConfigurationDefaults.IDENTITY_CONTRACT;
     return new ContractDescriptor(
         definition.getName(),
         definition.getVersion(),
@@ -64,10 +77,22 @@ public final class IdentityContract implements Contract {
           case "revoke" -> IdentityContract::revokeIdentity;
           case "get_identity" -> IdentityContract::getIdentity;
           case "list_identities" -> IdentityContract::listIdentities;
+          case "request_approval", "get_approval", "list_approvals" ->
+              IdentityContract::rejectForeignApproval;
           default -> throw new IllegalStateException("no handler for " + function.getName());
         };
     return new ContractFunction(
-        function.getName(), function.getParameterNamesList(), function.getIsQuery(), handler);
+            function.getName(), function.getParameterNamesList(), function.getIsQuery(), handler)
+        .withSecretParameters(
+            function.getSecretParametersList().stream()
+                .map(function::getParameterNames)
+                .toArray(String[]::new));
+  }
+
+  /** A peer of the caller's member runs its own implementation, which has that member's keys. */
+  private static void rejectForeignApproval(ContractContext context) {
+    throw new ContractRejection(
+        "only a peer of " + context.getCaller().organization().name() + " handles its approvals");
   }
 
   private static void enrollIdentity(ContractContext context) {
@@ -108,14 +133,28 @@ public final class IdentityContract implements Contract {
                   .orElse("no customer")
               + ", which never changes; enroll another name");
     }
-    context.put(
-        key,
+    byte[] record =
         ClientRecord.newBuilder()
             .setPublicKey(publicKey)
             .addAllRoles(roles)
             .addAllRevokedKeyPrefixes(revokedKeyPrefixes)
+            .setLimits(selectLimits(context, existing))
             .build()
-            .toByteArray());
+            .toByteArray();
+    // A revocation adds two bytes.
+    if (record.length + 2 > MAX_RECORD_BYTES) {
+      throw new ContractRejection(
+          "identity " + getName(key) + " has too many roles and revoked keys; enroll another name");
+    }
+    context.put(key, record);
+  }
+
+  /** Without the argument the limits stay, so that a new role or key lifts none by accident. */
+  private static ByteString selectLimits(ContractContext context, Optional<ClientRecord> existing) {
+    Arguments arguments = context.getArguments();
+    return arguments.getParameterNames().contains("limits") && arguments.isPresent("limits")
+        ? ByteString.copyFrom(context.getSecrets().encryptArgument("limits", List.of()))
+        : existing.map(ClientRecord::getLimits).orElse(ByteString.EMPTY);
   }
 
   private static List<ByteString> listRevokedKeyPrefixes(ClientRecord client) {
@@ -137,7 +176,7 @@ public final class IdentityContract implements Contract {
     String key =
         getKeyPrefix(getQueriedOrganization(context)) + context.getArguments().getText("name");
     context.setReturnValue(
-        toJson(loadEntry(context, key)).toString().getBytes(StandardCharsets.UTF_8));
+        toJson(context, loadEntry(context, key)).toString().getBytes(StandardCharsets.UTF_8));
   }
 
   private static void listIdentities(ContractContext context) {
@@ -152,7 +191,7 @@ public final class IdentityContract implements Contract {
         context.scan(prefix + arguments.findText("after").orElse("") + "!", prefix + "~", limit);
     ObjectNode page = JsonNodeFactory.instance.objectNode();
     ArrayNode identities = page.putArray("identities");
-    entries.forEach(entry -> identities.add(toJson(entry)));
+    entries.forEach(entry -> identities.add(toJson(context, entry)));
     if (entries.size() == limit) {
       page.put("next_after", getName(entries.getLast().key()));
     }
@@ -235,7 +274,7 @@ public final class IdentityContract implements Contract {
     }
   }
 
-  private static ObjectNode toJson(StateEntry entry) {
+  private static ObjectNode toJson(ContractContext context, StateEntry entry) {
     ClientRecord client = decodeRecord(entry);
     ObjectNode json =
         JsonNodeFactory.instance
@@ -246,6 +285,12 @@ public final class IdentityContract implements Contract {
     client.getRolesList().forEach(json.putArray("roles")::add);
     Caller.findCustomer(client.getRolesList())
         .ifPresent(customer -> json.put("customer", customer));
+    if (!client.getLimits().isEmpty()) {
+      context
+          .getSecrets()
+          .findText(client.getLimits().toByteArray())
+          .ifPresent(limits -> json.put("limits", limits));
+    }
     return json;
   }
 

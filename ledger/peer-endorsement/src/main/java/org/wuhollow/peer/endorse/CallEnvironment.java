@@ -14,10 +14,12 @@ import org.wuhollow.contract.spi.FundsUnavailableException;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SecretVault;
+import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.secret.MissingKeyException;
 import org.wuhollow.core.transaction.FlagDescriber;
 import org.wuhollow.core.transaction.OperationResults;
 import org.wuhollow.core.transaction.Proposal;
@@ -34,6 +36,7 @@ final class CallEnvironment implements CallSequence.Environment {
   private final byte[] transactionId;
   private final ProposalReads reads;
   private final CallVaults vaults;
+  private final MemberControls controls;
 
   CallEnvironment(
       FunctionRunner runner,
@@ -41,7 +44,9 @@ final class CallEnvironment implements CallSequence.Environment {
       Credential creator,
       byte[] transactionId,
       ProposalReads reads,
-      CallVaults vaults) {
+      CallVaults vaults,
+      MemberControls controls) {
+    this.controls = controls;
     this.runner = runner;
     this.proposal = proposal;
     this.creator = creator;
@@ -53,7 +58,11 @@ final class CallEnvironment implements CallSequence.Environment {
 
   /** Returns the answer. Throws {@link RequestFailure}. */
   static byte[] runQuery(
-      FunctionRunner runner, LedgerSnapshot snapshot, Proposal query, Credential creator) {
+      FunctionRunner runner,
+      LedgerSnapshot snapshot,
+      Proposal query,
+      Credential creator,
+      MemberControls controls) {
     CallVaults vaults =
         call ->
             SecretVault.forReading(
@@ -65,7 +74,8 @@ final class CallEnvironment implements CallSequence.Environment {
             creator,
             new byte[Hash.BYTES],
             new ProposalReads(snapshot, false),
-            vaults);
+            vaults,
+            controls);
     return environment.runProposal(true).results().firstEntry().getValue().returnValue();
   }
 
@@ -113,6 +123,9 @@ final class CallEnvironment implements CallSequence.Environment {
       throw new RequestFailure(
           Failure.Code.UNAUTHORIZED, configuration.getOrganizationName(callerId) + " is suspended");
     }
+    if (controls.limits() != null) {
+      controls.limits().checkFunction(target);
+    }
     OrganizationDirectory organizations = runner.getDirectory(configuration);
     Organization organization = organizations.findById(callerId).orElseThrow();
     var caller = new Caller(organization, proposal.identity(), creator.roles());
@@ -129,11 +142,15 @@ final class CallEnvironment implements CallSequence.Environment {
     SimulationResult result;
     try {
       result =
-          runner.runFunction(
-              Objects.requireNonNull(configuration.findContract(target.contractId())),
-              target.functionId(),
-              invocation,
-              state);
+          controls.function() != null
+              ? Simulation.runWithConditions(controls.function(), invocation, state)
+              : runner.runFunction(
+                  Objects.requireNonNull(configuration.findContract(target.contractId())),
+                  target.functionId(),
+                  invocation,
+                  state);
+    } catch (MissingKeyException e) {
+      throw new RequestFailure(Failure.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
     } catch (FundsUnavailableException e) {
       throw new RequestFailure(
           Failure.Code.FUNDS_UNAVAILABLE,

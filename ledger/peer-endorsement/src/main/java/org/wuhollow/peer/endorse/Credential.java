@@ -14,8 +14,15 @@ import org.wuhollow.core.crypto.VerifyingKey;
  *
  * @param identityVersion the version of the identity's record in the state
  * @param keys one key, or all of an admin's
+ * @param encryptedLimits empty for an identity that never had limits
  */
-public record Credential(long identityVersion, List<VerifyingKey> keys, Set<String> roles) {
+public record Credential(
+    long identityVersion, List<VerifyingKey> keys, Set<String> roles, ByteString encryptedLimits) {
+  /** Creates a credential without limits. */
+  public Credential(long identityVersion, List<VerifyingKey> keys, Set<String> roles) {
+    this(identityVersion, keys, roles, ByteString.EMPTY);
+  }
+
   /** Returns the customer to which the identity is confined, if any. */
   public Optional<String> findCustomer() {
     return Caller.findCustomer(roles);

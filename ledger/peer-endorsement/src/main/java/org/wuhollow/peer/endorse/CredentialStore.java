@@ -1,5 +1,7 @@
 package org.wuhollow.peer.endorse;
 
+import static org.wuhollow.peer.contract.IdentityContract.MAX_RECORD_BYTES;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Set;
@@ -21,9 +23,6 @@ import org.wuhollow.transport.Budget;
 
 /** Reads identities from a snapshot, and caches their decoded form. Thread-safe. */
 public final class CredentialStore {
-  /** Above what the identity contract writes, which an organization can bypass for its own keys. */
-  private static final int MAX_RECORD_BYTES = 2_048;
-
   private static final int HEAP_BYTES_PER_KEY = 768;
   private static final int HEAP_BYTES_PER_ROLE = 64;
 
@@ -122,6 +121,7 @@ public final class CredentialStore {
   }
 
   private static Credential decodeCredential(StateEntry entry, String subject) {
+    // An organization can bypass the identity contract for its own keys.
     if (entry.value().size() > MAX_RECORD_BYTES) {
       throw new RequestFailure(
           Failure.Code.UNAUTHORIZED,
@@ -135,7 +135,8 @@ public final class CredentialStore {
       return new Credential(
           entry.version(),
           List.of(VerifyingKey.fromEnrolledBytes(client.getPublicKey())),
-          Set.copyOf(client.getRolesList()));
+          Set.copyOf(client.getRolesList()),
+          client.getLimits());
     } catch (InvalidProtocolBufferException | MalformedDataException e) {
       throw new RequestFailure(
           Failure.Code.UNAUTHORIZED, subject + " has a malformed record: " + e.getMessage());

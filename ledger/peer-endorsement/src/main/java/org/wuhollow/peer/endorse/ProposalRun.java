@@ -18,6 +18,7 @@ import org.wuhollow.core.transaction.Composition;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Failure;
@@ -132,11 +133,22 @@ final class ProposalRun {
     var vaults =
         new TransactionVaults(
             cipher, proposal.organizationId(), creator.findCustomer().isPresent());
+    MemberControls controls = createControls();
+    LimitCheck limits = controls.limits();
     try {
-      CallSequence.Outcome outcome = runCalls(reads, vaults);
-      return requireFit(encodeResult(cipher, () -> convertOutcome(outcome, cipher, vaults)));
+      CallSequence.Outcome outcome = runCalls(reads, vaults, controls);
+      EncodedResult encoded =
+          requireFit(encodeResult(cipher, () -> convertOutcome(outcome, cipher, vaults)));
+      if (limits != null) {
+        limits.checkAmount(vaults, proposal.listSecretArgumentIndexes());
+      }
+      return encoded;
     } catch (RequestFailure e) {
-      if (!recordsRejection || e.getFailure().getCode() != Failure.Code.REJECTED) {
+      boolean isRejection = e.getFailure().getCode() == Failure.Code.REJECTED;
+      if (isRejection && limits != null) {
+        limits.checkRejection(e);
+      }
+      if (!recordsRejection || !isRejection) {
         throw e;
       }
       TransactionCipher recordCipher = createCipher();
@@ -154,7 +166,26 @@ final class ProposalRun {
     }
   }
 
-  private CallSequence.Outcome runCalls(ProposalReads reads, TransactionVaults vaults) {
+  private MemberControls createControls() {
+    boolean isIdentityCall =
+        proposal.contractId() == StateKeys.IDENTITY_CONTRACT_ID
+            && !ProposalCalls.isAtomic(proposal);
+    boolean hasLimits = LimitCheck.isNeeded(signed, creator);
+    if (!(values instanceof ValueWriter) || !(isIdentityCall || hasLimits)) {
+      return MemberControls.NONE;
+    }
+    Proposal plain = getPlainProposal();
+    if (isIdentityCall) {
+      LimitCheck.checkEnrollment(plain, configuration);
+    }
+    var requests = new ApprovalRequests(runner.getMemberSecrets().keyring(), call.snapshot());
+    return new MemberControls(
+        hasLimits ? new LimitCheck(requests, signed, plain, creator) : null,
+        ApprovalFunctions.findTransaction(proposal, requests));
+  }
+
+  private CallSequence.Outcome runCalls(
+      ProposalReads reads, TransactionVaults vaults, MemberControls controls) {
     boolean reproducesRejection =
         values instanceof ForwardedValues forwarded && forwarded.isRejection();
     CallSequence.Outcome outcome =
@@ -164,7 +195,8 @@ final class ProposalRun {
                 creator,
                 id.toByteArray(),
                 reads,
-                reproducesRejection ? _ -> REJECTING_VAULT : vaults)
+                reproducesRejection ? _ -> REJECTING_VAULT : vaults,
+                controls)
             .runProposal(false);
     if (reproducesRejection && !outcome.completions().isEmpty()) {
       throw new RequestFailure(

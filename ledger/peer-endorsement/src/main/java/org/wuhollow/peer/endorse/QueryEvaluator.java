@@ -89,7 +89,10 @@ public final class QueryEvaluator {
               references.checkReference(query, snapshot.getHeight()), query, creator, snapshot));
       return ByteString.EMPTY;
     }
-    byte[] value = CallEnvironment.runQuery(runner, snapshot, query, creator);
+    var requests = new ApprovalRequests(runner.getMemberSecrets().keyring(), snapshot);
+    var controls =
+        new MemberControls(null, ApprovalFunctions.findQuery(query, requests, references));
+    byte[] value = CallEnvironment.runQuery(runner, snapshot, query, creator, controls);
     if (value.length > MAX_RESPONSE_BYTES) {
       throw new RequestFailure(
           Failure.Code.REJECTED,

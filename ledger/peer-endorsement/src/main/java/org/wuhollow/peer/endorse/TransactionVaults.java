@@ -1,6 +1,7 @@
 package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +19,11 @@ import org.wuhollow.core.transaction.StateKeys;
 /** Evaluates the secret steps of each call of a transaction, on balances that continue. */
 final class TransactionVaults implements CallVaults {
   /** The payments of one completed call. */
-  record CallPayments(int contractId, List<SecretEvaluator.Payment> payments) {}
+  record CallPayments(int contractId, SecretEvaluator evaluator) {
+    List<SecretEvaluator.Payment> payments() {
+      return evaluator.listPayments();
+    }
+  }
 
   private final TransactionCipher cipher;
   private final int callerId;
@@ -52,7 +57,7 @@ final class TransactionVaults implements CallVaults {
   @Override
   public void completeCall(Call call, SecretVault vault) {
     if (vault instanceof SecretEvaluator evaluator) {
-      callPayments.add(new CallPayments(call.target().contractId(), evaluator.listPayments()));
+      callPayments.add(new CallPayments(call.target().contractId(), evaluator));
     }
   }
 
@@ -64,6 +69,19 @@ final class TransactionVaults implements CallVaults {
   /** Returns one entry per transaction function, in the order of their completion. */
   List<CallPayments> listCallPayments() {
     return callPayments;
+  }
+
+  /** Returns the sum of the amounts of all completed calls, unless one is unreadable. */
+  Optional<BigDecimal> computeAmount() {
+    BigDecimal sum = BigDecimal.ZERO;
+    for (CallPayments call : callPayments) {
+      Optional<BigDecimal> amount = call.evaluator().computeAmount();
+      if (amount.isEmpty()) {
+        return amount;
+      }
+      sum = sum.add(amount.get());
+    }
+    return Optional.of(sum);
   }
 
   boolean hasReadBalance() {

@@ -13,7 +13,9 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.secret.Opening;
 import org.wuhollow.core.secret.SecretHeader;
+import org.wuhollow.core.transaction.IdentityLimits;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SignedProposal;
 
@@ -75,7 +77,12 @@ final class ValueWriter implements EncryptionSource {
 
   @Override
   public SealedValue sealArgument(int valueIndex, SecretHeader header, int argumentIndex) {
-    return sealOpening(header, getOpening(argumentIndex), 0);
+    // The identity contract's only secret is an identity's limits, whose length would reveal them.
+    boolean isLimits =
+        proposal.contractId() == StateKeys.IDENTITY_CONTRACT_ID
+            && !ProposalCalls.isAtomic(proposal);
+    return sealOpening(
+        header, getOpening(argumentIndex), isLimits ? IdentityLimits.MAX_TEXT_BYTES : 0);
   }
 
   @Override

@@ -60,6 +60,7 @@ public final class WalletContract implements Contract {
     context
         .getSecrets()
         .requireAtLeast(SecretAmount.ofPublic(1_000), getAmount(context), _ -> "above ten");
+    context.getSecrets().countAmount(getAmount(context), 2);
     payAmount(context);
   }
 

@@ -53,7 +53,8 @@ class FunctionRunnerTest {
             new Credential(0, List.of(), Set.of()),
             new byte[32],
             new ProposalReads(snapshot, false),
-            _ -> SecretVault.NONE)
+            _ -> SecretVault.NONE,
+            MemberControls.NONE)
         .runProposal(isQuery);
   }
 }

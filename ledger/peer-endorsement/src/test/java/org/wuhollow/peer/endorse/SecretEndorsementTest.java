@@ -376,7 +376,11 @@ class SecretEndorsementTest {
     Proposal query = createRequest(memberId, "describe_state", "cash/3/1").proposal();
     return new String(
         CallEnvironment.runQuery(
-            createRunner(memberId), snapshot, query, new Credential(0, List.of(), Set.of())),
+            createRunner(memberId),
+            snapshot,
+            query,
+            new Credential(0, List.of(), Set.of()),
+            MemberControls.NONE),
         UTF_8);
   }
 

@@ -159,7 +159,7 @@ class SessionServiceTest {
   @Test
   void definesIdentityContractAsTheConfigurationDoes() {
     assertThat(ContractDefinitions.create(0, new IdentityContract().getDescriptor(), List.of()))
-        .isEqualTo(ConfigurationDefaults.IDENTITY_CONTRACT);
+        .isEqualTo(ConfigurationDefaults.IDENTITY_CONTRACT_VERSION_2);
   }
 
   @Test

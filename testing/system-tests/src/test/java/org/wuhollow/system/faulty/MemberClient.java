@@ -195,7 +195,7 @@ final class MemberClient implements AutoCloseable {
             new Change.Write(record.addRoles(identity).build().toByteString(), null));
     var result =
         new TransactionResult(
-            1,
+            configuration.findContract("identity").getVersion(),
             0,
             OrganizationSet.of(organizationId),
             List.of(write),

@@ -64,6 +64,17 @@ class ConsoleTest {
                   .assertSuccess()
                   .output()
                   .strip());
+          cluster
+              .runCommand(
+                  "identity enroll clerk --roles trader --amount-limit 5000 --approval-above 100 --as trader1")
+              .assertSuccess();
+          environment.put(
+              "WUHOLLOW_LIMITED_TOKEN",
+              cluster
+                  .runCommand("token create clerk --as trader1")
+                  .assertSuccess()
+                  .output()
+                  .strip());
           try (var proxy = new TlsProxy(nginx, directory.resolve("proxy"), gateways)) {
             environment.put(
                 "WUHOLLOW_PROXY_URLS", Json.MAPPER.writeValueAsString(proxy.getUrlsByName()));

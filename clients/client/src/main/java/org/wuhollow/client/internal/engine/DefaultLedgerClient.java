@@ -210,7 +210,8 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
       Operation operation, Supplier<ContractCall> resolver) {
     CompletableFuture<Outcome> future = new CompletableFuture<>();
     long startTimeMs = loop.getTimeMs();
-    Consumer<Outcome> outcomeConsumer = outcome -> deliver(() -> future.complete(outcome));
+    Consumer<Outcome> outcomeConsumer =
+        outcome -> deliver(() -> completeOperation(operation, startTimeMs, outcome, future));
     Consumer<LedgerException> errorConsumer =
         error ->
             outcomeConsumer.accept(
@@ -240,6 +241,20 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
           prepare(call, operation.minHeight(), resolver, call::complete);
         });
     return future;
+  }
+
+  private void completeOperation(
+      Operation operation, long startTimeMs, Outcome outcome, CompletableFuture<Outcome> future) {
+    if (outcome instanceof Outcome.Refused refusal
+        && refusal.code() == ErrorCode.APPROVAL_REQUIRED) {
+      long remainingMs = startTimeMs + operation.timeout().toMillis() - loop.getTimeMs();
+      var unused =
+          ApprovalFiling.fileRequest(
+                  this, operation, refusal, Duration.ofMillis(Math.max(1, remainingMs)))
+              .thenAccept(future::complete);
+    } else {
+      future.complete(outcome);
+    }
   }
 
   /** Returns null where {@link #prepare} would refresh the configuration or report an error. */

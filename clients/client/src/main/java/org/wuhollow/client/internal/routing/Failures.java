@@ -13,6 +13,8 @@ public final class Failures {
     return switch (failure.getCode()) {
       case REJECTED -> ErrorCode.REJECTED;
       case FUNDS_UNAVAILABLE -> ErrorCode.FUNDS_UNAVAILABLE;
+      case NOT_PERMITTED -> ErrorCode.NOT_PERMITTED;
+      case APPROVAL_REQUIRED -> ErrorCode.APPROVAL_REQUIRED;
       case INVALID_REQUEST -> ErrorCode.INVALID_REQUEST;
       case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;
       case CONTRACT_FAILED -> ErrorCode.CONTRACT_FAILED;

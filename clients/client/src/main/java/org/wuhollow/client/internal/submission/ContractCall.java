@@ -32,9 +32,20 @@ public record ContractCall(
     int contractId,
     int functionId,
     List<Optional<ByteString>> arguments,
-    ByteString reference) {
+    ByteString reference,
+    String approvalId) {
   // The identity, the numeric fields and the length prefixes, rounded up.
   private static final int FIXED_PROPOSAL_BYTES = 128;
+
+  /** Creates a call that approves no request. */
+  public ContractCall(
+      ClientIdentity identity,
+      int contractId,
+      int functionId,
+      List<Optional<ByteString>> arguments,
+      ByteString reference) {
+    this(identity, contractId, functionId, arguments, reference, "");
+  }
 
   /**
    * Looks the names up in {@code configuration}.
@@ -42,6 +53,20 @@ public record ContractCall(
    * @throws LedgerException if a name is unknown or a value is over a limit
    */
   public static ContractCall resolve(NetworkConfiguration configuration, Operation operation) {
+    ContractCall call = resolveOperation(configuration, operation);
+    return operation.approvalId().isEmpty()
+        ? call
+        : new ContractCall(
+            call.identity,
+            call.contractId,
+            call.functionId,
+            call.arguments,
+            call.reference,
+            operation.approvalId());
+  }
+
+  private static ContractCall resolveOperation(
+      NetworkConfiguration configuration, Operation operation) {
     ByteString reference = encodeReference(operation.reference());
     if (!operation.isAtomic()) {
       var names =

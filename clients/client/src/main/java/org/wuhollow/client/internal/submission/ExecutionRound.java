@@ -84,6 +84,7 @@ final class ExecutionRound implements PeerCall.Listener {
               .get(index)
               .createExecutionMessage()
               .setOperationNumber(operations.get(index).getOperationNumber())
+              .setApprovalId(operations.get(index).getCall().approvalId())
               .setRecordsRejection(true)
               .setHasConflicted(operations.get(index).hasConflicted())
               .setIsRejectionContended(operations.get(index).isRejectionContended()));
@@ -297,14 +298,15 @@ final class ExecutionRound implements PeerCall.Listener {
               operation,
               ErrorCode.UNAVAILABLE,
               "not settled: the peer did not record the rejection: " + message);
-      case UNAUTHORIZED -> {
-        if (proposal.authorization().isDelegated()) {
+      case UNAUTHORIZED, NOT_PERMITTED -> {
+        ErrorCode code = Failures.toErrorCode(failure);
+        if (code == ErrorCode.UNAUTHORIZED && proposal.authorization().isDelegated()) {
           context
               .delegations()
               .recordRefusal(operation.getCall().identity(), proposal.authorization());
           listener.retry(operation, new RetryCause(RetryCause.Kind.DELEGATION_REFUSED, message, 0));
         } else if (surveyTimeMs < operation.getRequest().startTimeMs()) {
-          // A peer that is behind may not know of the identity's enrollment.
+          // A peer that is behind may not know of the identity's enrollment or new limits.
           var cause = new RetryCause(RetryCause.Kind.REROUTE, message, 0);
           topology
               .getHeightSurvey()
@@ -313,14 +315,14 @@ final class ExecutionRound implements PeerCall.Listener {
                     if (topology.getHeight() > height) {
                       listener.retry(operation, cause);
                     } else {
-                      finishWithError(operation, ErrorCode.UNAUTHORIZED, message);
+                      finishWithError(operation, code, message);
                     }
                   });
         } else {
-          finishWithError(operation, ErrorCode.UNAUTHORIZED, message);
+          finishWithError(operation, code, message);
         }
       }
-      case INVALID_REQUEST, CONTRACT_FAILED, FUNDS_UNAVAILABLE ->
+      case INVALID_REQUEST, CONTRACT_FAILED, FUNDS_UNAVAILABLE, APPROVAL_REQUIRED ->
           finishWithError(operation, Failures.toErrorCode(failure), message);
       case REFERENCE_COMMITTED -> {
         if (!Failures.lacksHolderResult(failure)

@@ -20,7 +20,7 @@ public final class Outcomes {
   /** Returns the outcome of a call that ended with {@code code} and has no pending transaction. */
   public static Outcome fromError(ErrorCode code, String message, int orderedAttemptCount) {
     return switch (code) {
-      case INVALID_REQUEST, UNAUTHORIZED, REFERENCE_REUSED ->
+      case INVALID_REQUEST, UNAUTHORIZED, NOT_PERMITTED, REFERENCE_REUSED ->
           new Outcome.Failed(code, message, orderedAttemptCount);
       default -> new Outcome.Refused(code, message, orderedAttemptCount);
     };

@@ -1,0 +1,67 @@
+package org.wuhollow.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.wuhollow.client.internal.engine.IdentityDocuments;
+
+/**
+ * Lists and decides the operations of an organization that wait for a second identity. A future
+ * fails with {@link LedgerException} if the request cannot be read.
+ */
+public final class Approvals {
+  private final LedgerClient client;
+  private final ClientIdentity identity;
+
+  public Approvals(LedgerClient client, ClientIdentity identity) {
+    this.client = client;
+    this.identity = identity;
+  }
+
+  /** Returns all pending requests, oldest first. */
+  public CompletableFuture<List<ApprovalRequest>> listPendingRequests() {
+    return appendPages(new ArrayList<>(), Map.of());
+  }
+
+  public CompletableFuture<ApprovalRequest> getRequest(String id) {
+    return getRequest(id, 0, Query.DEFAULT_TIMEOUT);
+  }
+
+  /** Like {@link #getRequest(String)}, with the options of a {@link Query}. */
+  public CompletableFuture<ApprovalRequest> getRequest(
+      String id, long minHeight, Duration timeout) {
+    return client
+        .evaluate(
+            new Query(identity, "identity", "get_approval", Map.of("id", id), timeout, minHeight))
+        .thenApply(result -> IdentityDocuments.parseRequest(result.value()));
+  }
+
+  /** Executes the requested operation as this identity, at most once. It is safe to repeat. */
+  public CompletableFuture<Outcome> approveRequest(String id) {
+    return getRequest(id).thenCompose(request -> client.submit(request.createApproval(identity)));
+  }
+
+  /**
+   * Cancels the request's reference. The outcome is that of {@link LedgerClient#cancel}, so it is
+   * {@link Outcome.AlreadyCommitted} if an approval came first.
+   */
+  public CompletableFuture<Outcome> declineRequest(String id) {
+    return getRequest(id).thenCompose(request -> client.cancel(identity, request.reference()));
+  }
+
+  private CompletableFuture<List<ApprovalRequest>> appendPages(
+      List<ApprovalRequest> requests, Map<String, String> arguments) {
+    return client
+        .evaluate(Query.of(identity, "identity", "list_approvals", arguments))
+        .thenCompose(
+            result -> {
+              IdentityDocuments.Page page = IdentityDocuments.parsePage(result.value());
+              requests.addAll(page.requests());
+              return page.nextAfter() == null
+                  ? CompletableFuture.completedFuture(List.copyOf(requests))
+                  : appendPages(requests, Map.of("after", page.nextAfter()));
+            });
+  }
+}

@@ -1,0 +1,122 @@
+package org.wuhollow.peer.endorse;
+
+import com.google.protobuf.ByteString;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.core.secret.Keyring;
+import org.wuhollow.core.secret.MissingKeyException;
+import org.wuhollow.core.secret.Opening;
+import org.wuhollow.core.secret.ReaderKey;
+import org.wuhollow.core.secret.SecretHeader;
+import org.wuhollow.core.secret.SecretValue;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.state.StateEntry;
+
+/**
+ * Encrypts, authenticates and loads the approval requests of this peer's member. Methods throw
+ * {@link MissingKeyException}.
+ */
+record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
+  private static final Pattern ID = Pattern.compile("[0-9a-f]{32}");
+
+  /**
+   * Replaces the transaction ID in the derivation of keys. A client can have its peer encrypt any
+   * text as an argument, but never under such a key, so the key authenticates the request.
+   */
+  private static final Hash DERIVATION_CONTEXT =
+      Hash.compute(HashDomain.APPROVAL_REQUEST, ByteString.EMPTY);
+
+  private static final int VALUE_KEY_INDEX = 0;
+  private static final int ID_INDEX = 1;
+
+  /** Each amount is padded to this size, so that the request's size does not depend on it. */
+  private static final int PADDED_AMOUNT_BYTES = 40;
+
+  /** A request with its ID, from which no other member can derive its reference. */
+  record Identified(String id, ApprovalRequest request) {}
+
+  /** Returns the ID under the member's newest key. */
+  String computeId(ApprovalRequest request) {
+    return computeId(request, createHeader());
+  }
+
+  ByteString encryptRequest(ApprovalRequest request, List<Integer> secretArgumentIndexes) {
+    SecretHeader header = createHeader();
+    ByteString text = request.encode();
+    int paddedLength = text.size() + countPadding(request.amount().toPlainString().length());
+    for (int index : secretArgumentIndexes) {
+      paddedLength += countPadding(request.proposal().arguments().get(index).orElseThrow().size());
+    }
+    var opening = new Opening(deriveKey(VALUE_KEY_INDEX, header, text), text);
+    return keyring.sealValue(snapshot.getConfiguration(), header, opening, paddedLength).encode();
+  }
+
+  /** Returns nothing unless a peer of this member created {@code encrypted} as a request. */
+  Optional<Identified> decryptRequest(byte[] encrypted) {
+    SecretValue value = MemberSecrets.tryDecode(encrypted).orElse(null);
+    if (value == null || value.header().getWriter().organizationId() != getMemberId()) {
+      return Optional.empty();
+    }
+    return keyring
+        .openValue(snapshot.getConfiguration(), value)
+        .filter(
+            opening ->
+                opening
+                    .valueKey()
+                    .equals(deriveKey(VALUE_KEY_INDEX, value.header(), opening.text())))
+        .map(opening -> ApprovalRequest.decode(opening.text()))
+        .map(request -> new Identified(computeId(request, value.header()), request));
+  }
+
+  /** Records no read, since other members compute the approved transaction's result too. */
+  Optional<ApprovalRequest> findRequest(String id) {
+    StateEntry entry =
+        ID.matcher(id).matches()
+            ? snapshot.get(StateKeys.create(StateKeys.IDENTITY_CONTRACT_ID, buildKey(id)))
+            : null;
+    return entry == null
+        ? Optional.empty()
+        : decryptRequest(entry.value().toByteArray()).map(Identified::request);
+  }
+
+  /** Returns whether the requester was revoked or enrolled again after the request. */
+  boolean hasRequesterChanged(ApprovalRequest request) {
+    StateEntry identity = snapshot.get(request.proposal().createIdentityKey());
+    return identity == null || identity.version() != request.identityVersion();
+  }
+
+  String buildKey(String id) {
+    return "approval/" + getMemberId() + "/" + id;
+  }
+
+  int getMemberId() {
+    return keyring.getOrganizationId();
+  }
+
+  private String computeId(ApprovalRequest request, SecretHeader header) {
+    ByteString id = deriveKey(ID_INDEX, header, request.encodeContent().toByteString());
+    return HexFormat.of().formatHex(id.toByteArray());
+  }
+
+  private ByteString deriveKey(int index, SecretHeader header, ByteString text) {
+    return keyring.deriveValueKey(
+        snapshot.getConfiguration(), DERIVATION_CONTEXT, index, header, text);
+  }
+
+  private SecretHeader createHeader() {
+    NetworkConfiguration configuration = snapshot.getConfiguration();
+    int keyNumber = configuration.getEncryptionKeys(getMemberId()).size() - 1;
+    return new SecretHeader(
+        SecretHeader.BYTE_STRING, List.of(new ReaderKey(getMemberId(), keyNumber)), 0);
+  }
+
+  private static int countPadding(int length) {
+    return Math.max(0, PADDED_AMOUNT_BYTES - length);
+  }
+}
