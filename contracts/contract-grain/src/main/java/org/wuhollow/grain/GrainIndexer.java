@@ -34,6 +34,8 @@ final class GrainIndexer implements Indexer {
     CORRECTED
   }
 
+  private final TitleIndex titles = new TitleIndex();
+
   @Override
   public int getVersion() {
     return 6;
@@ -60,7 +62,7 @@ final class GrainIndexer implements Indexer {
     if (key.startsWith(RECEIPT_PREFIX)) {
       if (GrainKeys.hasPaddedSerial(key)) {
         Receipt receipt = Receipt.decode(value);
-        TitleIndex.addReceiptTerms(key, receipt, terms);
+        titles.addReceiptTerms(key, receipt, terms);
         PendingAction.listReceiptActions(receipt).forEach(action -> action.addTerms(terms));
       }
     } else if (key.startsWith(ACCOUNT_PREFIX)) {
@@ -70,7 +72,7 @@ final class GrainIndexer implements Indexer {
       RecordListing.find(segments, value).ifPresent(listing -> listing.addTerms(segments, terms));
       PendingAction.listActions(segments, value).forEach(action -> action.addTerms(terms));
       if (key.startsWith(SHIPMENT_PREFIX)) {
-        TitleIndex.addShipmentTerms(Shipment.decode(value), terms);
+        titles.addShipmentTerms(Shipment.decode(value), terms);
       }
     }
   }
@@ -124,14 +126,12 @@ final class GrainIndexer implements Indexer {
     String key = entry.key();
     if (key.startsWith(RECEIPT_PREFIX)) {
       if (GrainKeys.hasPaddedSerial(key)) {
-        Receipt receipt = GrainState.decodeReceipt(entry);
-        Shortfalls.addReceiptSums(key, receipt, sums);
-        TitleIndex.addReceiptSums(key, receipt, sums);
+        titles.addReceiptSums(key, GrainState.decodeReceipt(entry), sums);
       }
     } else if (key.startsWith(Shortfalls.BALANCE_PREFIX)) {
       Shortfalls.addBalanceSums(entry, sums);
     } else if (KeySegments.parse(key).hasOneName()) {
-      TitleIndex.addShipmentSums(GrainState.decodeShipment(entry), sums);
+      titles.addShipmentSums(GrainState.decodeShipment(entry), sums);
     }
   }
 

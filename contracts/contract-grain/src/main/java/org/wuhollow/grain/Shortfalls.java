@@ -11,7 +11,6 @@ import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.grain.model.Goods;
-import org.wuhollow.grain.model.Receipt;
 
 /**
  * Computes by how much a site's receipts exceed its stock. A key with the receipts' total would be
@@ -42,8 +41,7 @@ final class Shortfalls {
 
   /** Returns the weight of the receipts in force less the stock. A surplus is negative. */
   BigInteger computeExcess(Stock stock) {
-    return excessByStock.computeIfAbsent(
-        stock, _ -> source.getInvariant(SUM_PREFIX + stock.buildName()));
+    return excessByStock.computeIfAbsent(stock, _ -> source.getInvariant(buildSumName(stock)));
   }
 
   /** No stock backs a bill of lading, or a group without a site. */
@@ -73,21 +71,16 @@ final class Shortfalls {
     return stocks;
   }
 
-  static void addReceiptSums(String key, Receipt receipt, ObjLongConsumer<String> sums) {
-    if (receipt.holding().status().isInForce()
-        && GrainArguments.isIdentifier(receipt.goods().site())) {
-      sums.accept(
-          SUM_PREFIX + Stock.of(GrainIndexer.parseIssuerId(key), receipt.goods()).buildName(),
-          receipt.quantity());
-    }
+  /** {@link TitleIndex} adds the receipts to this sum. */
+  static String buildSumName(Stock stock) {
+    return SUM_PREFIX + stock.buildName();
   }
 
   static void addBalanceSums(StateEntry balance, ObjLongConsumer<String> sums) {
     KeySegments key = KeySegments.parse(balance.key());
     if (balance.value().length == Long.BYTES && key.segments().size() == 4) {
       sums.accept(
-          SUM_PREFIX
-              + new Stock(key.getOrganizationId(1), key.getText(2), key.getName()).buildName(),
+          buildSumName(new Stock(key.getOrganizationId(1), key.getText(2), key.getName())),
           Math.negateExact(IntegerValues.decode(balance.value())));
     }
   }

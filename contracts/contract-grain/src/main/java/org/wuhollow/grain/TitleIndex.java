@@ -1,5 +1,7 @@
 package org.wuhollow.grain;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,38 @@ final class TitleIndex {
   /** Follows the term of a sale within one member, and precedes the buying customer. */
   static final String INTERNAL_SALE_MARKER = ">";
 
-  private TitleIndex() {}
+  /** About 20 MB of names. 14 members with 300 stocks have fewer groups. */
+  private static final int MAX_CACHED_GROUP_COUNT = 1 << 15;
+
+  private record Key(HoldingGroup group, WeightUnit unit) {}
+
+  private record SumNames(String count, String weight) {
+    static SumNames of(String name, WeightUnit unit) {
+      return new SumNames(name + SUM_SEPARATOR + COUNT_MEASURE, name + SUM_SEPARATOR + unit.name());
+    }
+
+    void addTitle(long quantity, ObjLongConsumer<String> sums) {
+      sums.accept(count, 1);
+      sums.accept(weight, quantity);
+    }
+  }
+
+  private record GroupNames(
+      String holdingTerm, SumNames total, SumNames stockTotal, String excess) {
+    static GroupNames of(Key key) {
+      HoldingGroup group = key.group();
+      return new GroupNames(
+          HOLDING_PREFIX + group.format("/"),
+          SumNames.of(TOTAL_PREFIX + group.withoutSite().format(SUM_SEPARATOR), key.unit()),
+          SumNames.of(
+              STOCK_TOTAL_PREFIX + group.toStock().buildName() + "/" + group.format(SUM_SEPARATOR),
+              key.unit()),
+          Shortfalls.buildSumName(group.toStock()));
+    }
+  }
+
+  /** Formatting and hashing these names for each title would take a third of the indexing. */
+  private final Map<Key, GroupNames> cachedNames = new ConcurrentHashMap<>();
 
   static String buildCustomerHoldingPrefix(int holderId, String customer) {
     return "customer-holding/" + holderId + "/" + customer + "/";
@@ -56,7 +89,7 @@ final class TitleIndex {
     return "sale/" + sellerId + "/" + scopeSegment + "/";
   }
 
-  static void addReceiptTerms(String key, Receipt receipt, Consumer<String> terms) {
+  void addReceiptTerms(String key, Receipt receipt, Consumer<String> terms) {
     Holding holding = receipt.holding();
     addTerms(false, GrainIndexer.parseIssuerId(key), receipt.goods(), holding, terms);
     Offer offer = receipt.offer();
@@ -71,27 +104,27 @@ final class TitleIndex {
     }
   }
 
-  static void addShipmentTerms(Shipment shipment, Consumer<String> terms) {
+  void addShipmentTerms(Shipment shipment, Consumer<String> terms) {
     addTerms(true, shipment.origin().warehouseId(), shipment.goods(), shipment.holding(), terms);
   }
 
-  private static void addTerms(
+  private void addTerms(
       boolean isShipment, int warehouseId, Goods goods, Holding holding, Consumer<String> terms) {
     HoldingGroup group = findGroup(isShipment, warehouseId, goods, holding);
     if (group == null) {
       return;
     }
-    String path = group.format("/");
-    terms.accept(HOLDING_PREFIX + path);
+    terms.accept(getNames(group, goods.unit()).holdingTerm());
     if (GrainArguments.isIdentifier(holding.customer())) {
-      terms.accept(buildCustomerHoldingPrefix(holding.holderId(), holding.customer()) + path);
+      terms.accept(
+          buildCustomerHoldingPrefix(holding.holderId(), holding.customer()) + group.format("/"));
     }
     if (holding.bankId() != 0) {
       terms.accept(buildCollateralPrefix(holding.bankId()) + holding.holderId() + "/");
     }
   }
 
-  static void addReceiptSums(String key, Receipt receipt, ObjLongConsumer<String> sums) {
+  void addReceiptSums(String key, Receipt receipt, ObjLongConsumer<String> sums) {
     addSums(
         findGroup(false, GrainIndexer.parseIssuerId(key), receipt.goods(), receipt.holding()),
         receipt.holding().customer(),
@@ -100,7 +133,7 @@ final class TitleIndex {
         sums);
   }
 
-  static void addShipmentSums(Shipment shipment, ObjLongConsumer<String> sums) {
+  void addShipmentSums(Shipment shipment, ObjLongConsumer<String> sums) {
     addSums(
         findGroup(true, shipment.origin().warehouseId(), shipment.goods(), shipment.holding()),
         shipment.holding().customer(),
@@ -109,7 +142,7 @@ final class TitleIndex {
         sums);
   }
 
-  private static void addSums(
+  private void addSums(
       @Nullable HoldingGroup group,
       String customer,
       WeightUnit unit,
@@ -118,25 +151,36 @@ final class TitleIndex {
     if (group == null) {
       return;
     }
-    Consumer<String> adder =
-        name -> {
-          sums.accept(name + SUM_SEPARATOR + COUNT_MEASURE, 1);
-          sums.accept(name + SUM_SEPARATOR + unit.name(), quantity);
-        };
-    adder.accept(TOTAL_PREFIX + group.withoutSite().format(SUM_SEPARATOR));
-    String segment = group.format(SUM_SEPARATOR);
+    GroupNames names = getNames(group, unit);
+    names.total().addTitle(quantity, sums);
     if (!group.isShipment()) {
-      adder.accept(STOCK_TOTAL_PREFIX + group.toStock().buildName() + "/" + segment);
+      names.stockTotal().addTitle(quantity, sums);
+      sums.accept(names.excess(), quantity);
     }
     if (GrainArguments.isIdentifier(customer)) {
-      adder.accept(
-          buildCustomerTotalPrefix(group.holderId())
-              + customer
-              + "/"
-              + group.commodity().name()
-              + "/"
-              + segment);
+      SumNames.of(
+              buildCustomerTotalPrefix(group.holderId())
+                  + customer
+                  + "/"
+                  + group.commodity().name()
+                  + "/"
+                  + group.format(SUM_SEPARATOR),
+              unit)
+          .addTitle(quantity, sums);
     }
+  }
+
+  private GroupNames getNames(HoldingGroup group, WeightUnit unit) {
+    var key = new Key(group, unit);
+    GroupNames names = cachedNames.get(key);
+    if (names == null) {
+      if (cachedNames.size() >= MAX_CACHED_GROUP_COUNT) {
+        cachedNames.clear();
+      }
+      names = GroupNames.of(key);
+      cachedNames.put(key, names);
+    }
+    return names;
   }
 
   private static @Nullable HoldingGroup findGroup(

@@ -47,8 +47,13 @@ public final class GrainKeys {
 
   /** The guards of a key with a receipt's prefix can end it with any text. */
   public static boolean hasPaddedSerial(String receiptKey) {
-    String serial = receiptKey.substring(receiptKey.indexOf('/', "receipt/".length()) + 1);
-    return serial.length() == 12 && serial.chars().allMatch(digit -> digit >= '0' && digit <= '9');
+    int start = receiptKey.indexOf('/', "receipt/".length()) + 1;
+    for (int index = start; index < receiptKey.length(); index++) {
+      if (receiptKey.charAt(index) < '0' || receiptKey.charAt(index) > '9') {
+        return false;
+      }
+    }
+    return receiptKey.length() - start == 12;
   }
 
   public static long parseSerial(String receiptKey) {
