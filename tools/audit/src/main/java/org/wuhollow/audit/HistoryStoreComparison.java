@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,16 +23,20 @@ import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.log.PeerLedger;
+import org.wuhollow.audit.model.HistoryIndexer;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.AppliedChange;
 import org.wuhollow.audit.validate.ValidatedTransaction;
+import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
 
 /**
  * Compares the rows in the peers' histories, at all their heights, with the replay. Both sides sum
  * hashes: of the rows at the first height, and for each later change, of its version with the new
- * row, less that with the old row. A change that keeps the row, such as a credit, thus adds 0.
+ * row, less that with the old row. A change that keeps the row, such as a credit, thus adds 0. A
+ * store of a known indexer also has its terms and sums compared: see {@link HistoryIndexHashes}.
  */
 final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
   private static final Pattern STORE_NAME = Pattern.compile("([0-9]{1,3})-(complete|recent)");
@@ -47,6 +52,8 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     private final HistoryStore.Head head;
     private long firstHeight = -1;
     private long expectedSum;
+    private long expectedIndexSum;
+    private @Nullable IndexKey indexKey;
     private boolean isOfOtherChain;
 
     Comparison(
@@ -59,7 +66,18 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     }
   }
 
+  private record IndexKey(int contractId, HistoryIndexer indexer) {}
+
   private final Findings findings;
+  private final List<HistoryIndexer> indexers =
+      ServiceLoader.load(HistoryIndexer.class).stream().map(ServiceLoader.Provider::get).toList();
+  private final Map<Integer, ContractDefinition> contractsById = new HashMap<>();
+  private final Map<IndexKey, Long> blockIndexSums = new HashMap<>();
+  private final Map<IndexKey, Long> stateIndexSums = new HashMap<>();
+
+  /** The current block's. All cores index their rows at its end. */
+  private final List<ValidatedTransaction> transactions = new ArrayList<>();
+
   private final List<Comparison> comparisons = new ArrayList<>();
 
   /** By contract ID, for the contracts that have a store. */
@@ -90,9 +108,18 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
   }
 
   @Override
+  public void onConfiguration(Configuration configuration) {
+    configuration
+        .getContractsList()
+        .forEach(contract -> contractsById.put(contract.getId(), contract));
+  }
+
+  @Override
   public void onBlockStart(Header header) {
     blockSums.replaceAll((_, _) -> 0L);
     stateSums.clear();
+    blockIndexSums.replaceAll((_, _) -> 0L);
+    stateIndexSums.clear();
     for (Comparison comparison : comparisons) {
       comparison.isOfOtherChain |=
           header.height() == comparison.head.height()
@@ -103,6 +130,9 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
 
   @Override
   public void onTransaction(ValidatedTransaction validated) {
+    if (!blockIndexSums.isEmpty() && !validated.changes().isEmpty()) {
+      transactions.add(validated);
+    }
     for (AppliedChange change : validated.changes()) {
       blockSums.computeIfPresent(
           change.contractId(),
@@ -116,9 +146,13 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
   @Override
   public void onBlockEnd(long blockHeight) {
     height = blockHeight;
+    blockIndexSums.replaceAll(
+        (key, _) -> transactions.parallelStream().mapToLong(each -> hashIndexes(key, each)).sum());
+    transactions.clear();
     for (Comparison comparison : comparisons) {
       if (comparison.firstHeight >= 0 && height <= comparison.head.height()) {
         comparison.expectedSum += blockSums.getOrDefault(comparison.contractId, 0L);
+        comparison.expectedIndexSum += blockIndexSums.getOrDefault(comparison.indexKey, 0L);
       }
     }
     startComparisons();
@@ -141,7 +175,14 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
         store = new HistoryStore(directory);
         HistoryStore.Head head = store.findHead().orElse(null);
         if (head != null) {
-          comparisons.add(new Comparison(peer, directory, contractId, store, head));
+          var comparison = new Comparison(peer, directory, contractId, store, head);
+          for (HistoryIndexer indexer : indexers) {
+            if (indexer.describeScope().equals(head.scope())) {
+              comparison.indexKey = new IndexKey(contractId, indexer);
+              blockIndexSums.put(comparison.indexKey, 0L);
+            }
+          }
+          comparisons.add(comparison);
           blockSums.put(contractId, 0L);
           store = null;
         }
@@ -169,6 +210,10 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
           && height <= comparison.head.height()) {
         comparison.firstHeight = height;
         comparison.expectedSum = stateSums.computeIfAbsent(comparison.contractId, this::sumState);
+        if (comparison.indexKey != null) {
+          comparison.expectedIndexSum =
+              stateIndexSums.computeIfAbsent(comparison.indexKey, this::sumStateIndexes);
+        }
       }
     }
   }
@@ -180,6 +225,32 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     return sum.sum();
   }
 
+  private long sumStateIndexes(IndexKey index) {
+    var sum = new LongAdder();
+    state.forEachRowInParallel(
+        index.contractId(),
+        (key, row) -> sum.add(HistoryIndexHashes.hashRow(index.indexer(), key, row, 0)));
+    return sum.sum();
+  }
+
+  private long hashIndexes(IndexKey index, ValidatedTransaction validated) {
+    ContractDefinition contract = contractsById.get(index.contractId());
+    long sum =
+        contract == null
+            ? 0
+            : HistoryIndexHashes.hashTotals(index.indexer(), contract, validated, state);
+    for (AppliedChange change : validated.changes()) {
+      if (change.contractId() == index.contractId()) {
+        long version = validated.getPosition();
+        sum +=
+            HistoryIndexHashes.hashRow(index.indexer(), change.key(), change.after(), version)
+                - HistoryIndexHashes.hashRow(
+                    index.indexer(), change.key(), change.before(), version);
+      }
+    }
+    return sum;
+  }
+
   /** A peer discards a store of another chain. */
   private void finishComparison(Comparison comparison, long lastHeight) {
     long endHeight = Math.min(lastHeight, comparison.head.height());
@@ -189,6 +260,12 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
         require(
             sumStoredRows(comparison, endHeight) == comparison.expectedSum,
             "its rows differ from the re-validated blocks");
+        require(
+            comparison.indexKey == null
+                || HistoryIndexHashes.hashStore(comparison.store, comparison.firstHeight, endHeight)
+                    == comparison.expectedIndexSum,
+            "its terms or sums differ from the re-validated blocks");
+        comparison.store.verifyPostingSums();
       }
     } catch (RocksDBException e) {
       reportDamage(comparison.peer, comparison.directory, e);

@@ -48,6 +48,11 @@ final class ContractHistory {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration READER_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A reader that is further ahead is refused early, so that it asks the member's other peer. */
+  private static final long MAX_AWAITED_BLOCK_COUNT = 32;
+
+  private static final Duration LAGGING_READER_TIMEOUT = Duration.ofMillis(100);
+
   /** The thread works for this long before it asks the {@link Pacer} again. */
   private static final Duration SLICE = Duration.ofMillis(2);
 
@@ -111,7 +116,7 @@ final class ContractHistory {
 
   /** See {@link History#openView}. */
   HistoryView openView(LedgerSnapshot state, long height) {
-    long deadlineNanos = System.nanoTime() + READER_TIMEOUT.toNanos();
+    long startNanos = System.nanoTime();
     waitingReaderCount.incrementAndGet();
     try {
       while (true) {
@@ -119,7 +124,12 @@ final class ContractHistory {
         if (view != null) {
           return view;
         }
-        if (failure != null || System.nanoTime() > deadlineNanos) {
+        long storeHeight = getStatus().height();
+        Duration timeout =
+            storeHeight >= 0 && height - storeHeight > MAX_AWAITED_BLOCK_COUNT
+                ? LAGGING_READER_TIMEOUT
+                : READER_TIMEOUT;
+        if (failure != null || System.nanoTime() - startNanos > timeout.toNanos()) {
           throw describeAbsence(height);
         }
         wakeups.release();
@@ -244,7 +254,7 @@ final class ContractHistory {
 
   private boolean takeStep(
       Kind kind, StoreBuilder builder, BatchIndexer currentIndexer, long ledgerHeight)
-      throws IOException {
+      throws IOException, RocksDBException {
     try {
       return builder.takeStep(currentIndexer)
           && (builder.isImporting() || builder.getHeight() < ledgerHeight);
@@ -252,7 +262,7 @@ final class ContractHistory {
       LOG.warn("{} is built again: {}", getDirectory(kind), e.getMessage());
       deleteStore(kind);
       return true;
-    } catch (RuntimeException e) {
+    } catch (IOException | RocksDBException | RuntimeException e) {
       if (builder.getStore().isDamaged()) {
         deleteStore(kind);
         return true;

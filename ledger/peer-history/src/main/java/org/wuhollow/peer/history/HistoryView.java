@@ -29,6 +29,7 @@ public final class HistoryView implements AutoCloseable {
   private final TemporalReader reader;
   private final long height;
   private final long firstHeight;
+  private final long baseVersion;
   private final @Nullable LedgerSnapshot laterState;
   private final Map<Long, SumReader> totalsByHeight = new HashMap<>();
   private @Nullable SumReader invariants;
@@ -45,6 +46,7 @@ public final class HistoryView implements AutoCloseable {
     this.laterState = laterState;
     StoreHead head = snapshot.findHead().orElseThrow();
     firstHeight = laterState == null ? 0 : head.baseHeight();
+    baseVersion = TemporalReader.getLastVersion(head.baseHeight());
     reader = TemporalReader.afterBlock(snapshot, head.height(), height);
   }
 
@@ -144,8 +146,11 @@ public final class HistoryView implements AutoCloseable {
         }
         acceptedTerm = term;
         HistoryRow row = findRow(StoreKeys.readPart(parts));
-        // An indexer that is not pure can leave a term of an earlier row behind.
-        if (row != null && row.version() == entry.startVersion() && !visitor.visitRow(term, row)) {
+        // An indexer that is not pure can leave a term of an earlier row behind. The base has only
+        // one row of each key, so its versions decide nothing.
+        if (row != null
+            && Math.max(baseVersion, row.version()) == Math.max(baseVersion, entry.startVersion())
+            && !visitor.visitRow(term, row)) {
           return false;
         }
       }

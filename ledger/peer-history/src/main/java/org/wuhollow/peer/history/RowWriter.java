@@ -1,16 +1,8 @@
 package org.wuhollow.peer.history;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
-import java.util.function.LongFunction;
-import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.report.BatchIndexer;
 import org.wuhollow.contract.report.Indexer;
@@ -18,31 +10,21 @@ import org.wuhollow.core.transaction.Versions;
 
 /** Writes changes of rows to one batch, with the terms and sums that the indexer gives them. */
 final class RowWriter {
-  private static final int MAX_CALL_ITEM_COUNT = 1_024;
-  private static final int MAX_CALL_BYTES = 1 << 20;
   private static final byte[] NO_PAYLOAD = {};
 
   /** A row that begins at its own version, or ends at {@code endVersion} if that is not 0. */
-  private record RowEvent(HistoryRow row, long endVersion) {}
+  private record RowEvent(HistoryRow row, TemporalEntry entry, long endVersion) {}
 
   private record Effect(Indexer.KeyEffect effect, long height) {}
 
   private final StoreBatch batch;
-  private final BatchIndexer indexer;
-  private final List<ByteString> entryPrefixes;
-  private final List<ByteString> effectPrefixes;
+  private final IndexerCalls indexer;
   private final List<RowEvent> events = new ArrayList<>();
   private final List<Effect> effects = new ArrayList<>();
 
-  RowWriter(StoreBatch batch, BatchIndexer indexer, BatchIndexer.Scope scope) {
+  RowWriter(StoreBatch batch, IndexerCalls indexer) {
     this.batch = batch;
     this.indexer = indexer;
-    entryPrefixes =
-        Stream.concat(scope.termKeyPrefixes().stream(), scope.invariantKeyPrefixes().stream())
-            .distinct()
-            .map(ByteString::copyFromUtf8)
-            .toList();
-    effectPrefixes = scope.totalKeyPrefixes().stream().map(ByteString::copyFromUtf8).toList();
   }
 
   @Nullable HistoryRow findRow(ByteString key) {
@@ -51,49 +33,49 @@ final class RowWriter {
   }
 
   void openRow(HistoryRow row) {
-    batch.openEntry(row.encode());
-    addEvent(new RowEvent(row, 0));
+    TemporalEntry entry = row.encode();
+    batch.openEntry(entry);
+    addEvent(new RowEvent(row, entry, 0));
   }
 
   void closeRow(HistoryRow row, long endVersion) {
-    batch.closeEntry(row.encode(), endVersion);
-    addEvent(new RowEvent(row, endVersion));
+    TemporalEntry entry = row.encode();
+    batch.closeEntry(entry, endVersion);
+    addEvent(new RowEvent(row, entry, endVersion));
   }
 
   boolean hasTotals(ByteString key) {
-    return hasPrefix(key, effectPrefixes);
+    return indexer.hasTotals(key);
   }
 
   void addEffect(Indexer.KeyEffect effect, long height) {
     effects.add(new Effect(effect, height));
   }
 
-  /** Writes the terms, and adds the amounts to the map for the height of their change. */
-  void runIndexer(
-      LongFunction<Map<String, BigInteger>> invariantsByHeight,
-      LongFunction<Map<String, BigInteger>> totalsByHeight) {
-    callInParts(
+  /** Writes the terms and sums of all changes so far. */
+  void runIndexer(SumWriter invariants, SumWriter totals) {
+    indexer.indexRows(
         events,
-        event -> event.row().key().size() + event.row().value().size(),
-        part -> indexer.indexEntries(Lists.transform(part, event -> event.row().toEntry())),
+        RowEvent::row,
         (event, indexed) -> {
           writeTerms(event, indexed.terms());
           boolean isEnd = event.endVersion() != 0;
           long version = isEnd ? event.endVersion() : event.row().version();
           addAmounts(
-              invariantsByHeight.apply(Versions.getHeight(version)), indexed.invariants(), isEnd);
+              invariants.selectBlock(batch, Versions.getHeight(version)),
+              indexed.invariants(),
+              isEnd);
         });
-    callInParts(
+    invariants.endBlock(batch);
+    indexer.indexEffects(
         effects,
-        item ->
-            item.effect().returnValue().length
-                + (item.effect().value() == null ? 0 : item.effect().value().length),
-        part -> indexer.indexEffects(Lists.transform(part, Effect::effect)),
-        (item, amounts) -> addAmounts(totalsByHeight.apply(item.height()), amounts, false));
+        Effect::effect,
+        (item, amounts) -> addAmounts(totals.selectBlock(batch, item.height()), amounts, false));
+    totals.endBlock(batch);
   }
 
   private void addEvent(RowEvent event) {
-    if (hasPrefix(event.row().key(), entryPrefixes)) {
+    if (indexer.hasEntry(event.row().key())) {
       events.add(event);
     }
   }
@@ -102,7 +84,9 @@ final class RowWriter {
     for (String term : terms) {
       var entry =
           new TemporalEntry(
-              StoreKeys.createTermKey(ByteString.copyFromUtf8(term), event.row().key()),
+              StoreKeys.appendParts(
+                  StoreKeys.createKey(StoreKeys.TERM, ByteString.copyFromUtf8(term)),
+                  event.entry().logicalKey()),
               event.row().version(),
               NO_PAYLOAD);
       if (event.endVersion() == 0) {
@@ -114,45 +98,13 @@ final class RowWriter {
   }
 
   private static void addAmounts(
-      Map<String, BigInteger> sums, List<BatchIndexer.Amount> amounts, boolean isNegated) {
+      SumChanges sums, List<BatchIndexer.Amount> amounts, boolean isNegated) {
     for (BatchIndexer.Amount amount : amounts) {
-      BigInteger value = BigInteger.valueOf(amount.amount());
-      SumLog.addAmount(sums, amount.name(), isNegated ? value.negate() : value);
-    }
-  }
-
-  private static <T, R> void callInParts(
-      List<T> items,
-      ToIntFunction<T> sizeGetter,
-      Function<List<T>, List<R>> call,
-      BiConsumer<T, R> consumer) {
-    int start = 0;
-    while (start < items.size()) {
-      int end = start;
-      for (long sizeBytes = 0;
-          end < items.size() && end - start < MAX_CALL_ITEM_COUNT && sizeBytes < MAX_CALL_BYTES;
-          end++) {
-        sizeBytes += sizeGetter.applyAsInt(items.get(end));
-      }
-      List<T> part = items.subList(start, end);
-      List<R> results = call.apply(part);
-      if (results.size() != part.size()) {
-        throw new IllegalStateException(
-            "the indexer returned " + results.size() + " results for " + part.size() + " inputs");
-      }
-      for (int index = 0; index < part.size(); index++) {
-        consumer.accept(part.get(index), results.get(index));
-      }
-      start = end;
-    }
-  }
-
-  private static boolean hasPrefix(ByteString key, List<ByteString> prefixes) {
-    for (ByteString prefix : prefixes) {
-      if (key.startsWith(prefix)) {
-        return true;
+      if (isNegated) {
+        sums.subtractAmount(amount.name(), amount.amount());
+      } else {
+        sums.addAmount(amount.name(), amount.amount());
       }
     }
-    return false;
   }
 }

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -30,6 +32,7 @@ final class Store implements AutoCloseable {
   /** Bounds the blocks that a store needs again after a crash. */
   private static final long FLUSH_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
+  private final StoreEngine engine;
   private final Path directory;
   private final RocksDB database;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -42,7 +45,8 @@ final class Store implements AutoCloseable {
   private volatile boolean isDamaged;
   private volatile boolean isDiskFull;
 
-  private Store(Path directory, RocksDB database) {
+  private Store(StoreEngine engine, Path directory, RocksDB database) {
+    this.engine = engine;
     this.directory = directory;
     this.database = database;
   }
@@ -50,14 +54,14 @@ final class Store implements AutoCloseable {
   /** Replaces a damaged store by an empty one. */
   static Store open(StoreEngine engine, Path directory) throws IOException, RocksDBException {
     try {
-      return new Store(directory, engine.openDatabase(directory));
+      return new Store(engine, directory, engine.openDatabase(directory));
     } catch (RocksDBException e) {
       if (isDiskFull(e)) {
         throw e;
       }
       LOG.warn("{} is damaged, and is built again: {}", directory, e.getMessage());
       deleteDirectory(directory);
-      return new Store(directory, engine.openDatabase(directory));
+      return new Store(engine, directory, engine.openDatabase(directory));
     }
   }
 
@@ -65,6 +69,14 @@ final class Store implements AutoCloseable {
     if (Files.exists(directory)) {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
+  }
+
+  StoreEngine getEngine() {
+    return engine;
+  }
+
+  Path getDirectory() {
+    return directory;
   }
 
   /** The calling thread must close the result. */
@@ -82,6 +94,24 @@ final class Store implements AutoCloseable {
     try (WriteBatch writes = new WriteBatch()) {
       batch.addWritesTo(writes);
       database.write(writeOptions, writes);
+    } catch (RocksDBException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  /** Moves a file of {@link StoreEngine#createFileWriter} into the store. */
+  void ingestFile(Path file) {
+    try (var options = new IngestExternalFileOptions()) {
+      database.ingestExternalFile(List.of(file.toString()), options.setMoveFiles(true));
+    } catch (RocksDBException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  /** Reads all files. */
+  void verifyChecksums() {
+    try {
+      database.verifyChecksum();
     } catch (RocksDBException e) {
       throw recordFailure(e);
     }
@@ -128,7 +158,7 @@ final class Store implements AutoCloseable {
     }
   }
 
-  private RuntimeException recordFailure(RocksDBException cause) {
+  RuntimeException recordFailure(RocksDBException cause) {
     if (isDiskFull(cause)) {
       isDiskFull = true;
       return new HistoryUnavailableException("the disk of " + directory + " is full");

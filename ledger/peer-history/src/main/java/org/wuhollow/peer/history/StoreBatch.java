@@ -1,38 +1,56 @@
 package org.wuhollow.peer.history;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /** Changes that a store applies atomically. Its reads show them, on top of a snapshot. */
 final class StoreBatch {
-  /** The net change of a key. */
-  private static final class Write {
-    private final boolean wasStored;
+  static final int YIELD_INTERVAL_WRITES = 64;
+
+  private static final int MAX_PREFETCH_KEY_COUNT = 256;
+
+  /** The net change of a key, which alone decides equality. */
+  private static final class Write implements Comparable<Write> {
+    private final byte[] key;
+    private boolean wasStored;
+    private boolean isChanged;
     private byte @Nullable [] value;
 
-    Write(boolean wasStored) {
-      this.wasStored = wasStored;
+    Write(byte[] key) {
+      this.key = key;
+    }
+
+    @Override
+    public int compareTo(Write other) {
+      return Arrays.compareUnsigned(key, other.key);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Write write && Arrays.equals(key, write.key);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(key);
     }
   }
 
-  private static final int YIELD_INTERVAL_WRITES = 64;
-
   private final StoreSnapshot snapshot;
   private final Runnable yieldPoint;
+  private final List<Write> writes = new ArrayList<>();
+
+  /** Also has the entries that were only prefetched. */
+  private final Map<Write, Write> openEntries = new HashMap<>();
+
   private int writeCount;
-
-  /** RocksDB inserts ascending keys faster. */
-  private final NavigableMap<byte[], Write> writesByKey = new TreeMap<>(Arrays::compareUnsigned);
-
-  private Map<ByteString, byte[]> prefetchedValues = Map.of();
 
   StoreBatch(StoreSnapshot snapshot, Runnable yieldPoint) {
     this.snapshot = snapshot;
@@ -43,32 +61,42 @@ final class StoreBatch {
     return snapshot;
   }
 
+  /** {@code key} must not be that of an open entry. */
   void putValue(byte[] key, byte[] value) {
-    countWrite();
-    writesByKey.computeIfAbsent(key, _ -> new Write(false)).value = value;
+    setValue(new Write(key), value);
   }
 
   void prefetchOpenEntries(List<byte[]> logicalKeys) {
-    prefetchedValues =
-        snapshot.prefetchValues(logicalKeys.stream().map(StoreKeys::createOpenKey).toList());
+    List<byte[]> sortedKeys =
+        logicalKeys.stream().map(StoreKeys::createOpenKey).sorted(Arrays::compareUnsigned).toList();
+    for (List<byte[]> keys : Lists.partition(sortedKeys, MAX_PREFETCH_KEY_COUNT)) {
+      yieldPoint.run();
+      snapshot.prefetchValues(
+          keys,
+          (key, value) -> {
+            var write = new Write(key);
+            write.value = value;
+            openEntries.putIfAbsent(write, write);
+          });
+    }
   }
 
   @Nullable TemporalEntry findOpenEntry(byte[] logicalKey) {
     byte[] key = StoreKeys.createOpenKey(logicalKey);
-    Write write = writesByKey.get(key);
-    byte[] value = write == null ? findStoredValue(key) : write.value;
+    Write write = openEntries.get(new Write(key));
+    byte[] value = write == null ? snapshot.findValue(key) : write.value;
     return value == null ? null : TemporalEntry.decode(logicalKey, value);
   }
 
   /** The key must have no open entry. */
   void openEntry(TemporalEntry entry) {
-    putValue(StoreKeys.createOpenKey(entry.logicalKey()), entry.encodeValue());
+    setValue(getOpenWrite(entry), entry.encodeValue());
   }
 
   void closeEntry(TemporalEntry entry, long endVersion) {
-    writesByKey.computeIfAbsent(StoreKeys.createOpenKey(entry.logicalKey()), _ -> new Write(true))
-            .value =
-        null;
+    Write write = getOpenWrite(entry);
+    write.wasStored |= !write.isChanged;
+    setValue(write, null);
     if (entry.startVersion() < endVersion) {
       putValue(
           StoreKeys.createClosedKey(entry.logicalKey(), entry.startVersion(), endVersion),
@@ -84,21 +112,35 @@ final class StoreBatch {
     openEntry(next);
   }
 
-  void addWritesTo(WriteBatch writes) throws RocksDBException {
-    for (Map.Entry<byte[], Write> entry : writesByKey.entrySet()) {
+  void addWritesTo(WriteBatch output) throws RocksDBException {
+    // RocksDB inserts ascending keys faster.
+    writes.sort(null);
+    for (Write write : writes) {
       countWrite();
-      byte[] key = entry.getKey();
-      Write write = entry.getValue();
       // A single delete vanishes when it meets its put, whereas plain ones would pile up in the
       // range of a short-lived term and slow its reports. It allows only one put per delete.
-      if (write.wasStored && key[1] == StoreKeys.TERM) {
-        writes.singleDelete(key);
+      if (write.wasStored && write.key[1] == StoreKeys.TERM) {
+        output.singleDelete(write.key);
       } else if (write.wasStored && write.value == null) {
-        writes.delete(key);
+        output.delete(write.key);
       }
       if (write.value != null) {
-        writes.put(key, write.value);
+        output.put(write.key, write.value);
       }
+    }
+  }
+
+  private Write getOpenWrite(TemporalEntry entry) {
+    return openEntries.computeIfAbsent(
+        new Write(StoreKeys.createOpenKey(entry.logicalKey())), write -> write);
+  }
+
+  private void setValue(Write write, byte @Nullable [] value) {
+    countWrite();
+    write.value = value;
+    if (!write.isChanged) {
+      write.isChanged = true;
+      writes.add(write);
     }
   }
 
@@ -106,10 +148,5 @@ final class StoreBatch {
     if (++writeCount % YIELD_INTERVAL_WRITES == 0) {
       yieldPoint.run();
     }
-  }
-
-  private byte @Nullable [] findStoredValue(byte[] key) {
-    byte[] value = prefetchedValues.get(UnsafeByteOperations.unsafeWrap(key));
-    return value == null ? snapshot.findValue(key) : value;
   }
 }

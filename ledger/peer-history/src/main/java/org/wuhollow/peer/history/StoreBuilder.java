@@ -1,7 +1,7 @@
 package org.wuhollow.peer.history;
 
 import com.google.protobuf.ByteString;
-import java.math.BigInteger;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,16 +9,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 import org.wuhollow.contract.report.BatchIndexer;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.crypto.Hash;
-import org.wuhollow.core.transaction.StateKeys;
-import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.HistoryUnavailableException;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.DamagedLogException;
-import org.wuhollow.storage.StateRecord;
 
 /**
  * Builds one store in short steps: it imports a base state, and then follows the block log. One
@@ -28,22 +26,19 @@ final class StoreBuilder implements AutoCloseable {
   private static final int MAX_BATCH_BLOCK_COUNT = 1_024;
   private static final int MAX_BATCH_BLOCK_BYTES = 1 << 20;
 
-  /** Every report of sums reads up to this many changes, or blocks, from their log. */
-  private static final int MAX_LOGGED_CHANGE_COUNT = 1 << 16;
-
-  private static final int LOGGED_BLOCK_WEIGHT = 16;
   private static final int MAX_CACHED_ACCOUNT_COUNT = 1 << 14;
-  private static final int MAX_IMPORTED_SUM_COUNT = 1 << 16;
+
+  /** What one batch leaves for the next, to save it reads. */
+  private record Writers(
+      Map<ByteString, StoredPosting> lastPostings, SumWriter invariants, SumWriter totals) {}
 
   private final HistoryEnvironment environment;
   private final int contractId;
   private final Store store;
   private final BatchIndexer.Scope scope;
   private final Runnable yieldPoint;
-  private final Map<SumLog, Integer> loggedCounts = new HashMap<>();
-  private final Map<String, BigInteger> importedSums = new HashMap<>();
-  private Map<ByteString, StoredPosting> lastPostings = new HashMap<>();
-  private @Nullable BaseState base;
+  private @Nullable Writers writers;
+  private @Nullable BaseImporter importer;
 
   /** Is null during the import. */
   private @Nullable StoreHead head;
@@ -73,7 +68,7 @@ final class StoreBuilder implements AutoCloseable {
     this.store = store;
     this.scope = scope;
     this.head = head;
-    this.base = base;
+    importer = base == null ? null : new BaseImporter(environment, base, store, yieldPoint);
   }
 
   Store getStore() {
@@ -89,12 +84,14 @@ final class StoreBuilder implements AutoCloseable {
   }
 
   boolean isImporting() {
-    return base != null;
+    return importer != null;
   }
 
   /** Returns the height of the store, or that at which its import will end. */
   long getHeight() {
-    return base != null ? base.getHeight() : Objects.requireNonNull(head).height();
+    return importer != null
+        ? importer.getBase().getHeight()
+        : Objects.requireNonNull(head).height();
   }
 
   /** Returns whether the last step found the next block offline or damaged. */
@@ -107,9 +104,14 @@ final class StoreBuilder implements AutoCloseable {
    *
    * @throws ForeignStoreException if the store has blocks of another chain
    */
-  boolean takeStep(BatchIndexer indexer) {
-    if (base != null) {
-      importRows(base, indexer);
+  boolean takeStep(BatchIndexer batchIndexer) throws IOException, RocksDBException {
+    var indexer = new IndexerCalls(batchIndexer, scope, yieldPoint);
+    if (importer != null) {
+      if (importer.takeStep(indexer)) {
+        progress = importer.describeProgress();
+      } else {
+        finishImport(importer);
+      }
       return true;
     }
     StoreHead current = Objects.requireNonNull(head);
@@ -130,8 +132,8 @@ final class StoreBuilder implements AutoCloseable {
 
   @Override
   public void close() {
-    if (base != null) {
-      base.close();
+    if (importer != null) {
+      importer.close();
     }
     store.close();
   }
@@ -159,49 +161,22 @@ final class StoreBuilder implements AutoCloseable {
             });
   }
 
-  private void importRows(BaseState source, BatchIndexer indexer) {
-    Optional<List<StateRecord>> records = source.readRecords();
-    var next =
-        new StoreHead(
-            StoreHead.describeScope(scope),
-            source.getHeight(),
-            source.getHeight(),
-            0,
-            ByteString.EMPTY);
+  private void finishImport(BaseImporter finished) {
+    long height = finished.getBase().getHeight();
+    var next = new StoreHead(StoreHead.describeScope(scope), height, height, 0, ByteString.EMPTY);
     try (StoreSnapshot snapshot = store.openSnapshot()) {
       var batch = new StoreBatch(snapshot, yieldPoint);
-      var rows = new RowWriter(batch, indexer, scope);
-      for (StateRecord record : records.orElse(List.of())) {
-        if (!environment.isDebitKey(record.key())) {
-          rows.openRow(
-              new HistoryRow(
-                  StateKeys.getContractKey(record.key()),
-                  record.version(),
-                  record.storedGuards(),
-                  record.value()));
-        }
+      if (finished.getBase() instanceof BaseState.Current && height > 0) {
+        next = writeHeader(batch, next, environment.blocks().readBlock(height));
       }
-      rows.runIndexer(_ -> importedSums, _ -> importedSums);
-      if (records.isEmpty() || importedSums.size() > MAX_IMPORTED_SUM_COUNT) {
-        SumLog.INVARIANTS.addToEntries(batch, importedSums, Versions.of(source.getHeight(), 0));
-        importedSums.clear();
-      }
-      if (records.isEmpty()) {
-        if (source instanceof BaseState.Current && source.getHeight() > 0) {
-          next = writeHeader(batch, next, environment.blocks().readBlock(source.getHeight()));
-        }
-        batch.putValue(StoreHead.KEY, next.encode());
-      }
+      batch.putValue(StoreHead.KEY, next.encode());
       store.writeBatch(batch);
     }
-    progress = source.describeProgress();
-    if (records.isEmpty()) {
-      source.close();
-      base = null;
-      head = next;
-      store.flushWrites();
-      publishHead(next);
-    }
+    finished.close();
+    importer = null;
+    head = next;
+    store.flushWrites();
+    publishHead(next);
   }
 
   /** A batch ends before a block that is unreadable, or whose time steps back. */
@@ -230,15 +205,22 @@ final class StoreBuilder implements AutoCloseable {
     return blocks;
   }
 
-  private void writeBlocks(StoreHead start, List<StoredBlock> blocks, BatchIndexer indexer) {
+  private void writeBlocks(StoreHead start, List<StoredBlock> blocks, IndexerCalls indexer) {
     StoreHead next = start;
-    // A batch that fails must not leave its postings in the cache.
-    Map<ByteString, StoredPosting> postings = lastPostings;
-    lastPostings = new HashMap<>();
+    // A batch that fails must not leave its changes in the writers.
+    Writers current = writers;
+    writers = null;
     try (StoreSnapshot snapshot = store.openSnapshot()) {
       var batch = new StoreBatch(snapshot, yieldPoint);
-      var rows = new RowWriter(batch, indexer, scope);
-      var writer = new BlockWriter(environment, contractId, batch, rows, postings);
+      if (current == null) {
+        current =
+            new Writers(
+                new HashMap<>(),
+                new SumWriter(SumLog.INVARIANTS, batch, start.height()),
+                new SumWriter(SumLog.TOTALS, batch, start.height()));
+      }
+      var rows = new RowWriter(batch, indexer);
+      var writer = new BlockWriter(environment, contractId, batch, rows, current.lastPostings());
       for (StoredBlock block : blocks) {
         requireHash(next, BlockSource.decodeHeader(block).previousHash());
         next = writeHeader(batch, next, block);
@@ -246,22 +228,16 @@ final class StoreBuilder implements AutoCloseable {
         writer.addBlock(block, next.height());
       }
       writer.writeTransactions();
-      Map<Long, Map<String, BigInteger>> invariants = new HashMap<>();
-      Map<Long, Map<String, BigInteger>> totals = new HashMap<>();
-      rows.runIndexer(
-          height -> invariants.computeIfAbsent(height, _ -> new HashMap<>()),
-          height -> totals.computeIfAbsent(height, _ -> new HashMap<>()));
-      appendSums(batch, SumLog.INVARIANTS, invariants);
-      appendSums(batch, SumLog.TOTALS, totals);
+      rows.runIndexer(current.invariants(), current.totals());
       batch.putValue(StoreHead.KEY, next.encode());
       store.writeBatch(batch);
     }
-    if (postings.size() <= MAX_CACHED_ACCOUNT_COUNT) {
-      lastPostings = postings;
+    if (current.lastPostings().size() > MAX_CACHED_ACCOUNT_COUNT) {
+      current.lastPostings().clear();
     }
+    writers = current;
     head = next;
     publishHead(next);
-    writeCheckpoints(next.height());
   }
 
   private static StoreHead writeHeader(StoreBatch batch, StoreHead previous, StoredBlock block) {
@@ -270,35 +246,6 @@ final class StoreBuilder implements AutoCloseable {
     return previous.withBlock(
         header,
         BlockHeader.computeHash(block.getBlock().getSignedHeader().getHeader()).toByteString());
-  }
-
-  /** The length of a log from before a restart is unknown, so a checkpoint ends it. */
-  private void appendSums(
-      StoreBatch batch, SumLog log, Map<Long, Map<String, BigInteger>> changesByHeight) {
-    changesByHeight.forEach(
-        (height, changes) -> {
-          int count = log.appendBlock(batch, height, changes);
-          if (count > 0) {
-            loggedCounts.put(
-                log,
-                loggedCounts.getOrDefault(log, MAX_LOGGED_CHANGE_COUNT)
-                    + count
-                    + LOGGED_BLOCK_WEIGHT);
-          }
-        });
-  }
-
-  private void writeCheckpoints(long height) {
-    for (Map.Entry<SumLog, Integer> logged : loggedCounts.entrySet()) {
-      if (logged.getValue() > MAX_LOGGED_CHANGE_COUNT) {
-        try (StoreSnapshot snapshot = store.openSnapshot()) {
-          var batch = new StoreBatch(snapshot, yieldPoint);
-          logged.getKey().writeCheckpoint(batch, height);
-          store.writeBatch(batch);
-        }
-        logged.setValue(0);
-      }
-    }
   }
 
   private void publishHead(StoreHead next) {

@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -18,6 +22,7 @@ import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 
 /**
  * The RocksDB settings and the native memory that a peer's stores share. journal/history-indexes.md
@@ -26,7 +31,9 @@ import org.rocksdb.RocksDBException;
 final class StoreEngine implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int FILTER_BITS_PER_KEY = 10;
-  private static final int LEVEL_0_FILE_COUNT = 6;
+  private static final int LEVEL_0_FILE_COUNT = 8;
+  private static final int LEVEL_SIZE_RATIO = 5;
+
   private static final double MEMTABLE_FILTER_RATIO = 0.02;
 
   /** Each holds its index and its filter in memory, about 2 MiB. */
@@ -39,6 +46,8 @@ final class StoreEngine implements AutoCloseable {
   private final Cache cache;
   private final Filter filter;
   private final Options options;
+  private final Options importOptions;
+  private final EnvOptions importFileOptions;
 
   StoreEngine(Path directory, long offHeapBudgetBytes) throws IOException {
     Files.createDirectories(directory);
@@ -53,12 +62,17 @@ final class StoreEngine implements AutoCloseable {
     cache = new LRUCache(Math.clamp(offHeapBudgetBytes / 64, 16 * MIB, 256 * MIB), 2);
     filter = new BloomFilter(FILTER_BITS_PER_KEY);
     options =
-        new Options()
+        createOptionsWithInsertHints()
             .setCreateIfMissing(true)
             .setWriteBufferSize(Math.clamp(offHeapBudgetBytes / 64, 8 * MIB, 64 * MIB))
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_RATIO)
             .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
+            // Changes touch every file of the imported state. Levels of fixed sizes fill from the
+            // top,
+            // so they leave that state in the last level alone.
+            .setLevelCompactionDynamicLevelBytes(false)
+            .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setOptimizeFiltersForHits(true)
             .setAllowConcurrentMemtableWrite(false)
@@ -72,17 +86,36 @@ final class StoreEngine implements AutoCloseable {
             .setStatsDumpPeriodSec(0)
             .setTableFormatConfig(
                 new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
+    // Imported files go to the last level, which has no filters.
+    importOptions = new Options().setCompressionType(CompressionType.LZ4_COMPRESSION);
+    importFileOptions = new EnvOptions().setBytesPerSync(MIB).setAllowFallocate(false);
   }
 
   RocksDB openDatabase(Path directory) throws RocksDBException {
     return RocksDB.open(options, directory.toString());
   }
 
+  SstFileWriter createFileWriter() {
+    return new SstFileWriter(importFileOptions, importOptions);
+  }
+
   @Override
   public void close() {
+    importFileOptions.close();
+    importOptions.close();
     options.close();
     filter.close();
     cache.close();
     rateLimiter.close();
+  }
+
+  /** Each insert then searches from the previous one. The Java API has no setter for this. */
+  private static Options createOptionsWithInsertHints() {
+    var properties = new Properties();
+    properties.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:1");
+    try (var databaseOptions = new DBOptions();
+        var familyOptions = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
+      return new Options(databaseOptions, familyOptions);
+    }
   }
 }

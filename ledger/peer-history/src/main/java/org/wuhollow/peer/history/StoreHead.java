@@ -17,7 +17,7 @@ import org.wuhollow.core.codec.ByteWriter;
  */
 record StoreHead(String scope, long baseHeight, long height, long timeMs, ByteString blockHash) {
   static final byte[] KEY = {StoreKeys.HEAD};
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   static String describeScope(BatchIndexer.Scope scope) {
     return List.of(

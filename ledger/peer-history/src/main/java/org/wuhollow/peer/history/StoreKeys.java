@@ -51,12 +51,27 @@ final class StoreKeys {
   private StoreKeys() {}
 
   static byte[] createKey(byte space, ByteString part) {
-    return writePart(new ByteWriter(part.size() + 4).writeByte(space), part).toByteArray();
+    byte[] key = new byte[part.size() + 3];
+    key[0] = space;
+    part.copyTo(key, 1);
+    key[key.length - 1] = TERMINATOR;
+    for (int index = 1; index < key.length - 2; index++) {
+      if (key[index] == 0) {
+        return writePart(new ByteWriter().writeByte(space), part).toByteArray();
+      }
+    }
+    return key;
+  }
+
+  /** Returns {@code prefix} followed by the parts of {@code logicalKey}. */
+  static byte[] appendParts(byte[] prefix, byte[] logicalKey) {
+    byte[] key = Arrays.copyOf(prefix, prefix.length + logicalKey.length - 1);
+    System.arraycopy(logicalKey, 1, key, prefix.length, logicalKey.length - 1);
+    return key;
   }
 
   static byte[] createTermKey(ByteString term, ByteString key) {
-    var writer = new ByteWriter(term.size() + key.size() + 8).writeByte(TERM);
-    return writePart(writePart(writer, term), key).toByteArray();
+    return appendParts(createKey(TERM, term), createKey(ROW, key));
   }
 
   /** Returns a key above those of {@code term}, and below those of every higher term. */

@@ -1,11 +1,8 @@
 package org.wuhollow.peer.history;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -54,19 +51,19 @@ final class StoreSnapshot implements AutoCloseable {
   }
 
   /** Overlaps the look-ups' cache misses. Omits the keys that are absent, or fail to be read. */
-  Map<ByteString, byte[]> prefetchValues(List<byte[]> keys) {
-    Map<ByteString, byte[]> valuesByKey = HashMap.newHashMap(keys.size());
-    try {
-      List<byte[]> values = keys.isEmpty() ? List.of() : database.multiGetAsList(options, keys);
+  void prefetchValues(List<byte[]> keys, BiConsumer<byte[], byte[]> consumer) {
+    // The blocks of replaced rows are seldom read twice, and would evict those of reports.
+    try (var uncached = new ReadOptions()) {
+      List<byte[]> values =
+          database.multiGetAsList(uncached.setSnapshot(snapshot).setFillCache(false), keys);
       for (int index = 0; index < values.size(); index++) {
         if (values.get(index) != null) {
-          valuesByKey.put(UnsafeByteOperations.unsafeWrap(keys.get(index)), values.get(index));
+          consumer.accept(keys.get(index), values.get(index));
         }
       }
     } catch (RocksDBException e) {
       throw failureHandler.apply(e);
     }
-    return valuesByKey;
   }
 
   /** Returns the first item from {@code key} on, if it has {@code prefix}. */

@@ -1,13 +1,10 @@
 package org.wuhollow.peer.history;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 
 /**
@@ -22,36 +19,22 @@ record SumLog(byte space) {
   private static final byte CHECKPOINT = 0;
   private static final byte CHANGES = 1;
 
-  static void addAmount(Map<String, BigInteger> sums, String name, BigInteger amount) {
-    sums.merge(name, amount, BigInteger::add);
-  }
-
-  /** Returns the number of sums that the block changed. */
-  int appendBlock(StoreBatch batch, long height, Map<String, BigInteger> changes) {
-    changes.values().removeIf(amount -> amount.signum() == 0);
-    if (!changes.isEmpty()) {
-      var writer = new ByteWriter(64 * changes.size());
-      changes.forEach(
-          (name, amount) ->
-              writer.writeBytes(name.getBytes(UTF_8)).writeBytes(amount.toByteArray()));
-      batch.putValue(createKey(height, CHANGES), writer.toByteArray());
+  void appendBlock(StoreBatch batch, long height, byte[] records) {
+    if (records.length > 0) {
+      batch.putValue(createKey(height, CHANGES), records);
     }
-    return changes.size();
   }
 
-  /** The snapshot of {@code batch} must be at {@code height}. */
-  void writeCheckpoint(StoreBatch batch, long height) {
-    addToEntries(
-        batch, readChanges(batch.getSnapshot(), height), TemporalReader.getLastVersion(height));
+  /** {@code changes} must be all since the last checkpoint, up to {@code height}. */
+  void writeCheckpoint(StoreBatch batch, SumChanges changes, long height) {
+    addToEntries(batch, changes, TemporalReader.getLastVersion(height));
     batch.putValue(createKey(height, CHECKPOINT), new byte[0]);
   }
 
-  void addToEntries(StoreBatch batch, Map<String, BigInteger> changes, long version) {
-    changes.forEach(
+  void addToEntries(StoreBatch batch, SumChanges changes, long version) {
+    changes.visitChanges(
+        "",
         (name, amount) -> {
-          if (amount.signum() == 0) {
-            return;
-          }
           byte[] key = StoreKeys.createKey(space, ByteString.copyFromUtf8(name));
           TemporalEntry current = batch.findOpenEntry(key);
           BigInteger sum = decodeSum(current).add(amount);
@@ -65,22 +48,18 @@ record SumLog(byte space) {
   }
 
   /** Sums the log from the last checkpoint up to {@code height}. */
-  Map<String, BigInteger> readChanges(StoreSnapshot snapshot, long height) {
-    Map<String, BigInteger> changes = new HashMap<>();
+  SumChanges readChanges(StoreSnapshot snapshot, long height) {
+    List<byte[]> blocks = new ArrayList<>();
     try (StoreSnapshot.Cursor items =
         snapshot.openCursor(createKey(height, CHECKPOINT), createKey(0, CHANGES))) {
       for (var item = items.readNext();
           item != null && item.key()[item.key().length - 1] == CHANGES;
           item = items.readNext()) {
-        var reader = new ByteReader(item.value());
-        while (reader.getRemaining() > 0) {
-          int length = reader.readCount();
-          var name = new String(item.value(), reader.skipRaw(length), length, UTF_8);
-          length = reader.readCount();
-          addAmount(changes, name, new BigInteger(item.value(), reader.skipRaw(length), length));
-        }
+        blocks.add(item.value());
       }
     }
+    var changes = new SumChanges();
+    blocks.reversed().forEach(changes::decodeBlock);
     return changes;
   }
 

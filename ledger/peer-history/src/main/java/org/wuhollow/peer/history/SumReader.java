@@ -3,7 +3,6 @@ package org.wuhollow.peer.history;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -13,7 +12,7 @@ import org.wuhollow.core.transaction.Versions;
 public final class SumReader {
   private final SumLog log;
   private final TemporalReader entries;
-  private final Map<String, BigInteger> changes;
+  private final SumChanges changes;
 
   SumReader(SumLog log, TemporalReader entries) {
     this.log = log;
@@ -23,8 +22,7 @@ public final class SumReader {
 
   public BigInteger getSum(String name) {
     byte[] key = StoreKeys.createKey(log.space(), ByteString.copyFromUtf8(name));
-    return SumLog.decodeSum(entries.findEntry(key))
-        .add(changes.getOrDefault(name, BigInteger.ZERO));
+    return SumLog.decodeSum(entries.findEntry(key)).add(changes.getChange(name));
   }
 
   /**
@@ -36,12 +34,8 @@ public final class SumReader {
         createKey(ByteString.copyFromUtf8(startName.startsWith(prefix) ? startName : prefix));
     byte[] endKey = createKey(HistoryView.createPrefixEnd(prefix));
     NavigableMap<byte[], BigInteger> pending = new TreeMap<>(Arrays::compareUnsigned);
-    changes.forEach(
-        (name, amount) -> {
-          if (name.startsWith(prefix)) {
-            pending.put(createKey(ByteString.copyFromUtf8(name)), amount);
-          }
-        });
+    changes.visitChanges(
+        prefix, (name, amount) -> pending.put(createKey(ByteString.copyFromUtf8(name)), amount));
     pending.headMap(startKey).clear();
     try (TemporalCursor cursor = entries.openCursor(startKey, endKey)) {
       TemporalEntry entry = cursor.readNext();

@@ -3,11 +3,14 @@ package org.wuhollow.peer.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,11 +22,21 @@ import org.rocksdb.RocksIterator;
 import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
+import org.wuhollow.audit.model.HistoryIndexer;
+import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.history.fixture.RandomLedger;
 import org.wuhollow.peer.history.fixture.TestHistory;
 
 /** Audits the stores that the peer's own code writes. */
 class HistoryAuditTest {
+  /** A service that the audit loads. */
+  public static final class RandomLedgerIndexer extends ReplayIndexer implements HistoryIndexer {
+    public RandomLedgerIndexer() {
+      super(RandomLedger.INDEXER);
+    }
+  }
+
   @TempDir private Path peer;
   private Path store;
 
@@ -56,6 +69,60 @@ class HistoryAuditTest {
     assertThat(runAudit().failures()).isEmpty();
   }
 
+  /** RocksDB writes each change with valid checksums. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changedOrLostTermOrSumFails(boolean isRecent) throws Exception {
+    writePeer(isRecent);
+    byte[] window = StoreKeys.startWindowKey(StoreKeys.MIN_WINDOW_BITS, 0).toByteArray();
+
+    for (byte[] prefix :
+        List.of(
+            new byte[] {StoreKeys.OPEN, StoreKeys.TERM},
+            Bytes.concat(window, new byte[] {StoreKeys.TERM}),
+            new byte[] {StoreKeys.OPEN, StoreKeys.INVARIANT},
+            Bytes.concat(window, new byte[] {StoreKeys.INVARIANT}),
+            new byte[] {StoreKeys.OPEN, StoreKeys.TOTAL},
+            new byte[] {StoreKeys.SUM_LOG, StoreKeys.INVARIANT},
+            new byte[] {StoreKeys.SUM_LOG, StoreKeys.TOTAL})) {
+      byte[] key;
+      byte[] value;
+      try (RocksDB database = RocksDB.open(store.toString());
+          RocksIterator items = database.newIterator()) {
+        items.seek(prefix);
+        key = items.key();
+        value = items.value();
+      }
+      assertThat(key).startsWith(prefix);
+      byte[] changed = value.clone();
+      changed[changed.length - 1] ^= 2;
+      if (prefix[prefix.length - 1] == StoreKeys.TERM) {
+        // A term's value is its start version, which matters only above the base.
+        changed = new ByteWriter().writeUvarint(Versions.of(12, 9)).toByteArray();
+      }
+      for (byte[] edited : Arrays.asList(changed, null)) {
+        storeValue(key, edited);
+        assertThat(runAudit().failures())
+            .as("key %s", Arrays.toString(key))
+            .singleElement()
+            .asString()
+            .contains(store + " is wrong");
+      }
+      storeValue(key, value);
+    }
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
+  void postingThatDoesNotAddUpFails() throws Exception {
+    writePeer(false);
+    var posting = new StoredPosting(9, 0, 0, BigInteger.TWO, BigInteger.TEN, false);
+    storeValue(
+        posting.createKey(StoreKeys.POSTING, ByteString.copyFromUtf8("a")), posting.encodeValue());
+
+    assertThat(runAudit().failures()).singleElement().asString().contains("do not add up");
+  }
+
   @Test
   void damagedStoreGetsAWarning() throws Exception {
     writePeer(false);
@@ -84,6 +151,10 @@ class HistoryAuditTest {
         history.setFirstHeight(isRecent ? 5 : 1);
         history.awaitHead();
         model.commitBlocks(10);
+        history.awaitHead();
+        // A start writes a checkpoint of the sums.
+        history.close();
+        model.commitBlocks(5);
         history.awaitHead();
         store = history.getStoreDirectory(isRecent ? "recent" : "complete");
       }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -108,6 +109,67 @@ class HistoryRecoveryTest {
       assertAllHeights(0);
       history.close();
     }
+  }
+
+  /**
+   * A power loss keeps the synced files, and can leave any part of the manifest's last records. The
+   * ledger is ahead, since the history only reads blocks that are synced.
+   */
+  @Test
+  void storeContinuesFromEveryPrefixOfItsManifest() throws Exception {
+    history.awaitHead();
+    history.close();
+    model.commitBlocks(5);
+    history.awaitHead();
+    Path store = history.getStoreDirectory("complete");
+    Path image = copyDirectory(store, directory.resolve("image"));
+    history.close();
+    // The flush at the stop has added a table, and records that name it.
+    for (Path file : listFiles(store)) {
+      Files.copy(file, image.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+    }
+    String manifestName = Files.readString(image.resolve("CURRENT")).strip();
+    byte[] manifest = Files.readAllBytes(image.resolve(manifestName));
+    model.commitBlocks(3);
+
+    for (int length = manifest.length; length > 0; length -= 41) {
+      copyDirectory(image, store);
+      Files.write(store.resolve(manifestName), Arrays.copyOf(manifest, length));
+      assertAllHeights(0);
+      history.close();
+    }
+  }
+
+  @Test
+  void heightsBeforeAContractUpgradeKeepTheirAnswers() throws Exception {
+    history.awaitHead();
+    model
+        .getChain()
+        .appendUpdate(
+            next -> {
+              next.getContractsBuilderList().stream()
+                  .filter(contract -> contract.getId() == TestChain.CONTRACT_ID)
+                  .forEach(contract -> contract.setVersion(contract.getVersion() + 1));
+              return next;
+            });
+    model.commitEmptyBlocks(2);
+    assertAllHeights(0);
+
+    history.close();
+    Store.deleteDirectory(history.getStoreDirectory("complete"));
+    assertAllHeights(0);
+  }
+
+  @Test
+  void everyHeightIsCorrectAcrossManyCheckpoints() throws Exception {
+    for (int restartCount = 0; restartCount < 6; restartCount++) {
+      model.commitBlocks(1 + restartCount);
+      model.commitEmptyBlocks(restartCount % 2);
+      history.awaitHead();
+      history.close();
+    }
+
+    assertAllHeights(0);
   }
 
   @Test
@@ -302,9 +364,16 @@ class HistoryRecoveryTest {
     assertThat(history.readView(height, HistoryRecoveryTest::listTerms))
         .as("terms at %d", height)
         .isEqualTo(model.listTerms(height));
-    assertThat(history.readView(height, HistoryRecoveryTest::listSums))
+    assertThat(history.readView(height, HistoryRecoveryTest::listInvariants))
         .as("sums at %d", height)
         .isEqualTo(model.sumInvariants(height));
+    if (!Files.exists(history.getStoreDirectory("recent"))) {
+      assertThat(
+              history.<Map<String, BigInteger>>readView(
+                  height, view -> listSums(view.getTotals(height))))
+          .as("totals at %d", height)
+          .isEqualTo(model.sumTotals(0, height));
+    }
   }
 
   private static List<HistoryRow> listRows(HistoryView view) {
@@ -333,9 +402,13 @@ class HistoryRecoveryTest {
     return terms;
   }
 
-  private static Map<String, BigInteger> listSums(HistoryView view) {
+  private static Map<String, BigInteger> listInvariants(HistoryView view) {
+    return listSums(view.getInvariants());
+  }
+
+  private static Map<String, BigInteger> listSums(SumReader reader) {
     Map<String, BigInteger> sums = new HashMap<>();
-    view.getInvariants().visitSums("", "", (name, sum) -> sums.put(name, sum) == null);
+    reader.visitSums("", "", (name, sum) -> sums.put(name, sum) == null);
     return sums;
   }
 
