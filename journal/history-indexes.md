@@ -40,7 +40,7 @@ The estimate beforehand was 40 µs in all. Terms and sums are two thirds of the 
 does not alter, column families that spare closed entries the compactions, and an import through sorted files.
 
 The follower got a quarter to a half of a core under 12,000 transactions a second, and fell behind. So the latency under that load, the effect on the
-write p99, and a distance of 10 million transactions are not measured. docs/history.md has the figures that are.
+write p99, and a distance of 10 million transactions are not measured. [history-cost](history-cost.md) continues from here.
 
 ## What the tests found
 
@@ -51,4 +51,4 @@ write p99, and a distance of 10 million transactions are not measured. docs/hist
 
 ## What was given up
 
-The audit recomputed grain's terms, totals and invariants. It now compares the rows of every height for all contracts, and only the checksums of the rest.
+The audit recomputed grain's terms, totals and invariants. It then compared the rows of every height for all contracts, and only the checksums of the rest. [Later](history-cost.md#the-audit) it got them back.

@@ -35,8 +35,9 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - The event filter `customer` misses a change of only a loan's or credit's status record.
 
 ## History and replicas
-- Measured on a loaded host: the history takes 90 µs of CPU per transaction, and fell behind at 12,000 tx/s. No report was timed at that rate.
-- The audit compares a history's rows, but only the checksums of its terms, sums and postings. It passed while `daily_position` was wrong.
-- No test covers a history after a power loss, with a mutated file whose checksum is valid, or at heights before a contract upgrade.
+- The history takes about 45 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try.
+- The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that. Postings only have to add up, and block times only have checksums.
+- A report does not detect a history's file that was changed with a valid checksum. Only the audit does.
+- No test cuts the power under a history's store, which RocksDB writes natively. A copy of a running store and truncated manifests stand for that.
 - A replica that catches up over blocks of one transaction makes a blocking call for each, and reached 25 to 350 transactions a second on a loaded host.
 - Seen once under load: the audit of a running peer missed block 1. The assumed cause, a `backfill` file whose gap was already closed, is fixed; the original race was not reproduced.
