@@ -40,6 +40,8 @@ public enum RulesFeature {
 
   /** Version 2 of the identity contract, whose limits a peer of an earlier release would ignore. */
   IDENTITY_LIMITS(4),
+  /** Bundles with the sessions of several clients, and the collectors that build them. */
+  SHARED_BUNDLES(4),
   /** Atomic proposals, and results of several contracts. */
   COMPOSITION(4);
 

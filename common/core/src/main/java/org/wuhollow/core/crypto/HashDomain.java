@@ -27,7 +27,8 @@ public enum HashDomain {
   SECRET_BODY(0x23),
   RESERVED_SUBSET(0x25),
   ACCOUNT(0x2f),
-  APPROVAL_REQUEST(0x30);
+  APPROVAL_REQUEST(0x30),
+  SHARED_LEAF(0x33);
 
   final byte code;
 

@@ -15,12 +15,15 @@ import org.wuhollow.core.crypto.Hash;
  *
  * @param endorsements strictly ascending by peer ID after {@link #decode}; {@link #encode} sorts
  *     them
- * @param session present if the endorsements cover one, and so whenever an entry is delegated
+ * @param session present if the endorsements cover one, and so whenever an entry is delegated and in no {@link SessionRun}
  */
 public record Bundle(
     List<BundleEntry> entries, List<Endorsement> endorsements, @Nullable SessionSignature session) {
   public static final int MAX_TRANSACTIONS = 65_535;
   static final int BARE_HASH = 0;
+
+  /** In an entry's kind: a session follows the result. */
+  static final int STARTS_SESSION = 8;
 
   /** Creates a bundle without a session. */
   public Bundle(List<BundleEntry> entries, List<Endorsement> endorsements) {
@@ -74,6 +77,28 @@ public record Bundle(
         : session.computeSessionDigest(session.computeIdsDigest(computeDelegatedIds(networkId)));
   }
 
+  /** Returns the session of the delegated transaction {@code id}, with all other IDs omitted. */
+  public SessionSignature extractSession(Hash networkId, Hash id) {
+    if (session != null) {
+      return session.retainIds(computeDelegatedIds(networkId), id::equals);
+    }
+    for (SessionRun run : SessionRun.listRuns(entries.size(), this::getEntrySession)) {
+      List<Hash> ids =
+          new Bundle(entries.subList(run.startIndex(), run.endIndex()), List.of())
+              .computeDelegatedIds(networkId);
+      if (ids.contains(id)) {
+        return SessionSignature.decode(ids.size(), run.session()).retainIds(ids, id::equals);
+      }
+    }
+    throw new IllegalArgumentException("no session of the bundle covers transaction " + id);
+  }
+
+  private ByteString getEntrySession(int index) {
+    return entries.get(index) instanceof BundleEntry.Transaction transaction
+        ? transaction.session()
+        : ByteString.EMPTY;
+  }
+
   private static List<BundleEntry.Transaction> listDelegatedEntries(List<BundleEntry> entries) {
     List<BundleEntry.Transaction> delegated = new ArrayList<>();
     for (BundleEntry entry : entries) {
@@ -90,11 +115,14 @@ public record Bundle(
       case BundleEntry.BareHash bare -> bare.leafHash().encode(writer.writeByte(BARE_HASH));
       case BundleEntry.Transaction transaction -> {
         writer
-            .writeByte(transaction.authorization().getKind())
+            .writeByte(transaction.authorization().getKind() | (transaction.session().isEmpty() ? 0 : STARTS_SESSION))
             .writeRaw(transaction.salt())
             .writeBytes(transaction.proposal());
         transaction.authorization().encodeFields(writer);
         writer.writeBytes(transaction.result());
+        if (!transaction.session().isEmpty()) {
+          writer.writeBytes(transaction.session());
+        }
       }
     }
   }

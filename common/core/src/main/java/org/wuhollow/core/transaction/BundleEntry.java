@@ -4,16 +4,26 @@ import com.google.protobuf.ByteString;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
+import org.jspecify.annotations.Nullable;
 
 /** One position of a bundle. */
 public sealed interface BundleEntry {
   /** Stands in for a transaction that was endorsed and then dropped. */
   record BareHash(Hash leafHash) implements BundleEntry {}
 
-  /** A transaction, or with an empty {@code result} its cancellation. */
+  /**
+   * A transaction, or with an empty {@code result} its cancellation.
+   *
+   * @param session empty unless the entry starts a {@link SessionRun}
+   */
   record Transaction(
-      ByteString salt, ByteString proposal, Authorization authorization, ByteString result)
+      ByteString salt, ByteString proposal, Authorization authorization, ByteString result, ByteString session)
       implements BundleEntry {
+
+    public Transaction(
+        ByteString salt, ByteString proposal, Authorization authorization, ByteString result) {
+      this(salt, proposal, authorization, result, ByteString.EMPTY);
+    }
     /** Creates a transaction that its identity signed directly. */
     public Transaction(
         ByteString salt, ByteString proposal, ByteString signature, ByteString result) {
@@ -33,6 +43,19 @@ public sealed interface BundleEntry {
     return authorization instanceof Authorization.Direct(ByteString signature)
         ? computeLeafHash(transactionId, signature, result)
         : new Hasher(HashDomain.DELEGATED_LEAF)
+            .update(transactionId)
+            .update(authorization.encode())
+            .update(result)
+            .finish();
+  }
+
+  /** {@code runDigest} is the session digest of a delegated entry in a {@link SessionRun}, or null. */
+  static Hash computeLeafHash(
+      Hash transactionId, Authorization authorization, ByteString result, @Nullable Hash runDigest) {
+    return runDigest == null
+        ? computeLeafHash(transactionId, authorization, result)
+        : new Hasher(HashDomain.SHARED_LEAF)
+            .update(runDigest)
             .update(transactionId)
             .update(authorization.encode())
             .update(result)

@@ -10,6 +10,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
+import java.util.Iterator;
 
 /**
  * The framing of one bundle at a time, as offsets into its bytes. This is the only decoder of a
@@ -23,6 +24,7 @@ public final class BundleView {
   private static final int RESULT_START = 4;
   private static final int RESULT_END = 5;
   private static final int OFFSETS_PER_ENTRY = 6;
+  private static final byte[] KIND_BYTES = {0, 1, 2, 3};
 
   private byte[] bytes = new byte[0];
   private int[] offsets = new int[0];
@@ -31,6 +33,9 @@ public final class BundleView {
   private List<Endorsement> endorsements = List.of();
   private @Nullable SessionSignature session;
   private @Nullable Hash sessionDigest;
+  // One for each entry that starts a SessionRun, in order.
+  private final List<SessionSignature> runSessions = new ArrayList<>();
+  private List<SessionRun> runs = List.of();
 
   /** Decodes no proposal or result. Throws {@link MalformedDataException}. */
   public void readBundle(ByteString encoded) {
@@ -40,16 +45,22 @@ public final class BundleView {
     entryCount = reader.readCount();
     int transactionCount = 0;
     int delegatedCount = 0;
+ boolean hasRuns = false;
     for (int i = 0; i < entryCount; i++) {
       readEntry(reader, i);
       transactionCount += isTransaction(i) ? 1 : 0;
-      delegatedCount += isDelegated(i) ? 1 : 0;
+      hasRuns |= startsSession(i);
+      delegatedCount += isDelegated(i) && !hasRuns ? 1 : 0;
     }
+    readRuns(hasRuns);
     endorsements = reader.readList(item -> Endorsement.decode(entryCount, item));
     session =
         delegatedCount == 0 && reader.getRemaining() == 0
             ? null
             : SessionSignature.decode(delegatedCount, reader.readRaw(reader.getRemaining()));
+    if (hasRuns && session != null) {
+      throw new MalformedDataException("the bundle has a session, and so do its entries");
+    }
     for (int i = 1; i < endorsements.size(); i++) {
       if (endorsements.get(i - 1).peerId() >= endorsements.get(i).peerId()) {
         throw new MalformedDataException("endorsement " + i + " is out of order");
@@ -71,6 +82,10 @@ public final class BundleView {
 
   public boolean hasSession() {
     return session != null;
+  }
+
+  public boolean hasSessionRuns() {
+    return !runs.isEmpty();
   }
 
   /** Returns false for a bare hash. */
@@ -102,12 +117,16 @@ public final class BundleView {
       }
     }
     List<Hash> delegatedIds = new ArrayList<>(ids.size());
-    for (int i = 0, idIndex = 0; i < entryCount; i++) {
+    Hash runDigest = null;
+    for (int i = 0, idIndex = 0, runIndex = 0; i < entryCount; i++) {
+      if (startsSession(i)) {
+        runDigest = computeRunDigest(runIndex++, ids.listIterator(idIndex));
+      }
       if (isDelegated(i)) {
         delegatedIds.add(ids.get(idIndex));
       }
       if (isTransaction(i)) {
-        storeLeafHash(ids.get(idIndex++), i);
+        storeLeafHash(ids.get(idIndex++), i, runDigest);
       }
     }
     sessionDigest =
@@ -131,8 +150,7 @@ public final class BundleView {
               ? new BundleEntry.Transaction(
                   reader.readRaw(Proposal.SALT_BYTES),
                   reader.readBytes(),
-                  Authorization.decodeFields(getKind(i), reader),
-                  reader.readBytes())
+                  Authorization.decodeFields(getKind(i), reader), reader.readBytes(), getEntrySession(i))
               : new BundleEntry.BareHash(Hash.decode(reader)));
     }
     return new Bundle(entries, endorsements, session);
@@ -152,10 +170,50 @@ public final class BundleView {
     reader.skipRaw(Proposal.SALT_BYTES);
     offsets[first + PROPOSAL_START] = reader.skipRaw(reader.readInt());
     offsets[first + AUTHORIZATION_START] = reader.getArrayOffset();
-    Authorization.decodeFields(kind, reader);
+    boolean startsSession = startsSession(index);
+    Authorization.decodeFields(startsSession ? kind - Bundle.STARTS_SESSION : kind, reader);
     offsets[first + AUTHORIZATION_END] = reader.getArrayOffset();
     offsets[first + RESULT_START] = reader.skipRaw(reader.readInt());
     offsets[first + RESULT_END] = reader.getArrayOffset();
+    if (startsSession && reader.readBytes().isEmpty()) {
+      throw new MalformedDataException("the session of entry " + index + " is empty");
+    }
+  }
+
+  private void readRuns(boolean hasRuns) {
+    runs = hasRuns ? SessionRun.listRuns(entryCount, this::getEntrySession) : List.of();
+    runSessions.clear();
+    for (SessionRun run : runs) {
+      int delegatedCount = 0;
+      for (int i = run.startIndex(); i < run.endIndex(); i++) {
+        delegatedCount += isDelegated(i) ? 1 : 0;
+      }
+      runSessions.add(SessionSignature.decode(delegatedCount, run.session()));
+    }
+  }
+
+  /** {@code ids} starts at the run's first transaction. */
+  private Hash computeRunDigest(int runIndex, Iterator<Hash> ids) {
+    List<Hash> delegatedIds =
+        runs.get(runIndex)
+            .listDelegatedIds(
+                index -> {
+                  Hash id = isTransaction(index) ? ids.next() : null;
+                  return isDelegated(index) ? id : null;
+                });
+    SessionSignature runSession = runSessions.get(runIndex);
+    return runSession.computeSessionDigest(runSession.computeIdsDigest(delegatedIds));
+  }
+
+  private ByteString getEntrySession(int index) {
+    return startsSession(index)
+        ? new ByteReader(bytes, getOffset(index, RESULT_END), bytes.length).readBytes()
+        : ByteString.EMPTY;
+  }
+
+  private boolean startsSession(int index) {
+    int kind = bytes[getOffset(index, KIND)] - Bundle.STARTS_SESSION;
+    return kind == Authorization.INLINE_DELEGATION || kind == Authorization.RECORDED_DELEGATION;
   }
 
   /** A nonce occupies the bytes of its entry's leaf hash until that is computed. */
@@ -178,12 +236,16 @@ public final class BundleView {
         .finish();
   }
 
-  private void storeLeafHash(Hash id, int index) {
-    Hasher hasher =
-        new Hasher(isDelegated(index) ? HashDomain.DELEGATED_LEAF : HashDomain.TRANSACTION_LEAF)
-            .update(id);
+  private void storeLeafHash(Hash id, int index, @Nullable Hash runDigest) {
+    Hasher hasher;
     if (isDelegated(index)) {
-      hasher.update(bytes, getOffset(index, KIND), 1);
+      hasher =
+          runDigest == null
+              ? new Hasher(HashDomain.DELEGATED_LEAF)
+              : new Hasher(HashDomain.SHARED_LEAF).update(runDigest);
+      hasher.update(id).update(KIND_BYTES, getKind(index), 1);
+    } else {
+      hasher = new Hasher(HashDomain.TRANSACTION_LEAF).update(id);
     }
     hasher
         .update(bytes, getOffset(index, AUTHORIZATION_START), getLength(index, AUTHORIZATION_START))
@@ -195,8 +257,7 @@ public final class BundleView {
     return isTransaction(index) && getKind(index) != Authorization.DIRECT;
   }
 
-  private int getKind(int index) {
-    return bytes[getOffset(index, KIND)];
+  private int getKind(int index) { return bytes[getOffset(index, KIND)] & ~Bundle.STARTS_SESSION;
   }
 
   private ByteReader createReader(int index, int field) {

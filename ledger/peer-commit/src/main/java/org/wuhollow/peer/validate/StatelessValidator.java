@@ -101,6 +101,7 @@ final class StatelessValidator {
     return bundle.getEntryCount() <= limits.getMaxBundleTransactions()
         && (bytes.size() <= limits.getMaxBundleBytes() || isSingleCancellation(bundle))
         && (!bundle.hasSession() || configuration.getRulesVersion() > 1)
+        && (!bundle.hasSessionRuns() || configuration.hasFeature(RulesFeature.SHARED_BUNDLES))
         && (configuration.hasFeature(RulesFeature.SECRETS)
             || bundle.getEndorsements().stream()
                 .allMatch(endorsement -> endorsement.reservation() == null));

@@ -51,9 +51,7 @@ public final class Endorser {
   private record FailedRun(Proposal proposal, RequestFailure failure) implements Computation {}
 
   private record FinishedRun(
-      Proposal proposal,
-      Authorization authorization,
-      ProposalRun run,
+      Proposal proposal, Authorization authorization, @Nullable Hash runDigest, ProposalRun run,
       ProposalRun.EncodedResult encoded)
       implements Computation {}
 
@@ -111,7 +109,7 @@ public final class Endorser {
     private final List<Hash> ids;
     private final List<Hash> leafHashes;
     private final Reservations.Batch debits;
-    private final Authenticator.@Nullable VerifiedSession session;
+    private final RequestSessions sessions;
 
     Execution(LedgerSnapshot snapshot, Requester requester, EndorseRequest request) {
       this.snapshot = snapshot;
@@ -122,21 +120,12 @@ public final class Endorser {
       ids = new ArrayList<>(proposals.size());
       leafHashes = new ArrayList<>(proposals.size());
       debits = reservations.startBatch(snapshot.getHeight());
-      List<Hash> delegatedIds = new ArrayList<>(proposals.size());
+      
       for (SignedProposal signed : proposals) {
         ids.add(computeId(configuration.getNetworkId(), signed));
-        if (!signed.getDelegation().isEmpty()) {
-          delegatedIds.add(ids.getLast());
-        }
+        
       }
-      session =
-          delegatedIds.isEmpty() && request.getSession().isEmpty()
-              ? null
-              : authenticator.verifySession(
-                  configuration.getNetworkId(),
-                  requester.getOrganizationId(),
-                  request.getSession(),
-                  delegatedIds);
+      sessions = new RequestSessions(authenticator, configuration, requester.getOrganizationId(), request, ids);
     }
 
     Decisions decideProposals(long deadlineNanos) {
@@ -146,7 +135,7 @@ public final class Endorser {
               proposals.size(),
               index -> {
                 RequestFailure.checkDeadline(deadlineNanos);
-                return computeProposal(proposals.get(index), calls.loadCall(index), ids.get(index));
+                return computeProposal(index);
               },
               deadlineNanos);
       int responseBytes = 0;
@@ -165,14 +154,17 @@ public final class Endorser {
         return new Decisions(outcomes, null, ByteString.EMPTY);
       }
       Hash digest =
-          Endorsement.computeSubsetDigest(session == null ? null : session.digest(), leafHashes);
+          Endorsement.computeSubsetDigest(sessions.findRequestDigest(), leafHashes);
       Reservation reservation = debits.buildReservation();
       return reservation == null
           ? new Decisions(outcomes, digest, ByteString.EMPTY)
           : new Decisions(outcomes, reservation.computeDigest(digest), reservation.encode());
     }
 
-    private Computation computeProposal(SignedProposal signed, CallBatch.Call call, Hash id) {
+    private Computation computeProposal(int index) {
+      SignedProposal signed = proposals.get(index);
+      CallBatch.Call call = calls.loadCall(index);
+      Hash id = ids.get(index);
       Proposal proposal = call.proposal();
       Authenticator.checkConnection(proposal, requester.getOrganizationId(), configuration);
       Authorization authorization = decodeAuthorization(signed);
@@ -185,7 +177,7 @@ public final class Endorser {
       Credential creator =
           authorization.isDelegated()
               ? authenticator.authenticateDelegation(
-                  snapshot, proposal, authorization, Objects.requireNonNull(session))
+                  snapshot, proposal, authorization, sessions.getSession(index))
               : authenticator.authenticateSignature(
                   snapshot,
                   proposal,
@@ -201,7 +193,7 @@ public final class Endorser {
       checkReference(run.getPlainProposal(), creator);
       FunctionRunner.checkProposalSize(signed.getProposal(), configuration);
       try {
-        return new FinishedRun(proposal, authorization, run, run.computeResult());
+        return new FinishedRun(proposal, authorization, sessions.findRunDigest(index), run, run.computeResult());
       } catch (RequestFailure e) {
         return new FailedRun(proposal, e);
       }
@@ -226,7 +218,7 @@ public final class Endorser {
       Proposal proposal = finished.proposal();
       ProposalRun.EncodedResult encoded = finished.encoded();
       if (!signed.getIsSimulation()) {
-        Hash leafHash = BundleEntry.computeLeafHash(id, finished.authorization(), encoded.bytes());
+        Hash leafHash = BundleEntry.computeLeafHash(id, finished.authorization(), encoded.bytes(), finished.runDigest());
         checkExpectation(signed.getExpectedLeafHash(), leafHash, encoded.result());
         claimKeys(
             signed,

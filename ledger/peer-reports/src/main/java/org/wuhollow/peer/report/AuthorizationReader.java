@@ -42,9 +42,7 @@ record AuthorizationReader(BlockSource blocks, History history) {
       Hash networkId = snapshot.getConfiguration().getNetworkId();
       Bundle bundle = findBundle(block, index);
       chain.setSession(
-          Objects.requireNonNull(bundle.session())
-              .retainIds(bundle.computeDelegatedIds(networkId), entry.computeId(networkId)::equals)
-              .encode());
+          bundle.extractSession(networkId, entry.computeId(networkId)).encode());
     }
     Proposal proposal = Proposal.decode(entry.proposal());
     if (!proposal.identity().equals(Proposal.ADMIN_IDENTITY)) {

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** A bundle's framing. Proposals and results stay encoded, since each is judged by itself. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -17,13 +18,29 @@ public record Bundle(
   private static final int SALT_BYTES = 16;
   private static final int SESSION_KEY_BYTES = 32;
   private static final int MAX_LEAF_COUNT = 65_536;
+  private static final int STARTS_SESSION = 8;
+  private static final int MIN_RULES_VERSION_FOR_RUNS = 4;
 
   /** An entry; {@code transaction} is null for one that was endorsed and then dropped. */
   public record Entry(ByteString leafHash, @Nullable Transaction transaction) {}
 
-  /** A transaction as it was signed. */
+  /** A transaction as it was signed. {@code session} is that of its run in a shared bundle. */
   public record Transaction(
-      ByteString id, byte[] proposal, Authorization authorization, byte[] result) {}
+      ByteString id, byte[] proposal, Authorization authorization, byte[] result, @Nullable Session session) {}
+
+  /**
+   * An entry before the session of its run is known.
+   *
+   * @param hashInput what follows the ID in the input of the leaf hash; or a bare hash
+   * @param session the encoded session, if the entry starts a run
+   */
+  private record RawEntry(@Nullable Transaction transaction, ByteString hashInput, byte @Nullable [] session) {
+    @Nullable ByteString findDelegatedId() {
+      return transaction == null || transaction.authorization instanceof Authorization.Direct
+          ? null
+          : transaction.id;
+    }
+  }
 
   /** A session key's signature of the digest of a list of transaction IDs. */
   public record Session(ByteString key, ByteString signature, ByteString idsDigest) {}
@@ -50,7 +67,8 @@ public record Bundle(
   public static Bundle decode(byte[] encoded, ByteString networkId, int rulesVersion) {
     Decoder decoder = new Decoder(encoded);
     int transactionCount = decoder.readInt();
-    List<Entry> entries = decoder.readList(item -> readEntry(item, networkId));
+    List<RawEntry> rawEntries = decoder.readList(item -> readEntry(item, networkId));
+    List<Entry> entries = resolveRuns(rawEntries);
     List<Transaction> transactions =
         entries.stream().map(Entry::transaction).filter(Objects::nonNull).toList();
     require(transactions.size() == transactionCount, "transaction_count is wrong");
@@ -63,13 +81,18 @@ public record Bundle(
     List<ByteString> delegatedIds =
         transactions.stream()
             .filter(transaction -> !(transaction.authorization instanceof Authorization.Direct))
-            .map(Transaction::id)
+            .filter(transaction -> transaction.session == null)
+.map(Transaction::id)
             .toList();
     Session session =
         delegatedIds.isEmpty() && !decoder.hasRemaining()
             ? null
             : readSession(decoder, delegatedIds);
     require(session == null || rulesVersion > 1, "rules version 1 has no sessions");
+    require(
+        rawEntries.stream().allMatch(entry -> entry.session == null)
+            || (session == null && rulesVersion >= MIN_RULES_VERSION_FOR_RUNS),
+        "an entry's session needs rules version 4, and a bundle without a session");
     require(
         rulesVersion >= Secrets.MIN_RULES_VERSION
             || subsets.stream().allMatch(signed -> signed.reservation == null),
@@ -81,20 +104,62 @@ public record Bundle(
         session);
   }
 
-  private static Entry readEntry(Decoder decoder, ByteString networkId) {
-    int kind = decoder.readByte();
+  private static List<Entry> resolveRuns(List<RawEntry> rawEntries) {
+    List<Entry> entries = new ArrayList<>(rawEntries.size());
+    Session session = null;
+    for (RawEntry raw : rawEntries) {
+      if (raw.session != null) {
+        Stream<RawEntry> followers =
+            rawEntries.subList(entries.size() + 1, rawEntries.size()).stream()
+                .takeWhile(follower -> follower.session == null);
+        var decoder = new Decoder(raw.session);
+        session =
+            readSession(
+                decoder,
+                Stream.concat(Stream.of(raw), followers)
+                    .map(RawEntry::findDelegatedId)
+                    .filter(Objects::nonNull)
+                    .toList());
+        decoder.requireEnd();
+      }
+      entries.add(resolveEntry(raw, session));
+    }
+    return entries;
+  }
+
+  private static Entry resolveEntry(RawEntry raw, @Nullable Session session) {
+    Transaction signed = raw.transaction;
+    if (signed == null) {
+      return new Entry(raw.hashInput, null);
+    }
+    if (raw.findDelegatedId() == null) {
+      return new Entry(Digest.compute(Digest.LEAF, signed.id, raw.hashInput), signed);
+    }
+    if (session == null) {
+      return new Entry(Digest.compute(Digest.DELEGATED_LEAF, signed.id, raw.hashInput), signed);
+    }
+    return new Entry(
+        Digest.compute(Digest.SHARED_LEAF, computeDigest(session), signed.id, raw.hashInput),
+        new Transaction(signed.id, signed.proposal, signed.authorization, signed.result, session));
+  }
+
+  private static ByteString computeDigest(Session session) {
+    return Digest.compute(Digest.SESSION, session.key, session.signature, session.idsDigest);
+  }
+
+  private static RawEntry readEntry(Decoder decoder, ByteString networkId) {
+    int flaggedKind = decoder.readByte();
+    boolean startsSession = flaggedKind == STARTS_SESSION + 2 || flaggedKind == STARTS_SESSION + 3;
+    int kind = startsSession ? flaggedKind - STARTS_SESSION : flaggedKind;
     if (kind == 0) {
-      return new Entry(readRaw(decoder, Digest.BYTES), null);
+      return new RawEntry(null, readRaw(decoder, Digest.BYTES), null);
     }
     ByteString nonce = Digest.compute(Digest.NONCE, readRaw(decoder, SALT_BYTES));
     byte[] proposal = decoder.readBytes();
     ByteString id =
         Digest.compute(Digest.TRANSACTION_ID, networkId, nonce, ByteString.copyFrom(proposal));
-    Digest leaf = new Digest(kind == 1 ? Digest.LEAF : Digest.DELEGATED_LEAF);
-    leaf.addRaw(id);
-    if (kind != 1) {
-      leaf.addUvarint(kind);
-    }
+    var hashInput = new FieldWriter();
+    if (kind != 1) { hashInput.writeUvarint(kind); }
     int authorizationOffset = decoder.getOffset();
     Authorization authorization =
         switch (kind) {
@@ -104,10 +169,12 @@ public record Bundle(
           case 3 -> new Authorization.RecordedDelegation(decoder.readUvarint());
           default -> throw new BadDataException("an entry has an unknown kind");
         };
-    leaf.addRaw(decoder.copyConsumedBytes(authorizationOffset));
+    hashInput.writeRaw(decoder.copyConsumedBytes(authorizationOffset));
     byte[] result = decoder.readBytes();
-    leaf.addRaw(result);
-    return new Entry(leaf.finish(), new Transaction(id, proposal, authorization, result));
+    return new RawEntry(
+        new Transaction(id, proposal, authorization, result, null),
+        hashInput.writeRaw(result).toByteString(),
+        startsSession ? decoder.readBytes() : null);
   }
 
   private static Session readSession(Decoder decoder, List<ByteString> delegatedIds) {
@@ -160,8 +227,7 @@ public record Bundle(
       SignedSubset signed, List<Entry> entries, @Nullable Session session) {
     Digest subsetDigest = new Digest(session == null ? Digest.SUBSET : Digest.SESSION_SUBSET);
     if (session != null) {
-      subsetDigest.addRaw(
-          Digest.compute(Digest.SESSION, session.key, session.signature, session.idsDigest));
+      subsetDigest.addRaw(computeDigest(session));
     }
     signed.subset.stream().forEach(index -> subsetDigest.addRaw(entries.get(index).leafHash));
     ByteString node = subsetDigest.finish();

@@ -25,6 +25,7 @@ public final class Digest {
   public static final int SESSION_IDS = 0x11;
   public static final int SESSION = 0x12;
   public static final int SESSION_SUBSET = 0x13;
+  public static final int SHARED_LEAF = 0x33;
   public static final int DELEGATED_LEAF = 0x14;
   public static final int REQUEST = 0x15;
   public static final int REFERENCE_KEY = 0x16;

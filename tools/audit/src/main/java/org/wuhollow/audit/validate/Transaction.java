@@ -11,7 +11,7 @@ import org.wuhollow.audit.format.Secrets;
 /**
  * A well-formed transaction.
  *
- * @param session that of the transaction's bundle
+ * @param session that of the transaction's bundle, or of its run in a shared bundle
  * @param result null for a cancellation
  */
 public record Transaction(
