@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-peer-commit</artifactId>
       <type>test-jar</type>
       <scope>test</scope>

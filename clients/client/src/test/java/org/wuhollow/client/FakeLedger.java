@@ -20,6 +20,7 @@ import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.EndorsementVerifier;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.core.transaction.Versions;
@@ -133,7 +134,11 @@ final class FakeLedger {
     orderedBundles.add(bundle);
     assertThat(bundle.entries())
         .hasSizeLessThanOrEqualTo(configuration.getLimits().getMaxBundleTransactions());
-    List<Hash> leafHashes = bundle.entries().stream().map(this::computeLeafHash).toList();
+    boolean isShared = bundle.session() == null;
+    List<Hash> leafHashes =
+        bundle.entries().stream()
+            .map(entry -> computeLeafHash(entry, isShared ? bundle : null))
+            .toList();
     for (Endorsement endorsement : bundle.endorsements()) {
       assertThat(
               verifier.verify(
@@ -159,14 +164,19 @@ final class FakeLedger {
             .toList());
   }
 
-  private Hash computeLeafHash(BundleEntry entry) {
+  private Hash computeLeafHash(BundleEntry entry, Bundle sharedBundle) {
     return switch (entry) {
       case BundleEntry.BareHash bare -> bare.leafHash();
-      case BundleEntry.Transaction transaction ->
-          BundleEntry.computeLeafHash(
-              transaction.computeId(configuration.getNetworkId()),
-              transaction.authorization(),
-              transaction.result());
+      case BundleEntry.Transaction transaction -> {
+        Hash id = transaction.computeId(configuration.getNetworkId());
+        Hash runDigest = null;
+        if (sharedBundle != null && transaction.authorization().isDelegated()) {
+          SessionSignature run = sharedBundle.extractSession(configuration.getNetworkId(), id);
+          runDigest = run.computeSessionDigest(run.computeIdsDigest(List.of(id)));
+        }
+        yield BundleEntry.computeLeafHash(
+            id, transaction.authorization(), transaction.result(), runDigest);
+      }
     };
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
@@ -24,6 +25,7 @@ import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.SessionRun;
 import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TimeBounds;
@@ -95,6 +97,8 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
 
   /** Given with each result of a proposal that has conflicted. */
   List<RecentDebit> recentDebits = List.of();
+  /** If set, the peer advises collectors, and passes collect requests here. */
+  BiConsumer<SessionRequest, Session> collectorEndpoint;
 
   private final FakeLedger ledger;
   private final int peerId;
@@ -134,6 +138,10 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
 
   @Override
   void handleRequest(SessionRequest request, Session session) {
+    if (request.hasCollect()) {
+      collectorEndpoint.accept(request, session);
+      return;
+    }
     SessionResponse.Builder response = createResponse().setRequestId(request.getRequestId());
     if (request.getMinHeight() > getHeight()) {
       response.setFailure(createFailure(Failure.Code.BEHIND));
@@ -171,6 +179,9 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
           .skip(request.getConfiguration().getKnownNumber())
           .limit(1)
           .forEach(response.getConfigurationBuilder()::addHeaders);
+    }
+    if (collectorEndpoint != null) {
+      response.getLoadBuilder().setCollectorPercent(100).setTransactionsPerSecond(15_000);
     }
     if (bundlingWindowMs != 0) {
       response.getLoadBuilder().setBundlingWindowMs(bundlingWindowMs);
@@ -263,18 +274,36 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     EndorseResponse.Builder response = EndorseResponse.newBuilder();
     List<Hash> leafHashes = new ArrayList<>();
     List<Hash> delegatedIds = new ArrayList<>();
-    for (SignedProposal signed : request.getProposalsList()) {
+    List<SignedProposal> proposals = request.getProposalsList();
+    Queue<SessionRun> runs =
+        new ArrayDeque<>(
+            SessionRun.listRuns(proposals.size(), index -> proposals.get(index).getSession()));
+    ByteString sessionBytes = request.getSession();
+    Hash runDigest = null;
+    for (SignedProposal signed : proposals) {
       proposalCount++;
-      Hash id =
-          Proposal.computeTransactionId(
-              networkId, Hash.fromBytes(signed.getNonce()), signed.getProposal());
+      Hash id = computeId(signed);
+      if (!signed.getSession().isEmpty()) {
+        sessionBytes = signed.getSession();
+        runDigest =
+            verifySession(
+                sessionBytes,
+                runs.remove()
+                    .listDelegatedIds(
+                        index ->
+                            proposals.get(index).getDelegation().isEmpty()
+                                ? null
+                                : computeId(proposals.get(index))));
+      }
       ProposalOutcome.Builder outcome = execute(signed);
       Authorization authorization = new Authorization.Direct(signed.getSignature());
       if (!signed.getDelegation().isEmpty()) {
         authorization = Authorization.decode(signed.getDelegation());
-        delegatedIds.add(id);
+        if (runDigest == null) {
+          delegatedIds.add(id);
+        }
         if (!isDelegationValid(
-            Proposal.decode(signed.getProposal()), authorization, request.getSession())) {
+            Proposal.decode(signed.getProposal()), authorization, sessionBytes)) {
           outcome.setFailure(createFailure(Failure.Code.UNAUTHORIZED));
         }
       }
@@ -284,7 +313,12 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
       if (outcome.getFailure().getCode() == Failure.Code.KEY_BUSY) {
         announceTurn(id, session);
       }
-      Hash leafHash = BundleEntry.computeLeafHash(id, authorization, outcome.getResult());
+      Hash leafHash =
+          BundleEntry.computeLeafHash(
+              id,
+              authorization,
+              outcome.getResult(),
+              authorization.isDelegated() ? runDigest : null);
       if (!signed.getExpectedLeafHash().isEmpty()) {
         outcome.clearResult();
         if (!outcome.hasFailure()
@@ -313,6 +347,13 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
           .setSignature(key.sign(SignatureDomain.ENDORSEMENT_ROOT, networkId, root));
     }
     return response.build();
+  }
+
+  private Hash computeId(SignedProposal signed) {
+    return Proposal.computeTransactionId(
+        ledger.configuration.getNetworkId(),
+        Hash.fromBytes(signed.getNonce()),
+        signed.getProposal());
   }
 
   private boolean isSignedByAdmin(SignedProposal signed, Hash id) {

@@ -25,6 +25,7 @@ import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeStatus;
 import org.wuhollow.node.ResourceStack;
+import org.wuhollow.peer.collect.PeerCollector;
 import org.wuhollow.peer.commit.ChainHead;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
@@ -217,6 +218,8 @@ public final class PeerNode implements AutoCloseable {
     indexes = Optional.of(openedIndexes);
     OrganizationReferences references = openedIndexes.getReferences();
     var blocks = new BlockSource(ledger::getFirstHeight, ledger::readBlock);
+    var collector = new PeerCollector(context, self.getOrganizationId(), ledger::getConfiguration);
+    resources.push(collector);
     SessionService sessions =
         SessionService.start(
             context,
@@ -227,7 +230,8 @@ public final class PeerNode implements AutoCloseable {
                 blocks,
                 references,
                 new MemberSecrets(
-                    context.getKeyring(self.getOrganizationId()), openedIndexes.getBalances())));
+                    context.getKeyring(self.getOrganizationId()), openedIndexes.getBalances()),
+                collector));
     resources.push(sessions);
     var contractStore = new ContractStore(context.getDirectory());
     var installedCode = new InstalledCodeRegistry(contractStore);

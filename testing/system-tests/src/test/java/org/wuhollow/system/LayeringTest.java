@@ -30,7 +30,7 @@ class LayeringTest {
     "consensus.bft, protocol core storage orderer",
     "contract, ''",
     "grain, contract",
-    "peer, protocol core storage transport node contract",
+    "peer, protocol core storage transport node contract client",
     "client, protocol core transport contract",
     "gateway, protocol core transport client contract governance csv",
     "governance, protocol core storage transport node contract peer.contract client",
@@ -55,7 +55,7 @@ class LayeringTest {
 
   /** Each of these modules needs the other one in a single package. */
   @ParameterizedTest
-  @CsvSource({"client, reader, contract", "gateway, api, csv"})
+  @CsvSource({"client, reader, contract", "gateway, api, csv", "peer, collect, client"})
   void onlyOnePackageUses(String module, String allowedPackage, String usedModule) {
     noClasses()
         .that()

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.VerifyingKey;
+import org.wuhollow.protocol.SignedProposal;
 
 /** The evidence that a transaction's identity requested it. */
 public sealed interface Authorization {
@@ -36,6 +38,25 @@ public sealed interface Authorization {
     Authorization authorization = decodeFields(reader.readByte(), reader);
     reader.requireEnd();
     return authorization;
+  }
+
+  /** Also checks the nonce's length. Throws {@link MalformedDataException}. */
+  static Authorization fromMessage(SignedProposal signed) {
+    if (signed.getNonce().size() == Hash.BYTES) {
+      if (signed.getDelegation().isEmpty()) {
+        if (signed.getSignature().size() == VerifyingKey.SIGNATURE_BYTES) {
+          return new Direct(signed.getSignature());
+        }
+      } else if (signed.getSignature().isEmpty() && signed.getDelegation().byteAt(0) != DIRECT) {
+        try {
+          return decode(signed.getDelegation());
+        } catch (MalformedDataException e) {
+          throw new MalformedDataException("the delegation is malformed: " + e.getMessage());
+        }
+      }
+    }
+    throw new MalformedDataException(
+        "a proposal needs a 32-byte nonce, and either a 64-byte signature or a delegation");
   }
 
   static Authorization decodeFields(int kind, ByteReader reader) {

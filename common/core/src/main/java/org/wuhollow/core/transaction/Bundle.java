@@ -15,7 +15,8 @@ import org.wuhollow.core.crypto.Hash;
  *
  * @param endorsements strictly ascending by peer ID after {@link #decode}; {@link #encode} sorts
  *     them
- * @param session present if the endorsements cover one, and so whenever an entry is delegated and in no {@link SessionRun}
+ * @param session present if the endorsements cover one, and so whenever an entry is delegated and
+ *     in no {@link SessionRun}
  */
 public record Bundle(
     List<BundleEntry> entries, List<Endorsement> endorsements, @Nullable SessionSignature session) {
@@ -115,7 +116,9 @@ public record Bundle(
       case BundleEntry.BareHash bare -> bare.leafHash().encode(writer.writeByte(BARE_HASH));
       case BundleEntry.Transaction transaction -> {
         writer
-            .writeByte(transaction.authorization().getKind() | (transaction.session().isEmpty() ? 0 : STARTS_SESSION))
+            .writeByte(
+                transaction.authorization().getKind()
+                    | (transaction.session().isEmpty() ? 0 : STARTS_SESSION))
             .writeRaw(transaction.salt())
             .writeBytes(transaction.proposal());
         transaction.authorization().encodeFields(writer);

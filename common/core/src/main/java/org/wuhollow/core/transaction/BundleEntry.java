@@ -1,10 +1,10 @@
 package org.wuhollow.core.transaction;
 
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
-import org.jspecify.annotations.Nullable;
 
 /** One position of a bundle. */
 public sealed interface BundleEntry {
@@ -17,13 +17,18 @@ public sealed interface BundleEntry {
    * @param session empty unless the entry starts a {@link SessionRun}
    */
   record Transaction(
-      ByteString salt, ByteString proposal, Authorization authorization, ByteString result, ByteString session)
+      ByteString salt,
+      ByteString proposal,
+      Authorization authorization,
+      ByteString result,
+      ByteString session)
       implements BundleEntry {
 
     public Transaction(
         ByteString salt, ByteString proposal, Authorization authorization, ByteString result) {
       this(salt, proposal, authorization, result, ByteString.EMPTY);
     }
+
     /** Creates a transaction that its identity signed directly. */
     public Transaction(
         ByteString salt, ByteString proposal, ByteString signature, ByteString result) {
@@ -49,9 +54,14 @@ public sealed interface BundleEntry {
             .finish();
   }
 
-  /** {@code runDigest} is the session digest of a delegated entry in a {@link SessionRun}, or null. */
+  /**
+   * {@code runDigest} is the session digest of a delegated entry in a {@link SessionRun}, or null.
+   */
   static Hash computeLeafHash(
-      Hash transactionId, Authorization authorization, ByteString result, @Nullable Hash runDigest) {
+      Hash transactionId,
+      Authorization authorization,
+      ByteString result,
+      @Nullable Hash runDigest) {
     return runDigest == null
         ? computeLeafHash(transactionId, authorization, result)
         : new Hasher(HashDomain.SHARED_LEAF)

@@ -3,6 +3,7 @@ package org.wuhollow.core.transaction;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteReader;
@@ -10,7 +11,6 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
-import java.util.Iterator;
 
 /**
  * The framing of one bundle at a time, as offsets into its bytes. This is the only decoder of a
@@ -45,7 +45,7 @@ public final class BundleView {
     entryCount = reader.readCount();
     int transactionCount = 0;
     int delegatedCount = 0;
- boolean hasRuns = false;
+    boolean hasRuns = false;
     for (int i = 0; i < entryCount; i++) {
       readEntry(reader, i);
       transactionCount += isTransaction(i) ? 1 : 0;
@@ -150,7 +150,9 @@ public final class BundleView {
               ? new BundleEntry.Transaction(
                   reader.readRaw(Proposal.SALT_BYTES),
                   reader.readBytes(),
-                  Authorization.decodeFields(getKind(i), reader), reader.readBytes(), getEntrySession(i))
+                  Authorization.decodeFields(getKind(i), reader),
+                  reader.readBytes(),
+                  getEntrySession(i))
               : new BundleEntry.BareHash(Hash.decode(reader)));
     }
     return new Bundle(entries, endorsements, session);
@@ -257,7 +259,8 @@ public final class BundleView {
     return isTransaction(index) && getKind(index) != Authorization.DIRECT;
   }
 
-  private int getKind(int index) { return bytes[getOffset(index, KIND)] & ~Bundle.STARTS_SESSION;
+  private int getKind(int index) {
+    return bytes[getOffset(index, KIND)] & ~Bundle.STARTS_SESSION;
   }
 
   private ByteReader createReader(int index, int field) {

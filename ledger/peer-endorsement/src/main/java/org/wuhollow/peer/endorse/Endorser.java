@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -13,7 +12,6 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
-import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Endorsement;
@@ -51,7 +49,10 @@ public final class Endorser {
   private record FailedRun(Proposal proposal, RequestFailure failure) implements Computation {}
 
   private record FinishedRun(
-      Proposal proposal, Authorization authorization, @Nullable Hash runDigest, ProposalRun run,
+      Proposal proposal,
+      Authorization authorization,
+      @Nullable Hash runDigest,
+      ProposalRun run,
       ProposalRun.EncodedResult encoded)
       implements Computation {}
 
@@ -120,12 +121,13 @@ public final class Endorser {
       ids = new ArrayList<>(proposals.size());
       leafHashes = new ArrayList<>(proposals.size());
       debits = reservations.startBatch(snapshot.getHeight());
-      
+
       for (SignedProposal signed : proposals) {
         ids.add(computeId(configuration.getNetworkId(), signed));
-        
       }
-      sessions = new RequestSessions(authenticator, configuration, requester.getOrganizationId(), request, ids);
+      sessions =
+          new RequestSessions(
+              authenticator, configuration, requester.getOrganizationId(), request, ids);
     }
 
     Decisions decideProposals(long deadlineNanos) {
@@ -153,8 +155,7 @@ public final class Endorser {
       if (leafHashes.isEmpty()) {
         return new Decisions(outcomes, null, ByteString.EMPTY);
       }
-      Hash digest =
-          Endorsement.computeSubsetDigest(sessions.findRequestDigest(), leafHashes);
+      Hash digest = Endorsement.computeSubsetDigest(sessions.findRequestDigest(), leafHashes);
       Reservation reservation = debits.buildReservation();
       return reservation == null
           ? new Decisions(outcomes, digest, ByteString.EMPTY)
@@ -193,7 +194,8 @@ public final class Endorser {
       checkReference(run.getPlainProposal(), creator);
       FunctionRunner.checkProposalSize(signed.getProposal(), configuration);
       try {
-        return new FinishedRun(proposal, authorization, sessions.findRunDigest(index), run, run.computeResult());
+        return new FinishedRun(
+            proposal, authorization, sessions.findRunDigest(index), run, run.computeResult());
       } catch (RequestFailure e) {
         return new FailedRun(proposal, e);
       }
@@ -218,7 +220,9 @@ public final class Endorser {
       Proposal proposal = finished.proposal();
       ProposalRun.EncodedResult encoded = finished.encoded();
       if (!signed.getIsSimulation()) {
-        Hash leafHash = BundleEntry.computeLeafHash(id, finished.authorization(), encoded.bytes(), finished.runDigest());
+        Hash leafHash =
+            BundleEntry.computeLeafHash(
+                id, finished.authorization(), encoded.bytes(), finished.runDigest());
         checkExpectation(signed.getExpectedLeafHash(), leafHash, encoded.result());
         claimKeys(
             signed,
@@ -319,24 +323,11 @@ public final class Endorser {
   }
 
   private static Authorization decodeAuthorization(SignedProposal signed) {
-    if (signed.getNonce().size() == Hash.BYTES) {
-      try {
-        if (signed.getDelegation().isEmpty()) {
-          if (signed.getSignature().size() == VerifyingKey.SIGNATURE_BYTES) {
-            return new Authorization.Direct(signed.getSignature());
-          }
-        } else if (signed.getSignature().isEmpty()
-            && signed.getDelegation().byteAt(0) != Authorization.DIRECT) {
-          return Authorization.decode(signed.getDelegation());
-        }
-      } catch (MalformedDataException e) {
-        throw new RequestFailure(
-            Failure.Code.INVALID_REQUEST, "the delegation is malformed: " + e.getMessage());
-      }
+    try {
+      return Authorization.fromMessage(signed);
+    } catch (MalformedDataException e) {
+      throw new RequestFailure(Failure.Code.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    throw new RequestFailure(
-        Failure.Code.INVALID_REQUEST,
-        "a proposal needs a 32-byte nonce, and either a 64-byte signature or a delegation");
   }
 
   /** The caller's or this peer's height is stale in either case, so a new proposal can succeed. */

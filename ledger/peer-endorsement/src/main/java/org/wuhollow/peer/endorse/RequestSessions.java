@@ -1,6 +1,5 @@
 package org.wuhollow.peer.endorse;
 
-import org.wuhollow.peer.endorse.Authenticator.VerifiedSession;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.SessionRun;
+import org.wuhollow.peer.endorse.Authenticator.VerifiedSession;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SignedProposal;
@@ -53,7 +53,8 @@ final class RequestSessions {
     }
     requestSession =
         hasRequestSession
-            ? authenticator.verifySession(networkId, organizationId, request.getSession(), leadingIds)
+            ? authenticator.verifySession(
+                networkId, organizationId, request.getSession(), leadingIds)
             : null;
     for (SessionRun run : runs) {
       RunOutcome outcome;
@@ -61,7 +62,8 @@ final class RequestSessions {
         List<Hash> runIds = run.listDelegatedIds(idGetter);
         outcome =
             new RunOutcome(
-                authenticator.verifySession(networkId, organizationId, run.session(), runIds), null);
+                authenticator.verifySession(networkId, organizationId, run.session(), runIds),
+                null);
       } catch (RequestFailure e) {
         outcome = new RunOutcome(null, e);
       }

@@ -2,7 +2,9 @@ package org.wuhollow.peer.session;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.RootWindows;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.protocol.LoadReport;
@@ -13,6 +15,12 @@ final class LoadMeter {
 
   /** Under an even load, no organization is this far below an equal share. */
   private static final int MIN_SMALL_DEFICIT_PERCENT = 5;
+
+  /** Fewer clients gain too little from sharing their bundles. See journal/collectors.md. */
+  private static final int MIN_CLIENTS_FOR_COLLECTORS = 8;
+
+  /** Above this rate of an organization, a further peer collects for some of its clients. */
+  private static final double TRANSACTIONS_PER_SECOND_PER_COLLECTOR = 3_000;
 
   private static final class DecayingCount {
     double value;
@@ -40,8 +48,21 @@ final class LoadMeter {
     return count == null || count.isSmall;
   }
 
+  /** Advises new clients before the next block, so that they open no needless connections. */
+  synchronized void updateCollectorAdvice(int sessionCount, NetworkConfiguration configuration) {
+    boolean isAdvised =
+        sessionCount >= MIN_CLIENTS_FOR_COLLECTORS
+            && configuration.hasFeature(RulesFeature.SHARED_BUNDLES);
+    double collectorCount =
+        toRate(getCount(organizationId).value) / TRANSACTIONS_PER_SECOND_PER_COLLECTOR;
+    report =
+        report.toBuilder()
+            .setCollectorPercent(isAdvised ? (int) (100 * Math.max(1, collectorCount)) : 0)
+            .build();
+  }
+
   /** Called by the committing thread only. */
-  void recordBlock(CommittedBlock block, int sessionCount, long nowNanos) {
+  synchronized void recordBlock(CommittedBlock block, int sessionCount, long nowNanos) {
     double decay = Math.exp(-Math.max(0, nowNanos - lastBlockNanos) / TIME_CONSTANT_NANOS);
     bundlingAdvisor.recordBundles(BundlingAdvisor.countBundles(block), nowNanos);
     lastBlockNanos = nowNanos;
@@ -59,7 +80,8 @@ final class LoadMeter {
       count.isSmall = computeDeficitPercent(count, equalCount) >= MIN_SMALL_DEFICIT_PERCENT;
     }
     report =
-        LoadReport.newBuilder()
+        report.toBuilder()
+            .setTransactionsPerSecond((int) toRate(totalCount))
             .setEqualShareDeficitPercent(
                 computeDeficitPercent(getCount(organizationId), equalCount))
             .setSessionCount(sessionCount)
@@ -68,6 +90,11 @@ final class LoadMeter {
                     block.configuration().getOrganizations().size(),
                     RootWindows.computeMaxWindowMs(block.configuration())))
             .build();
+    updateCollectorAdvice(sessionCount, block.configuration());
+  }
+
+  private static double toRate(double decayingCount) {
+    return decayingCount * 1e9 / TIME_CONSTANT_NANOS;
   }
 
   private static int computeDeficitPercent(DecayingCount count, double equalCount) {

@@ -14,6 +14,7 @@ record PendingRequest(Session session, SessionRequest message, long arrivalNanos
     return Math.max(
         1,
         message.getEndorse().getProposalsCount()
+            + message.getCollect().getEndorse().getProposalsCount()
             + message.getQuery().getQueriesCount()
             + message.getStatus().getTransactionsCount());
   }

@@ -146,7 +146,7 @@ final class RequestHandler {
               Math.clamp(message.getConfiguration().getKnownNumber(), 0, configuration.getNumber());
           sendResponse(request, response.setConfiguration(listUpdates(knownNumber)), configuration);
         }
-        case REQUEST_NOT_SET ->
+        case COLLECT, REQUEST_NOT_SET ->
             throw new RequestFailure(
                 Failure.Code.INVALID_REQUEST, "the request is empty or of an unknown kind");
       }

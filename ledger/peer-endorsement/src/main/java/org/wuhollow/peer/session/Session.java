@@ -32,6 +32,7 @@ final class Session implements Requester {
   private final Budget.Lease requestMemory;
   private final @Nullable LoadMeter loadMeter;
   private final AtomicReference<Runnable> onClose = new AtomicReference<>(() -> {});
+  private CollectorEndpoint.@Nullable Stream collectorStream;
   private volatile boolean hasQueried;
   private volatile boolean hasSubmitted;
   private volatile long lastSupportedNumber = -1;
@@ -85,6 +86,25 @@ final class Session implements Requester {
 
   Budget.Lease getRequestMemory() {
     return requestMemory;
+  }
+
+  synchronized void forwardToCollector(CollectorEndpoint collector, PendingRequest request) {
+    if (isClosed()) {
+      return;
+    }
+    if (collectorStream == null) {
+      collectorStream = collector.openStream(this::sendResponse);
+    }
+    hasSubmitted = true;
+    collectorStream.receiveRequest(
+        request.message(), () -> requestMemory.release(request.estimateHeapBytes()));
+  }
+
+  private synchronized void closeCollectorStream() {
+    if (collectorStream != null) {
+      collectorStream.close();
+      collectorStream = null;
+    }
   }
 
   /** Returns the window that the client is advised to use. */
@@ -159,6 +179,7 @@ final class Session implements Requester {
   void discard() {
     writer.discard();
     requestMemory.close();
+    closeCollectorStream();
     onClose.getAndSet(() -> {}).run();
   }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.wuhollow.core.transaction.Reservation;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.contract.ContractRuntime;
@@ -80,7 +81,8 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       ContractRuntime contracts,
       BlockSource blocks,
       ReferenceChecker references,
-      MemberSecrets secrets) {}
+      MemberSecrets secrets,
+      CollectorEndpoint collector) {}
 
   private final LedgerView ledger;
   private final int organizationId;
@@ -97,6 +99,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private final Budget requestBudget = new Budget(REQUEST_BUDGET_BYTES);
   private final InstalledContractWorkers installedWorkers;
   private final HeightGate gate;
+  private final CollectorEndpoint collector;
   private final Set<Session> ownSessions = ConcurrentHashMap.newKeySet();
   private final List<Thread> workers = new ArrayList<>();
   private final ScheduledExecutorService timer =
@@ -107,6 +110,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       NodeContext context, int organizationId, LedgerView ledger, Sources sources) {
     this.ledger = ledger;
     this.organizationId = organizationId;
+    collector = sources.collector();
     authenticator =
         new Authenticator(context.getClock(), sources.blocks(), new Budget(CACHE_BUDGET_BYTES));
     signer =
@@ -199,6 +203,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             isOwn ? loadMeter : null);
     if (isOwn) {
       ownSessions.add(session);
+      loadMeter.updateCollectorAdvice(countClients(), ledger.getConfiguration());
     }
     // gRPC ends the call by itself after a malformed request.
     ((ServerCallStreamObserver<SessionResponse>) responses).setOnCloseHandler(session::discard);
@@ -323,9 +328,26 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
           request,
           Failure.Code.UNAUTHORIZED,
           "a peer answers queries and reports statuses to its own organization only");
+    } else if (request.message().hasCollect()) {
+      forwardToCollector(request);
     } else {
       gate.admitRequest(request);
     }
+  }
+
+  private void forwardToCollector(PendingRequest request) {
+    if (request.session().getOrganizationId() != organizationId) {
+      handler.sendFailure(
+          request, Failure.Code.UNAUTHORIZED, "a peer collects for its own organization only");
+    } else if (!ledger.getConfiguration().hasFeature(RulesFeature.SHARED_BUNDLES)) {
+      handler.sendFailure(request, Failure.Code.UNAVAILABLE, "collectors need rules_version 4");
+    } else {
+      request.session().forwardToCollector(collector, request);
+    }
+  }
+
+  private int countClients() {
+    return (int) ownSessions.stream().filter(session -> !session.isQuerySession()).count();
   }
 
   private void enqueueRequest(PendingRequest request) {
@@ -356,9 +378,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     conflicts.recordBlock(block);
     authenticator.recordBlock(block);
     signer.recordBlock(block, organizationId);
-    int sessionCount =
-        (int) ownSessions.stream().filter(session -> !session.isQuerySession()).count();
-    loadMeter.recordBlock(block, sessionCount, System.nanoTime());
+    loadMeter.recordBlock(block, countClients(), System.nanoTime());
     Map<Session, StatusResponse.Builder> notifications = watcher.collectNotifications(block);
     gate.advanceHeight(block.height());
     notifications.forEach(

@@ -123,7 +123,10 @@ class SessionServiceTest {
                   Uninterruptibles.sleepUninterruptibly(callDuration);
                   return proposal.reference().equals(TAKEN_REFERENCE) ? HOLDER : null;
                 },
-                new MemberSecrets(context.getKeyring(1), (_, _) -> Optional.empty())));
+                new MemberSecrets(context.getKeyring(1), (_, _) -> Optional.empty()),
+                _ -> {
+                  throw new AssertionError("the request reached the collector");
+                }));
     context.startServer(List.of(service));
     OrganizationDirectory organization =
         cluster.loadOrganization(configuration.getOrganizationName(1));

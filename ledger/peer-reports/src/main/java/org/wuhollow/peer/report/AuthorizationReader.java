@@ -3,7 +3,6 @@ package org.wuhollow.peer.report;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.util.Objects;
 import java.util.Optional;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.crypto.Hash;
@@ -41,8 +40,7 @@ record AuthorizationReader(BlockSource blocks, History history) {
     if (authorization.isDelegated()) {
       Hash networkId = snapshot.getConfiguration().getNetworkId();
       Bundle bundle = findBundle(block, index);
-      chain.setSession(
-          bundle.extractSession(networkId, entry.computeId(networkId)).encode());
+      chain.setSession(bundle.extractSession(networkId, entry.computeId(networkId)).encode());
     }
     Proposal proposal = Proposal.decode(entry.proposal());
     if (!proposal.identity().equals(Proposal.ADMIN_IDENTITY)) {

@@ -8,8 +8,8 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A bundle's framing. Proposals and results stay encoded, since each is judged by itself. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -26,7 +26,11 @@ public record Bundle(
 
   /** A transaction as it was signed. {@code session} is that of its run in a shared bundle. */
   public record Transaction(
-      ByteString id, byte[] proposal, Authorization authorization, byte[] result, @Nullable Session session) {}
+      ByteString id,
+      byte[] proposal,
+      Authorization authorization,
+      byte[] result,
+      @Nullable Session session) {}
 
   /**
    * An entry before the session of its run is known.
@@ -34,7 +38,8 @@ public record Bundle(
    * @param hashInput what follows the ID in the input of the leaf hash; or a bare hash
    * @param session the encoded session, if the entry starts a run
    */
-  private record RawEntry(@Nullable Transaction transaction, ByteString hashInput, byte @Nullable [] session) {
+  private record RawEntry(
+      @Nullable Transaction transaction, ByteString hashInput, byte @Nullable [] session) {
     @Nullable ByteString findDelegatedId() {
       return transaction == null || transaction.authorization instanceof Authorization.Direct
           ? null
@@ -82,7 +87,7 @@ public record Bundle(
         transactions.stream()
             .filter(transaction -> !(transaction.authorization instanceof Authorization.Direct))
             .filter(transaction -> transaction.session == null)
-.map(Transaction::id)
+            .map(Transaction::id)
             .toList();
     Session session =
         delegatedIds.isEmpty() && !decoder.hasRemaining()
@@ -159,7 +164,9 @@ public record Bundle(
     ByteString id =
         Digest.compute(Digest.TRANSACTION_ID, networkId, nonce, ByteString.copyFrom(proposal));
     var hashInput = new FieldWriter();
-    if (kind != 1) { hashInput.writeUvarint(kind); }
+    if (kind != 1) {
+      hashInput.writeUvarint(kind);
+    }
     int authorizationOffset = decoder.getOffset();
     Authorization authorization =
         switch (kind) {

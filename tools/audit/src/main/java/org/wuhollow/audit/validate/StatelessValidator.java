@@ -188,7 +188,12 @@ public final class StatelessValidator {
             || result.ranges().stream().mapToLong(Result.RangeRead::rowLimit).sum()
                 <= limits.getMaxRangeRows(),
         "the ranges exceed max_range_rows");
-    return new Transaction(encoded.id(), proposal, encoded.authorization(), session == null ? encoded.session() : session, result);
+    return new Transaction(
+        encoded.id(),
+        proposal,
+        encoded.authorization(),
+        session == null ? encoded.session() : session,
+        result);
   }
 
   private static Candidate validateResult(

@@ -34,6 +34,7 @@ public final class GradientLimit {
 
   private long targetMs = TARGET_DELAY_MS;
   private int clientCount = 1;
+  private int credit;
   private double limit;
   private double lowerBound;
   private double upperBound;
@@ -119,7 +120,15 @@ public final class GradientLimit {
     updateLimit();
   }
 
-  int getLimit() {
+  /** Replaces the limit with a collector's credit, unless {@code credit} is 0. */
+  public void setCredit(int credit) {
+    this.credit = credit;
+  }
+
+  public int getLimit() {
+    if (credit > 0) {
+      return credit;
+    }
     int minLimit = (isCongested ? MIN_LIMIT_OF_ALL_CLIENTS : BURST_ALLOWANCE) / clientCount;
     // The root lets a small client grow faster than a large one, so that their shares converge.
     return (int) Math.max(limit + Math.sqrt(limit), allowsBursts ? BURST_ALLOWANCE : minLimit);

@@ -96,7 +96,7 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
 
   @Override
   public CompletableFuture<Void> connect() {
-    return refreshConfiguration().thenRun(() -> loop.execute(topology::openConnections));
+    return refreshConfiguration().thenRun(() -> loop.execute(coordinator::openConnections));
   }
 
   @Override

@@ -56,7 +56,8 @@ public final class ClientFactory {
         new DefaultLedgerClient(
             loop,
             callbackExecutor,
-            connectorDecorator.apply(new GrpcConnector(directory, configuration), configuration),
+            connectorDecorator.apply(
+                new DirectoryConnector(directory, configuration), configuration),
             configuration,
             directory.getName(),
             new SplittableRandom());

@@ -37,6 +37,7 @@ public final class Peer extends Node {
   private boolean isProbeOpen;
   private boolean isPingOpen;
   private boolean isBehind;
+  private boolean isConnected;
 
   Peer(
       EventLoop loop,
@@ -51,12 +52,14 @@ public final class Peer extends Node {
             definition,
             response -> {
               lastMessageTimeMs = loop.getTimeMs();
+              isConnected = true;
               if (response.hasEndorse() || response.hasQuery()) {
                 recordUtilization(response);
               }
               listener.onMessage(this, response);
             },
             () -> {
+              isConnected = false;
               recordFailure();
               score.clearSamples();
               listener.onDisconnect(this);
@@ -112,6 +115,17 @@ public final class Peer extends Node {
           handler.accept(response);
         });
     return measurement;
+  }
+
+  /** Returns whether the peer has sent a message on the current stream. */
+  public boolean isConnected() {
+    return isConnected;
+  }
+
+  /** Sends a request that gets no response. Returns false if the stream is closed or full. */
+  public boolean trySendOneWay(SessionRequest request) {
+    Connector.RequestStream<SessionRequest> stream = connection.connect();
+    return stream != null && stream.trySend(request);
   }
 
   /** Makes a live peer send a message, unless it has just sent one. */

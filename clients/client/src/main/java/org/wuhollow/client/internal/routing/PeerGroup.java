@@ -248,7 +248,7 @@ public final class PeerGroup {
         : null;
   }
 
-  List<Peer> getPeers() {
+  public List<Peer> getPeers() {
     return peers;
   }
 

@@ -115,6 +115,11 @@ public final class Topology {
     return reportedConfigurationNumber >= known.getNumber();
   }
 
+  /** Returns the number of a configuration that is in force at the client's height, or before. */
+  public long getReportedConfigurationNumber() {
+    return reportedConfigurationNumber;
+  }
+
   /** Adds a listener for the messages of all organizations' peers. */
   public void addPeerListener(Peer.Listener listener) {
     peerListeners.add(listener);

@@ -9,6 +9,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Composition;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.ResultKind;
@@ -22,7 +23,7 @@ import org.wuhollow.protocol.SignedProposal;
 final class Attempt {
   private static final int OVERHEAD_BYTES = 2_048;
 
-  final OpenOperation operation;
+  final RoundOperation operation;
   final SaltedProposal proposal;
   final ByteString resultBytes;
   final TransactionResult result;
@@ -39,12 +40,16 @@ final class Attempt {
    */
   @Nullable PendingBundle bundle;
 
+  /** Empty at a collector, until the client discloses it. */
+  ByteString salt;
+
+  boolean isTracked;
   boolean isAwaitingCancellationEndorsement;
 
   private @Nullable SignedProposal endorsementMessage;
 
   /** Throws {@link MalformedDataException} if {@code outcome} has no result. */
-  Attempt(OpenOperation operation, SaltedProposal proposal, ProposalOutcome outcome) {
+  Attempt(RoundOperation operation, SaltedProposal proposal, ProposalOutcome outcome) {
     this(
         operation,
         proposal,
@@ -53,12 +58,13 @@ final class Attempt {
   }
 
   private Attempt(
-      OpenOperation operation,
+      RoundOperation operation,
       SaltedProposal proposal,
       ProposalOutcome outcome,
       TransactionResult result) {
     this.operation = operation;
     this.proposal = proposal;
+    this.salt = proposal.salt();
     this.resultBytes = outcome.getResult();
     this.secrets = outcome.getSecrets();
     this.rejectionMessage = outcome.getRejectionMessage();
@@ -73,7 +79,7 @@ final class Attempt {
   Attempt createCancellation(NetworkConfiguration configuration) {
     Hash networkId = configuration.getNetworkId();
     SigningKey identityKey =
-        operation
+        getOwnOperation()
             .getCall()
             .identity()
             .selectSigningKey(configuration, proposal.content().organizationId());
@@ -129,7 +135,7 @@ final class Attempt {
   /** Returns the contracts whose policies apply. */
   List<Integer> listContractIds() {
     return result.composition().isEmpty()
-        ? List.of(operation.getCall().contractId())
+        ? List.of(proposal.content().contractId())
         : result.composition().parts().stream().map(Composition.Part::contractId).toList();
   }
 
@@ -139,6 +145,17 @@ final class Attempt {
   }
 
   boolean isPending() {
-    return bundle != null;
+    return isTracked;
+  }
+
+  /** Must not be called at a collector. */
+  OpenOperation getOwnOperation() {
+    return (OpenOperation) operation;
+  }
+
+  /** {@code session} is empty unless the entry starts a run. */
+  BundleEntry.Transaction createEntry(ByteString session) {
+    return new BundleEntry.Transaction(
+        salt, proposal.bytes(), proposal.authorization(), resultBytes, session);
   }
 }

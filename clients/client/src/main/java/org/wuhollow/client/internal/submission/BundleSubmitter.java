@@ -2,7 +2,9 @@ package org.wuhollow.client.internal.submission;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.internal.routing.LatencyEstimator;
 import org.wuhollow.client.internal.routing.Orderer;
 import org.wuhollow.client.internal.routing.Topology;
@@ -18,13 +20,22 @@ final class BundleSubmitter {
   final StatusTracker tracker;
   final RandomGenerator random;
   final AcceptedBundles acceptedBundles = new AcceptedBundles();
+  private final Consumer<List<Attempt>> canceller;
   private final LatencyEstimator commitLatency = new LatencyEstimator();
   private long lastCommitMs = -1;
   private long latestCommittedSendTimeMs = -1;
   private long stallProbeTimeMs;
   private long resubmittingSinceMs = Long.MAX_VALUE;
 
-  BundleSubmitter(Topology topology, StatusTracker tracker, RandomGenerator random) {
+  /**
+   * {@code canceller} has the IDs of its attempts cancelled, which takes their identities' keys.
+   */
+  BundleSubmitter(
+      Topology topology,
+      StatusTracker tracker,
+      RandomGenerator random,
+      Consumer<List<Attempt>> canceller) {
+    this.canceller = canceller;
     this.topology = topology;
     this.tracker = tracker;
     this.random = random;
@@ -33,19 +44,32 @@ final class BundleSubmitter {
 
   /** Submits transactions for the first time. From here on, only a final status ends them. */
   void submitTransactions(EndorsedSet endorsedSet, BitSet indexes, long configurationNumber) {
-    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-      Attempt attempt = endorsedSet.getAttempt(index);
-      SaltedProposal proposal = attempt.proposal;
-      attempt.operation.notifyListener(
-          listener ->
-              listener.onSubmit(proposal.transactionId(), proposal.content().expiryHeight()));
-    }
     List<Attempt> attempts = endorsedSet.getAttempts(indexes);
+    attempts.forEach(BundleSubmitter::notifySubmission);
     PendingBundle bundle =
         new PendingBundle(this, endorsedSet.encodeBundle(indexes), attempts, configurationNumber);
     bundle.submit();
     topology.getOrdererRouter().getOrderers().forEach(Orderer::releaseIdleConnection);
     tracker.track(attempts, bundle::scheduleWatchHedge);
+  }
+
+  /** Does the same for a transaction whose salt a collector is about to get. */
+  void trackCollectedAttempt(Attempt attempt) {
+    notifySubmission(attempt);
+    attempt.operation.getTrace().enterStage(Stage.COMMIT, topology.getLoop().getTimeMs());
+    tracker.addAttempt(attempt);
+  }
+
+  /** Gets verdicts for transactions that their collector may or may not have submitted. */
+  void recoverAttempts(List<Attempt> attempts) {
+    tracker.watchInChunks(
+        attempts, chunk -> cancelTransactions(chunk.stream().filter(Attempt::isPending).toList()));
+  }
+
+  private static void notifySubmission(Attempt attempt) {
+    SaltedProposal proposal = attempt.proposal;
+    attempt.operation.notifyListener(
+        listener -> listener.onSubmit(proposal.transactionId(), proposal.content().expiryHeight()));
   }
 
   /** Returns the time from a bundle's submission until a second peer watches it. */
@@ -58,7 +82,7 @@ final class BundleSubmitter {
 
   /** Orders cancellations. Whichever copy of a transaction is ordered first decides it. */
   void cancelTransactions(List<Attempt> attempts) {
-    new CancellationCall(this, attempts).start();
+    canceller.accept(attempts);
   }
 
   long getCommitTimeoutMs() {

@@ -79,7 +79,7 @@ final class CancellationCall extends RetryingCall {
     List<List<Attempt>> groups =
         ContractCall.groupByBundle(
             List.copyOf(attemptsByCancellation.values()),
-            attempt -> attempt.operation.getCall(),
+            attempt -> attempt.getOwnOperation().getCall(),
             topology.getConfiguration());
     for (List<Attempt> group : groups.subList(1, groups.size())) {
       attemptsByCancellation.values().removeAll(Set.copyOf(group));

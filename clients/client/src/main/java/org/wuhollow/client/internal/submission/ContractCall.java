@@ -126,7 +126,11 @@ public record ContractCall(
 
   /** Returns the first installed contract that the call names, or -1. */
   private int findInstalledContractId(NetworkConfiguration configuration) {
-    for (FunctionCall call : listCalls()) {
+    return findInstalledContractId(listCalls(), configuration);
+  }
+
+  static int findInstalledContractId(List<FunctionCall> calls, NetworkConfiguration configuration) {
+    for (FunctionCall call : calls) {
       ContractDefinition contract = configuration.findContract(call.contractId());
       if (contract != null && !contract.getCodeHash().isEmpty()) {
         return call.contractId();

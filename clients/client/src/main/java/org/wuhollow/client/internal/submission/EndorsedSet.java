@@ -3,7 +3,10 @@ package org.wuhollow.client.internal.submission;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.routing.Peer;
 import org.wuhollow.core.codec.MalformedDataException;
@@ -16,6 +19,7 @@ import org.wuhollow.core.transaction.EndorsementVerifier;
 import org.wuhollow.core.transaction.SessionSignature;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.RootSignature;
+import org.wuhollow.protocol.SignedProposal;
 
 /**
  * The attempts of one round and the endorsements collected for them. Any subset can become a
@@ -66,7 +70,13 @@ final class EndorsedSet {
   EndorseRequest createRequest(BitSet indexes) {
     List<Attempt> subset = getAttempts(indexes);
     EndorseRequest.Builder request = EndorseRequest.newBuilder();
-    subset.forEach(attempt -> request.addProposals(attempt.getEndorsementMessage()));
+    Map<Attempt, ByteString> runSessions = encodeRunSessions(subset);
+    for (Attempt attempt : subset) {
+      SignedProposal message = attempt.getEndorsementMessage();
+      ByteString runSession = runSessions.get(attempt);
+      request.addProposals(
+          runSession == null ? message : message.toBuilder().setSession(runSession).build());
+    }
     if (session != null) {
       request.setSession(session.retainAttempts(subset).encode());
     }
@@ -97,8 +107,14 @@ final class EndorsedSet {
             + HASH_ENTRY_BYTES * hashCount
             + (long) endorsements.size() * (ENDORSEMENT_BYTES + attempts.size() / 8);
     BitSet prefix = new BitSet(attempts.size());
+    Hash runDigest = null;
     for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
       Attempt attempt = attempts.get(index);
+      RoundSession run = attempt.proposal.run();
+      if (run != null && !run.digest().equals(runDigest)) {
+        runDigest = run.digest();
+        byteCount += FRAMING_BYTES + (long) HASH_ENTRY_BYTES * run.signedIds().size();
+      }
       byteCount +=
           TRANSACTION_OVERHEAD_BYTES
               + (long) attempt.proposal.bytes().size()
@@ -114,11 +130,12 @@ final class EndorsedSet {
   /** Encodes a bundle that discloses the salts of exactly the attempts at {@code indexes}. */
   ByteString encodeBundle(BitSet indexes) {
     List<BundleEntry> entries = new ArrayList<>(attempts.size());
+    Map<Attempt, ByteString> runSessions = encodeRunSessions(getAttempts(indexes));
     for (int index = 0; index < attempts.size(); index++) {
       Attempt attempt = attempts.get(index);
       entries.add(
           indexes.get(index)
-              ? attempt.proposal.createEntry(attempt.resultBytes)
+              ? attempt.createEntry(runSessions.getOrDefault(attempt, ByteString.EMPTY))
               : new BundleEntry.BareHash(attempt.leafHash));
     }
     List<Endorsement> relevantEndorsements =
@@ -128,5 +145,20 @@ final class EndorsedSet {
     SessionSignature signature =
         session == null ? null : session.retainAttempts(getAttempts(indexes));
     return new Bundle(entries, relevantEndorsements, signature).encode();
+  }
+
+  /** Maps the first delegated attempt of each client in {@code subset} to that client's session. */
+  private static Map<Attempt, ByteString> encodeRunSessions(List<Attempt> subset) {
+    IdentityHashMap<RoundSession, List<Attempt>> attemptsByRun = new IdentityHashMap<>();
+    for (Attempt attempt : subset) {
+      RoundSession run = attempt.proposal.run();
+      if (run != null) {
+        attemptsByRun.computeIfAbsent(run, unused -> new ArrayList<>()).add(attempt);
+      }
+    }
+    Map<Attempt, ByteString> sessions = new HashMap<>();
+    attemptsByRun.forEach(
+        (run, covered) -> sessions.put(covered.getFirst(), run.retainAttempts(covered).encode()));
+    return sessions;
   }
 }

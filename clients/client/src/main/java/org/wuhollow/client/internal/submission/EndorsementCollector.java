@@ -5,10 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.OperationTrace.Event;
 import org.wuhollow.client.OperationTrace.Stage;
-import org.wuhollow.client.Outcome;
 import org.wuhollow.client.internal.routing.Failures;
 import org.wuhollow.client.internal.routing.Peer;
 import org.wuhollow.client.internal.routing.PeerCall;
@@ -106,7 +104,7 @@ final class EndorsementCollector {
     advance();
   }
 
-  List<OpenOperation> listRemainingOperations() {
+  List<RoundOperation> listRemainingOperations() {
     return endorsedSet.getAttempts(incomplete).stream().map(attempt -> attempt.operation).toList();
   }
 
@@ -229,7 +227,7 @@ final class EndorsementCollector {
                       ? group.createDebitRoute()
                       : group.createEndorsementRoute(needsClaims, true))
                   .withInstalledContract(
-                      endorsedSet.getAttempt(0).operation.getCall().isInstalled(configuration)),
+                      endorsedSet.getAttempt(0).proposal.isInstalled(configuration)),
               SessionRequest.newBuilder().setMinHeight(minHeight).setEndorse(request).build(),
               this);
       traceCall();
@@ -367,9 +365,7 @@ final class EndorsementCollector {
                 + " reports that an account does not cover the payment ("
                 + failure.getMessage()
                 + ")";
-        listener.finish(
-            endorsedSet.getAttempt(index).operation,
-            count -> new Outcome.Refused(ErrorCode.FUNDS_UNAVAILABLE, message, count));
+        listener.refuseForFunds(endorsedSet.getAttempt(index).operation, message);
       }
     }
 
@@ -386,9 +382,7 @@ final class EndorsementCollector {
           "organization " + group.getName() + " did not endorse: " + failure.getMessage();
       Authorization authorization = attempt.proposal.authorization();
       if (failure.getCode() == Failure.Code.UNAUTHORIZED && authorization.isDelegated()) {
-        context
-            .delegations()
-            .recordForeignRefusal(attempt.operation.getCall().identity(), authorization);
+        listener.onDelegationRefused(attempt.operation, authorization);
         return new RetryCause(RetryCause.Kind.DELEGATION_REFUSED, message, organizationId);
       }
       if (Failures.isPeerFault(failure)) {

@@ -2,6 +2,7 @@ package org.wuhollow.client.internal.submission;
 
 import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.LoadReport;
 import org.wuhollow.protocol.SessionResponse;
 
@@ -14,7 +15,12 @@ final class LoadAdvice implements Peer.Listener {
   /** At a latency of 0.5 s, a window that yields 64 operations. Larger bundles save little. */
   private static final long MAX_WINDOW_MS_TIMES_IN_FLIGHT = 32_000;
 
+  private final boolean isCollector;
   private LoadReport report = LoadReport.getDefaultInstance();
+
+  LoadAdvice(boolean isCollector) {
+    this.isCollector = isCollector;
+  }
 
   @Override
   public void onMessage(Peer peer, SessionResponse response) {
@@ -35,10 +41,20 @@ final class LoadAdvice implements Peer.Listener {
   }
 
   int getClientCount() {
-    return report.getSessionCount();
+    return isCollector ? 1 : report.getSessionCount();
   }
 
-  long getTargetDelayMs() {
-    return GradientLimit.computeTargetMs(report.getEqualShareDeficitPercent());
+  int getNetworkRate() {
+    return report.getTransactionsPerSecond();
+  }
+
+  void updateTarget(
+      GradientLimit limit, boolean isShedding, long windowMs, NetworkConfiguration configuration) {
+    limit.setClientCount(getClientCount());
+    long targetMs = GradientLimit.computeTargetMs(report.getEqualShareDeficitPercent());
+    limit.setTargetMs(
+        (isShedding ? limit.computeSheddingTargetMs(targetMs) : targetMs)
+            + windowMs
+            + configuration.getLimits().getBlockTimeoutMs());
   }
 }

@@ -4,12 +4,14 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ErrorCode;
@@ -18,6 +20,7 @@ import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.internal.admission.AdmissionQueue;
 import org.wuhollow.client.internal.admission.GradientLimit;
+import org.wuhollow.client.internal.admission.InFlightPermit;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
 import org.wuhollow.client.internal.routing.HeightWaiter;
 import org.wuhollow.client.internal.routing.PeerGroup;
@@ -40,8 +43,6 @@ import org.wuhollow.transport.BatchingWindow;
  */
 public final class OperationCoordinator {
   private static final long CANCELLATION_WAIT_MS = 3_000;
-  // Leaves time for the next check within the second in which overload must be reported.
-  private static final long OVERLOAD_DEADLINE_MS = 550;
   private static final long UNRESOLVED_TRACKING_MS = 240_000;
   private static final int MAX_PENDING_TRANSACTION_COUNT = 131_072;
   private static final long MAX_UNRESOLVED_BYTES =
@@ -62,7 +63,10 @@ public final class OperationCoordinator {
   private final BatchingWindow<OpenOperation> executionWindow;
   private final BatchingWindow<OpenOperation> retryWindow;
   private final BatchingWindow<Attempt> cancellationWindow;
-  private final LoadAdvice advice = new LoadAdvice();
+  private final LoadAdvice advice = new LoadAdvice(/* isCollector= */ false);
+  private final Listener roundListener = new Listener();
+  private final Delegations delegations;
+  private final CollectorRouter collectors;
   private final RoundContext context;
   private final Set<MutableOperation> openOperations = new LinkedHashSet<>();
   private int endorsingCount;
@@ -84,13 +88,22 @@ public final class OperationCoordinator {
     this.admission = new AdmissionQueue<>(loop, limit, this::admitOperation, this::refuseOperation);
     this.retryScheduler = new RetryScheduler(topology, heightWaiter, random);
     this.tracker = new StatusTracker(topology, follower, this::handleVerdict);
-    this.submitter = new BundleSubmitter(topology, tracker, random);
-    this.context =
-        new RoundContext(topology, follower, advice, new Delegations(topology), new Listener());
+    this.submitter = new BundleSubmitter(topology, tracker, random, this::startCancellations);
+    this.delegations = new Delegations(topology);
+    this.context = new RoundContext(topology, follower, advice, roundListener);
+    this.collectors = new CollectorRouter(context, submitter, random, this::applyCredit);
     retryWindow.setInterval(RETRY_WINDOW);
     cancellationWindow.setInterval(RETRY_WINDOW);
     topology.addOwnPeerListener(tracker);
     topology.addOwnPeerListener(advice);
+    topology.addOwnPeerListener(collectors);
+  }
+
+  /** Opens the connections that the next operation would need. */
+  public void openConnections() {
+    if (collectors.selectCollector() == null) {
+      topology.openConnections();
+    }
   }
 
   /** Calls the request's outcome consumer exactly once. */
@@ -146,15 +159,9 @@ public final class OperationCoordinator {
     endorsingCount +=
         Boolean.compare(next == OperationState.ENDORSING, previous == OperationState.ENDORSING);
     if (next.isInFlight() && !previous.isInFlight()) {
-      operation.startInFlightCount = limit.acquire(1);
-      operation.inFlightMs -= loop.getTimeMs();
+      operation.permit.acquire(limit, loop.getTimeMs());
     } else if (previous.isInFlight() && !next.isInFlight()) {
-      long nowMs = loop.getTimeMs();
-      limit.release(1);
-      operation.inFlightMs += nowMs;
-      if (event == Event.VERDICT) {
-        limit.recordCompletions(1, operation.startInFlightCount, operation.inFlightMs, nowMs);
-      }
+      operation.permit.release(limit, loop.getTimeMs(), event == Event.VERDICT);
     }
     // An operation that other organizations endorse will be in flight again shortly.
     if (!next.isInFlight() && next != OperationState.ENDORSING) {
@@ -163,7 +170,7 @@ public final class OperationCoordinator {
   }
 
   private void beginAttempt(MutableOperation operation) {
-    operation.inFlightMs = 0;
+    operation.permit = new InFlightPermit();
     applyEvent(operation, Event.ADMIT);
   }
 
@@ -173,7 +180,12 @@ public final class OperationCoordinator {
     }
     beginAttempt(operation);
     operation.trace.enterStage(Stage.BUNDLING, loop.getTimeMs());
-    long nextWindowMs = advice.computeWindowMs(limit.getInFlightCount() + endorsingCount);
+    collectors.recordOperation();
+    int activeCount = limit.getInFlightCount() + endorsingCount;
+    long nextWindowMs =
+        collectors.isInUse() && activeCount > 1
+            ? collectors.getWindowMs()
+            : advice.computeWindowMs(activeCount);
     if (nextWindowMs != windowMs) {
       windowMs = nextWindowMs;
       executionWindow.setInterval(Duration.ofMillis(windowMs));
@@ -182,6 +194,11 @@ public final class OperationCoordinator {
     boolean isRetry =
         !operation.lastCause.equals(NO_RESPONSE) && windowMs > RETRY_WINDOW.toMillis();
     (isRetry ? retryWindow : executionWindow).add(operation);
+  }
+
+  private void applyCredit(int credit) {
+    limit.setCredit(credit);
+    admission.serveWaiters();
   }
 
   private void refuseOperation(MutableOperation operation) {
@@ -194,15 +211,9 @@ public final class OperationCoordinator {
 
   private void refuseIfOverdue(MutableOperation operation, PeerGroup awaitedGroup) {
     long ageMs = loop.getTimeMs() - operation.request.startTimeMs();
-    if (ageMs > OVERLOAD_DEADLINE_MS
-        && awaitedGroup.isOverloaded()
+    if (OverloadDeadline.isExceeded(ageMs, awaitedGroup)
         && operation.state.findSuccessor(Event.REPORT) != null) {
-      String message =
-          "not settled: organization "
-              + awaitedGroup.getName()
-              + " is overloaded (no endorsement within "
-              + OVERLOAD_DEADLINE_MS
-              + " ms)";
+      String message = OverloadDeadline.formatRefusal(awaitedGroup);
       reportOutcome(
           operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
     }
@@ -210,20 +221,28 @@ public final class OperationCoordinator {
 
   private void startRounds(List<OpenOperation> operations, int peerIndex) {
     NetworkConfiguration configuration = topology.getConfiguration();
-    limit.setClientCount(advice.getClientCount());
-    long targetMs = advice.getTargetDelayMs();
-    limit.setTargetMs(
-        (admission.isShedding() ? limit.computeSheddingTargetMs(targetMs) : targetMs)
-            + windowMs
-            + configuration.getLimits().getBlockTimeoutMs());
+    advice.updateTarget(limit, admission.isShedding(), windowMs, configuration);
     List<OpenOperation> open = operations.stream().filter(item -> !item.isDone()).toList();
     open.forEach(operation -> applyEvent((MutableOperation) operation, Event.EXECUTE));
+    CollectorConnection collector = collectors.selectCollector();
+    Map<Boolean, List<OpenOperation>> operationsByPath =
+        open.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    item -> ((MutableOperation) item).avoidsCollectors || collector == null));
+    signRounds(operationsByPath.getOrDefault(true, List.of()), peerIndex, null);
+    signRounds(operationsByPath.getOrDefault(false, List.of()), peerIndex, collector);
+  }
+
+  private void signRounds(
+      List<OpenOperation> open, int peerIndex, @Nullable CollectorConnection collector) {
+    NetworkConfiguration configuration = topology.getConfiguration();
     for (List<OpenOperation> runtimeGroup :
         ContractCall.groupByRuntime(open, OpenOperation::getCall, configuration)) {
       for (List<OpenOperation> group :
           ContractCall.groupByBundle(runtimeGroup, OpenOperation::getCall, configuration)) {
-        if (topology.getOwnGroup().tryStartEndorsement()) {
-          new ExecutionRound(context, group, peerIndex).start();
+        if (collector != null || topology.getOwnGroup().tryStartEndorsement()) {
+          new SignedRound(context, roundListener, delegations, group, peerIndex).start(collector);
         } else {
           group.forEach(operation -> refuseOperation((MutableOperation) operation));
         }
@@ -233,8 +252,8 @@ public final class OperationCoordinator {
 
   private void startCancellations(List<Attempt> attempts) {
     ContractCall.groupByBundle(
-            attempts, attempt -> attempt.operation.getCall(), topology.getConfiguration())
-        .forEach(submitter::cancelTransactions);
+            attempts, attempt -> attempt.getOwnOperation().getCall(), topology.getConfiguration())
+        .forEach(group -> new CancellationCall(submitter, group).start());
   }
 
   private void handleVerdict(Attempt attempt, TransactionStatus status) {
@@ -242,7 +261,7 @@ public final class OperationCoordinator {
     operation.pendingAttempt = null;
     applyEvent(operation, Event.VERDICT);
     if (attempt.proposal.authorization() instanceof Authorization.InlineDelegation inline) {
-      context.delegations().recordStatus(operation.getCall().identity(), inline, status);
+      delegations.recordStatus(operation.getCall().identity(), inline, status);
     }
     NetworkConfiguration configuration = topology.getConfiguration();
     ValidityFlag flag = status.getFlag();
@@ -316,7 +335,10 @@ public final class OperationCoordinator {
   }
 
   private void stopWaiting(MutableOperation operation, Attempt attempt) {
-    String progress = attempt.bundle == null ? "" : ": " + attempt.bundle.describeProgress();
+    String progress =
+        attempt.bundle == null
+            ? ": a collector has the transaction"
+            : ": " + attempt.bundle.describeProgress();
     reportUnresolved(
         operation, "no final status within " + operation.request.timeoutMs() + " ms" + progress);
     // An idle network never reaches the expiry height, so the cancellation goes on.
@@ -358,9 +380,14 @@ public final class OperationCoordinator {
     operation.request.outcomeConsumer().accept(outcome);
   }
 
-  private final class Listener implements RoundListener {
+  private final class Listener implements SignedRound.Listener {
     @Override
-    public void onExecuted(OpenOperation operation) {
+    public void onExecuted(Attempt attempt) {
+      OpenOperation operation = attempt.getOwnOperation();
+      if (!attempt.proposal.authorization().isDelegated()) {
+        delegations.recordIdentityVersion(
+            operation.getCall().identity(), attempt.result.identityVersion());
+      }
       if (!operation.isDone()) {
         applyEvent((MutableOperation) operation, Event.ENDORSE);
         refuseIfOverdue((MutableOperation) operation, topology.getOwnGroup());
@@ -368,7 +395,7 @@ public final class OperationCoordinator {
     }
 
     @Override
-    public void onDelay(OpenOperation operation, RetryCause cause) {
+    public void onDelay(RoundOperation operation, RetryCause cause) {
       ((MutableOperation) operation).lastCause = cause;
       refuseIfOverdue((MutableOperation) operation, topology.getGroup(cause.organizationId()));
     }
@@ -378,34 +405,7 @@ public final class OperationCoordinator {
       BitSet authorizedIndexes = new BitSet();
       for (int index : indexes.stream().toArray()) {
         Attempt attempt = endorsedSet.getAttempt(index);
-        MutableOperation operation = (MutableOperation) attempt.operation;
-        NetworkConfiguration latest = topology.getConfiguration();
-        if (latest.getNumber() != configurationNumber
-            && attempt.proposal.exposesSecret(operation.getCall(), latest)) {
-          // Validators would refuse it, but its block would still show the argument to everyone.
-          retry(
-              operation,
-              new RetryCause(RetryCause.Kind.REROUTE, "an argument has become secret", 0));
-          continue;
-        }
-        if (!operation.testListener(AttemptListener::isAuthorized)) {
-          String message = "the caller's authorization ended before the transaction was submitted";
-          reportOutcome(
-              operation,
-              new Outcome.Failed(ErrorCode.UNAUTHORIZED, message, operation.orderedCount));
-          continue;
-        }
-        if (!operation.testListener(listener -> listener.acceptsResult(attempt.result))) {
-          String message = "not settled: the caller did not accept the transaction's result";
-          reportOutcome(
-              operation, new Outcome.Refused(ErrorCode.CONFLICT, message, operation.orderedCount));
-          continue;
-        }
-        authorizedIndexes.set(index);
-        applyEvent(operation, Event.SUBMIT);
-        operation.attemptBytes = attempt.estimateRetainedBytes();
-        operation.pendingAttempt = attempt;
-        operation.orderedCount++;
+        authorizedIndexes.set(index, tryDisclose(attempt, configurationNumber));
       }
       if (!authorizedIndexes.isEmpty()) {
         submitter.submitTransactions(endorsedSet, authorizedIndexes, configurationNumber);
@@ -413,7 +413,52 @@ public final class OperationCoordinator {
     }
 
     @Override
-    public void regroup(List<OpenOperation> operations, int peerIndex) {
+    public boolean tryDisclose(Attempt attempt, long configurationNumber) {
+      MutableOperation operation = (MutableOperation) attempt.operation;
+      NetworkConfiguration latest = topology.getConfiguration();
+      if (latest.getNumber() != configurationNumber
+          && attempt.proposal.exposesSecret(operation.getCall(), latest)) {
+        // Validators would refuse it, but its block would still show the argument to everyone.
+        retry(
+            operation, new RetryCause(RetryCause.Kind.REROUTE, "an argument has become secret", 0));
+        return false;
+      }
+      if (!operation.testListener(AttemptListener::isAuthorized)) {
+        String message = "the caller's authorization ended before the transaction was submitted";
+        reportOutcome(
+            operation, new Outcome.Failed(ErrorCode.UNAUTHORIZED, message, operation.orderedCount));
+        return false;
+      }
+      if (!operation.testListener(listener -> listener.acceptsResult(attempt.result))) {
+        String message = "not settled: the caller did not accept the transaction's result";
+        reportOutcome(
+            operation, new Outcome.Refused(ErrorCode.CONFLICT, message, operation.orderedCount));
+        return false;
+      }
+
+      applyEvent(operation, Event.SUBMIT);
+      operation.attemptBytes = attempt.estimateRetainedBytes();
+      operation.pendingAttempt = attempt;
+      operation.orderedCount++;
+      return true;
+    }
+
+    @Override
+    public void onDelegationRefused(RoundOperation operation, Authorization authorization) {
+      delegations.recordForeignRefusal(
+          ((OpenOperation) operation).getCall().identity(), authorization);
+    }
+
+    @Override
+    public void refuseForFunds(RoundOperation operation, String message) {
+      finish(
+          (OpenOperation) operation,
+          count -> new Outcome.Refused(ErrorCode.FUNDS_UNAVAILABLE, message, count));
+    }
+
+    @Override
+    public void regroup(List<? extends RoundOperation> regrouped, int peerIndex) {
+      List<OpenOperation> operations = regrouped.stream().map(OpenOperation.class::cast).toList();
       for (OpenOperation operation : operations) {
         if (!operation.isDone()) {
           operation.getTrace().countEvents(OperationTrace.Event.RETRY, 1);
@@ -425,7 +470,7 @@ public final class OperationCoordinator {
     }
 
     @Override
-    public void retry(OpenOperation operation, RetryCause cause) {
+    public void retry(RoundOperation operation, RetryCause cause) {
       if (!operation.isDone()) {
         applyEvent((MutableOperation) operation, Event.ABANDON);
         retryOperation((MutableOperation) operation, cause);
@@ -462,10 +507,9 @@ public final class OperationCoordinator {
     RetryCause lastCause = NO_RESPONSE;
     EventLoop.Timer timer = EventLoop.Timer.NONE;
     List<Integer> refusingOrganizationIds = List.of();
-    // The attempt's time in flight so far, minus the time of entry while it is in flight.
-    long inFlightMs;
+    InFlightPermit permit = new InFlightPermit();
     long attemptBytes;
-    int startInFlightCount;
+
     int orderedCount;
     int retryCount;
     int missingHolderBlockCount;
@@ -473,6 +517,7 @@ public final class OperationCoordinator {
     boolean isRejectionContended;
     boolean needsArbiters;
     boolean needsDirectSignature;
+    boolean avoidsCollectors;
 
     MutableOperation(OperationRequest request, int operationNumber) {
       this.operationNumber = operationNumber;
@@ -527,6 +572,11 @@ public final class OperationCoordinator {
     @Override
     public boolean needsDirectSignature() {
       return needsDirectSignature;
+    }
+
+    @Override
+    public void avoidCollectors() {
+      avoidsCollectors = true;
     }
 
     @Override

@@ -259,6 +259,10 @@ final class PendingBundle {
         || loop.getTimeMs() - firstSendTimeMs > MAX_AGE_MS) {
       // An update or the age can void a transaction, and then no copy would ever get a verdict.
       submitter.cancelTransactions(List.copyOf(attempts));
+      if (attempts.isEmpty()) {
+        // A collector has returned the transactions to their clients.
+        return;
+      }
     }
     attempts.forEach(attempt -> attempt.operation.getTrace().countEvents(Event.RESUBMISSION, 1));
     orderer = router.selectAlternative(orderer);

@@ -1,11 +1,13 @@
 package org.wuhollow.client.internal.submission;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.internal.routing.PeerGroup;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.CollectorEvent;
 import org.wuhollow.protocol.Failure;
 
 /**
@@ -60,6 +62,39 @@ record RetryCause(
   static RetryCause fromSilence(int organizationId, PeerGroup group) {
     String message = "no peer of organization " + group.getName() + " has answered";
     return new RetryCause(Kind.UNAVAILABLE, message, organizationId);
+  }
+
+  static RetryCause fromMessage(CollectorEvent.Cause message, Hash transactionId) {
+    Kind kind =
+        message.getKind() == CollectorEvent.Cause.Kind.UNRECOGNIZED
+            ? Kind.UNAVAILABLE
+            : Kind.valueOf(message.getKind().name());
+    List<Integer> requiredIds = message.getRequiredOrganizationIdsList();
+    return new RetryCause(
+        kind,
+        message.getMessage(),
+        message.getOrganizationId(),
+        kind == Kind.KEY_BUSY ? transactionId : null,
+        requiredIds.isEmpty() ? null : OrganizationSet.copyOf(requiredIds));
+  }
+
+  CollectorEvent.Cause toMessage() {
+    return CollectorEvent.Cause.newBuilder()
+        .setKind(CollectorEvent.Cause.Kind.valueOf(kind.name()))
+        .setMessage(message)
+        .setOrganizationId(organizationId)
+        .addAllRequiredOrganizationIds(
+            requiredOrganizations == null ? List.of() : requiredOrganizations.toList())
+        .build();
+  }
+
+  /** Returns the organization that announces the turn of {@code queuedId}. */
+  int getArbiterId(int ownOrganizationId) {
+    return organizationId == 0 ? ownOrganizationId : organizationId;
+  }
+
+  boolean isOverload() {
+    return kind == Kind.OVERLOADED || kind == Kind.LIMIT_REACHED;
   }
 
   boolean isConflict() {

@@ -56,9 +56,7 @@ final class RetryScheduler {
         cause.kind() == RetryCause.Kind.REROUTE
             || cause.kind() == RetryCause.Kind.DELEGATION_REFUSED;
     if (cause.queuedId() != null) {
-      int arbiterId =
-          cause.organizationId() == 0 ? topology.getOrganizationId() : cause.organizationId();
-      keyTurns.awaitTurn(arbiterId, cause.queuedId(), retry);
+      keyTurns.awaitTurn(cause.getArbiterId(topology.getOrganizationId()), cause.queuedId(), retry);
     } else if (isImmediate && retryCount <= MAX_IMMEDIATE_RETRY_COUNT) {
       retry.run();
     } else if (cause.kind() == RetryCause.Kind.UNAVAILABLE) {

@@ -1,6 +1,5 @@
 package org.wuhollow.client.internal.submission;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +19,7 @@ final class RoundSigner {
   private static final int MIN_SIGNATURES_FOR_WORKERS = 8;
 
   /** One proposal per operation. */
-  record SignedRound(List<SaltedProposal> proposals, @Nullable RoundSession session) {}
+  record Signatures(List<SaltedProposal> proposals, @Nullable RoundSession session) {}
 
   private final Topology topology;
   private final Delegations delegations;
@@ -34,7 +33,7 @@ final class RoundSigner {
       List<OpenOperation> operations,
       long checkedHeight,
       long expiryHeight,
-      Consumer<SignedRound> consumer) {
+      Consumer<Signatures> consumer) {
     NetworkConfiguration configuration = topology.getConfiguration();
     Hash networkId = configuration.getNetworkId();
     int organizationId = topology.getOrganizationId();
@@ -59,8 +58,7 @@ final class RoundSigner {
               call.identity().selectSigningKey(configuration, organizationId),
               authorizations[index]);
         },
-        proposals ->
-            consumer.accept(new SignedRound(proposals, signSession(proposals, networkId))));
+        proposals -> consumer.accept(new Signatures(proposals, signSession(proposals, networkId))));
   }
 
   /** Fills {@code authorizations} where the session signs, and returns their count. */
@@ -86,12 +84,7 @@ final class RoundSigner {
   }
 
   private @Nullable RoundSession signSession(List<SaltedProposal> proposals, Hash networkId) {
-    List<Hash> ids = new ArrayList<>(proposals.size());
-    for (SaltedProposal proposal : proposals) {
-      if (proposal.authorization().isDelegated()) {
-        ids.add(proposal.transactionId());
-      }
-    }
+    List<Hash> ids = RoundSession.listDelegatedIds(proposals);
     return ids.isEmpty() ? null : RoundSession.sign(delegations.getSessionKey(), networkId, ids);
   }
 }

@@ -9,12 +9,18 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.secret.Opening;
+import org.wuhollow.core.transaction.AtomicCalls;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.protocol.SignedProposal;
 
-/** An authorized proposal with the salt that keeps anyone else from submitting it. */
+/**
+ * An authorized proposal with the salt that keeps anyone else from submitting it. A collector has
+ * neither salt nor openings here.
+ *
+ * @param run at a collector, the client's session if that covers the proposal
+ */
 record SaltedProposal(
     Proposal content,
     List<Opening> openings,
@@ -22,7 +28,8 @@ record SaltedProposal(
     ByteString salt,
     ByteString nonce,
     Hash transactionId,
-    Authorization authorization) {
+    Authorization authorization,
+    @Nullable RoundSession run) {
 
   /** Has {@code identityKey} sign the transaction ID, unless there is a {@code delegation}. */
   static SaltedProposal create(
@@ -40,7 +47,7 @@ record SaltedProposal(
             ? delegation
             : new Authorization.Direct(identityKey.sign(SignatureDomain.PROPOSAL, networkId, id));
     return new SaltedProposal(
-        content, openings, bytes, salt, nonce.toByteString(), id, authorization);
+        content, openings, bytes, salt, nonce.toByteString(), id, authorization, null);
   }
 
   /** Returns the message with the openings, for a peer of the client's own organization only. */
@@ -63,10 +70,38 @@ record SaltedProposal(
   }
 
   Hash computeLeafHash(ByteString result) {
-    return BundleEntry.computeLeafHash(transactionId, authorization, result);
+    return BundleEntry.computeLeafHash(
+        transactionId, authorization, result, run == null ? null : run.digest());
   }
 
-  BundleEntry.Transaction createEntry(ByteString result) {
-    return new BundleEntry.Transaction(salt, bytes, authorization, result);
+  /** Returns a client's proposal as its collector has it. Throws {@link MalformedDataException}. */
+  static SaltedProposal fromMessage(Hash networkId, SignedProposal message) {
+    ByteString nonce = message.getNonce();
+    Authorization authorization = Authorization.fromMessage(message);
+    ByteString bytes = message.getProposal();
+    Hash id = Proposal.computeTransactionId(networkId, Hash.fromBytes(nonce), bytes);
+    return new SaltedProposal(
+        Proposal.decode(bytes), List.of(), bytes, ByteString.EMPTY, nonce, id, authorization, null);
+  }
+
+  SaltedProposal withRun(@Nullable RoundSession session) {
+    return new SaltedProposal(
+        content, openings, bytes, salt, nonce, transactionId, authorization, session);
+  }
+
+  boolean hasSalt(ByteString candidate) {
+    return candidate.size() == Proposal.SALT_BYTES
+        && Proposal.computeNonce(candidate).toByteString().equals(nonce);
+  }
+
+  boolean isInstalled(NetworkConfiguration configuration) {
+    return findInstalledContractId(configuration) >= 0;
+  }
+
+  /** Returns the first installed contract that the proposal names, or -1. */
+  int findInstalledContractId(NetworkConfiguration configuration) {
+    return ContractCall.findInstalledContractId(
+        AtomicCalls.decodeCalls(content.contractId(), content.functionId(), content.arguments()),
+        configuration);
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.submission;
 
+import com.google.common.collect.Lists;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,8 +49,14 @@ final class StatusTracker implements Peer.Listener {
   }
 
   void track(List<Attempt> attempts, Consumer<Peer> callback) {
-    attempts.forEach(attempt -> pendingAttempts.put(attempt.proposal.transactionId(), attempt));
+    attempts.forEach(this::addAttempt);
     watch(attempts, 0, callback);
+  }
+
+  /** Accepts the attempt's final status from any own peer, without asking for it. */
+  void addAttempt(Attempt attempt) {
+    attempt.isTracked = true;
+    pendingAttempts.put(attempt.proposal.transactionId(), attempt);
   }
 
   /**
@@ -68,6 +75,7 @@ final class StatusTracker implements Peer.Listener {
 
   /** Stops watching {@code attempt}, and resubmitting for it. */
   void forget(Attempt attempt) {
+    attempt.isTracked = false;
     pendingAttempts.remove(attempt.proposal.transactionId());
     if (attempt.bundle != null) {
       attempt.bundle.removeAttempt(attempt);
@@ -127,11 +135,14 @@ final class StatusTracker implements Peer.Listener {
   @Override
   public void onDisconnect(Peer peer) {
     if (watchingPeers.remove(peer)) {
-      List<Attempt> attempts = List.copyOf(pendingAttempts.values());
-      for (int start = 0; start < attempts.size(); start += MAX_LOCATORS_PER_REQUEST) {
-        int end = Math.min(start + MAX_LOCATORS_PER_REQUEST, attempts.size());
-        watch(attempts.subList(start, end), 0, answeringPeer -> {});
-      }
+      watchInChunks(List.copyOf(pendingAttempts.values()), chunk -> {});
+    }
+  }
+
+  /** Passes each chunk to {@code callback} once a peer has answered for it. */
+  void watchInChunks(List<Attempt> attempts, Consumer<List<Attempt>> callback) {
+    for (List<Attempt> chunk : Lists.partition(attempts, MAX_LOCATORS_PER_REQUEST)) {
+      watch(chunk, 0, answeringPeer -> callback.accept(chunk));
     }
   }
 

@@ -1,0 +1,290 @@
+package org.wuhollow.client.internal.submission;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.wuhollow.client.OperationTrace.Stage;
+import org.wuhollow.client.internal.routing.LatencyEstimator;
+import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.protocol.CollectRequest;
+import org.wuhollow.protocol.CollectRequest.Disclosure;
+import org.wuhollow.protocol.CollectorEvent;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.protocol.TransactionStatus;
+
+/**
+ * A client's work at one collector. A transaction whose salt is secret can be abandoned at any
+ * time. One whose salt the collector has can commit, so if the collector fails, the client cancels
+ * its ID and waits for the verdict.
+ */
+final class CollectorConnection {
+  private static final long MAX_SILENCE_BEFORE_PING_MS = 150;
+  private static final long MIN_PING_TIMEOUT_MS = 150;
+  // One long pause must not slow the detection of the next.
+  private static final long MAX_PING_SAMPLE_MS = 500;
+  private static final long SUSPENSION_MS = 2_000;
+  // From its first ping, a collector opens its connections to the other organizations.
+  private static final long WARM_UP_MS = 500;
+  // These two catch a collector that reaches its clients, but not the rest of the network.
+  private static final long ENDORSEMENT_TIMEOUT_MS = 2_000;
+  private static final long VERDICT_TIMEOUT_MS = 5_000;
+  private static final long SWEEP_INTERVAL_MS = 250;
+  private static final int PING_CHECK_COUNT = 2;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private record AwaitedProposal(CollectedRound round, int index) {}
+
+  private record DisclosedAttempt(Attempt attempt, long timeMs) {}
+
+  private final Peer peer;
+  private final Topology topology;
+  private final EventLoop loop;
+  private final RoundListener listener;
+  private final BundleSubmitter submitter;
+  private final Map<Hash, AwaitedProposal> awaitedProposals = new LinkedHashMap<>();
+  private final Map<ByteString, DisclosedAttempt> disclosedAttempts = new LinkedHashMap<>();
+  private final LatencyEstimator pingLatency = new LatencyEstimator();
+  private boolean isCheckScheduled;
+  private long silenceStartMs;
+  private long pingTimeMs = NEVER;
+  private int silentCheckCount;
+  private long warmTimeMs = NEVER;
+  private long suspensionEndMs;
+  private long lastEndorsedMs = -1;
+  private long sweepTimeMs;
+
+  CollectorConnection(Peer peer, RoundContext context, BundleSubmitter submitter) {
+    this.peer = peer;
+    this.topology = context.topology();
+    this.loop = topology.getLoop();
+    this.listener = context.listener();
+    this.submitter = submitter;
+  }
+
+  /**
+   * Returns whether a request would wait for no handshake, and the collector has not just failed.
+   */
+  boolean isUsable() {
+    return loop.getTimeMs() >= suspensionEndMs
+        && peer.isConnected()
+        && silentCheckCount <= PING_CHECK_COUNT;
+  }
+
+  /** Returns whether the collector can be expected to be warm shortly. */
+  boolean isStarting() {
+    long nowMs = loop.getTimeMs();
+    return nowMs >= suspensionEndMs && nowMs - pingTimeMs < SUSPENSION_MS;
+  }
+
+  boolean isWarm() {
+    return loop.getTimeMs() >= Math.max(warmTimeMs, suspensionEndMs);
+  }
+
+  /** Connects to the collector, and has it connect to the network, unless that has happened. */
+  void warmUp() {
+    if (warmTimeMs == NEVER && loop.getTimeMs() >= suspensionEndMs && pingTimeMs == NEVER) {
+      sendPing();
+    }
+  }
+
+  void sendRound(CollectedRound round) {
+    for (int index = 0; index < round.getSize(); index++) {
+      awaitedProposals.put(
+          round.getProposal(index).transactionId(), new AwaitedProposal(round, index));
+      TraceRecorder trace = round.getOperation(index).getTrace();
+      trace.enterStage(Stage.ENDORSEMENT, loop.getTimeMs());
+      trace.setPeer(peer.getDefinition().getName());
+    }
+    if (!isCheckScheduled) {
+      silenceStartMs = loop.getTimeMs();
+      silentCheckCount = 0;
+      scheduleCheck(MAX_SILENCE_BEFORE_PING_MS);
+    }
+    sendRequest(round.createRequest());
+  }
+
+  void handleUpdate(SessionResponse response) {
+    long nowMs = loop.getTimeMs();
+    if (pingTimeMs != NEVER && warmTimeMs != NEVER) {
+      pingLatency.recordSample(Math.min(MAX_PING_SAMPLE_MS, nowMs - pingTimeMs));
+    }
+    warmTimeMs = Math.min(warmTimeMs, nowMs + WARM_UP_MS);
+    silenceStartMs = nowMs;
+    pingTimeMs = NEVER;
+    silentCheckCount = 0;
+    for (TransactionStatus status : response.getStatus().getStatusesList()) {
+      disclosedAttempts.remove(status.getTransactionId());
+    }
+    handleEvents(response);
+  }
+
+  /** Moves all work away from a collector that is dead, silent or not ready. */
+  void handleFailure(String reason) {
+    suspensionEndMs = loop.getTimeMs() + SUSPENSION_MS;
+    warmTimeMs = NEVER;
+    if (!peer.isConnected() || silentCheckCount == 0) {
+      // No answer to an earlier ping will come.
+      pingTimeMs = NEVER;
+      silentCheckCount = 0;
+    }
+    abandonProposals(List.copyOf(awaitedProposals.keySet()), reason);
+    recoverAttempts(List.copyOf(disclosedAttempts.keySet()));
+  }
+
+  private void handleEvents(SessionResponse response) {
+    Map<CollectedRound, Map<Integer, CollectorEvent>> eventsByRound = new LinkedHashMap<>();
+    Map<ByteString, ByteString> saltsById = new LinkedHashMap<>();
+    List<ByteString> orphanedIds = new ArrayList<>();
+    for (CollectorEvent event : response.getCollector().getEventsList()) {
+      Hash id = Hash.fromBytes(event.getTransactionId());
+      AwaitedProposal awaited =
+          event.hasDelay() ? awaitedProposals.get(id) : awaitedProposals.remove(id);
+      if (event.hasEndorsed()) {
+        lastEndorsedMs = loop.getTimeMs();
+        saltsById.put(event.getTransactionId(), ByteString.EMPTY);
+      }
+      if (awaited == null) {
+        orphanedIds.add(event.getTransactionId());
+      } else if (event.hasDelay()) {
+        listener.onDelay(
+            awaited.round().getOperation(awaited.index()),
+            RetryCause.fromMessage(event.getDelay(), id));
+      } else {
+        eventsByRound
+            .computeIfAbsent(awaited.round(), unused -> new LinkedHashMap<>())
+            .put(awaited.index(), event);
+      }
+    }
+    eventsByRound.forEach(
+        (round, events) -> {
+          for (Attempt attempt : round.handleEvents(response, events)) {
+            ByteString id = attempt.proposal.transactionId().toByteString();
+            saltsById.put(id, attempt.proposal.salt());
+            disclosedAttempts.put(id, new DisclosedAttempt(attempt, loop.getTimeMs()));
+            submitter.trackCollectedAttempt(attempt);
+          }
+        });
+    sendDisclosures(saltsById);
+    recoverAttempts(orphanedIds);
+  }
+
+  private void sendDisclosures(Map<ByteString, ByteString> saltsById) {
+    if (!saltsById.isEmpty()) {
+      CollectRequest.Builder request = CollectRequest.newBuilder();
+      saltsById.forEach(
+          (id, salt) ->
+              request.addDisclosures(Disclosure.newBuilder().setTransactionId(id).setSalt(salt)));
+      sendRequest(request.build());
+    }
+  }
+
+  private void sendPing() {
+    pingTimeMs = loop.getTimeMs();
+    sendRequest(CollectRequest.getDefaultInstance());
+  }
+
+  private void sendRequest(CollectRequest request) {
+    if (!peer.trySendOneWay(topology.createRequest().setCollect(request).build())) {
+      loop.execute(() -> handleFailure("its connection is closed or full"));
+    }
+  }
+
+  private void scheduleCheck(long delayMs) {
+    isCheckScheduled = true;
+    loop.schedule(delayMs, this::checkProgress);
+  }
+
+  private void checkProgress() {
+    isCheckScheduled = false;
+    long nowMs = loop.getTimeMs();
+    if (nowMs >= sweepTimeMs) {
+      sweepTimeMs = nowMs + SWEEP_INTERVAL_MS;
+      sweepProposals(nowMs);
+      sweepAttempts(nowMs);
+    }
+    if (isCheckScheduled || (awaitedProposals.isEmpty() && disclosedAttempts.isEmpty())) {
+      return;
+    }
+    long silenceMs = nowMs - silenceStartMs;
+    if (silenceMs < MAX_SILENCE_BEFORE_PING_MS) {
+      scheduleCheck(MAX_SILENCE_BEFORE_PING_MS - silenceMs);
+    } else if (++silentCheckCount <= PING_CHECK_COUNT) {
+      if (pingTimeMs == NEVER) {
+        sendPing();
+      }
+      // In two steps, so that a client that was paused itself reads its messages in between.
+      scheduleCheck(
+          Math.max(MIN_PING_TIMEOUT_MS, pingLatency.getUpperBoundMs()) / PING_CHECK_COUNT);
+    } else {
+      pingLatency.recordSample(MAX_PING_SAMPLE_MS);
+      peer.recordFailure();
+      handleFailure("no response to a ping");
+    }
+  }
+
+  private void sweepProposals(long nowMs) {
+    List<Hash> ids = new ArrayList<>();
+    awaitedProposals.forEach(
+        (id, awaited) -> {
+          CollectedRound round = awaited.round();
+          OpenOperation operation = round.getOperation(awaited.index());
+          if (operation.isDone()) {
+            ids.add(id);
+          } else if (nowMs - round.getSendTimeMs() > ENDORSEMENT_TIMEOUT_MS
+              && !round.callsInstalledContract()) {
+            ids.add(id);
+            operation.avoidCollectors();
+            if (lastEndorsedMs < round.getSendTimeMs()) {
+              suspensionEndMs = nowMs + SUSPENSION_MS;
+            }
+          }
+        });
+    abandonProposals(ids, "no endorsement within " + ENDORSEMENT_TIMEOUT_MS + " ms");
+  }
+
+  private void sweepAttempts(long nowMs) {
+    disclosedAttempts.values().removeIf(disclosed -> !disclosed.attempt().isPending());
+    List<ByteString> ids = new ArrayList<>();
+    disclosedAttempts.forEach(
+        (id, disclosed) -> {
+          if (nowMs - disclosed.timeMs() > VERDICT_TIMEOUT_MS) {
+            ids.add(id);
+            disclosed.attempt().getOwnOperation().avoidCollectors();
+            suspensionEndMs = nowMs + SUSPENSION_MS;
+          }
+        });
+    recoverAttempts(ids);
+  }
+
+  private void abandonProposals(List<Hash> ids, String reason) {
+    String message = "collector " + peer.getDefinition().getName() + " failed: " + reason;
+    var cause = new RetryCause(RetryCause.Kind.REROUTE, message, 0);
+    Map<ByteString, ByteString> withdrawals = new LinkedHashMap<>();
+    for (Hash id : ids) {
+      AwaitedProposal awaited = Objects.requireNonNull(awaitedProposals.remove(id));
+      withdrawals.put(id.toByteString(), ByteString.EMPTY);
+      listener.retry(awaited.round().getOperation(awaited.index()), cause);
+    }
+    if (peer.isConnected()) {
+      sendDisclosures(withdrawals);
+    }
+  }
+
+  private void recoverAttempts(List<ByteString> ids) {
+    List<Attempt> attempts =
+        ids.stream()
+            .map(disclosedAttempts::remove)
+            .filter(Objects::nonNull)
+            .map(DisclosedAttempt::attempt)
+            .toList();
+    if (!attempts.isEmpty()) {
+      submitter.recoverAttempts(attempts);
+    }
+  }
+}

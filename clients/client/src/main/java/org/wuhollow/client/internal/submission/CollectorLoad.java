@@ -1,0 +1,99 @@
+package org.wuhollow.client.internal.submission;
+
+import java.util.Collection;
+import org.wuhollow.client.internal.admission.CreditController;
+import org.wuhollow.client.internal.admission.GradientLimit;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.core.config.NetworkConfiguration;
+
+/** Counts what a collector holds, and derives its clients' credit and window from that. */
+final class CollectorLoad {
+  private static final int MAX_OPERATION_COUNT = 65_536;
+  private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final long CREDIT_INTERVAL_MS = 50;
+  // Credits keep the clients near the limit. This stops those that have none yet, or ignore it.
+  private static final int MAX_LIMIT_FACTOR = 2;
+  private static final int MAX_CLIENT_WINDOW_MS = 200;
+  // Bounds a collector's requests to about 330 a second, whatever the number of its clients.
+  private static final int WINDOW_MS_PER_CLIENT = 3;
+  // A busy network needs fewer signatures, and each request costs its endorsers one.
+  private static final int NETWORK_RATE_PER_WINDOW_MS = 300;
+
+  private final EventLoop loop;
+  private final LoadAdvice advice;
+  private final Collection<CollectorSession> sessions;
+  private final GradientLimit limit = new GradientLimit();
+  private final CreditController credits = new CreditController();
+  private int operationCount;
+  private long retainedBytes;
+  private long creditTimeMs;
+
+  CollectorLoad(EventLoop loop, LoadAdvice advice, Collection<CollectorSession> sessions) {
+    this.loop = loop;
+    this.advice = advice;
+    this.sessions = sessions;
+  }
+
+  /** The only assignment of a remote operation's state. */
+  void changeState(RemoteOperation operation, OperationState next, boolean isVerdict) {
+    OperationState previous = operation.state;
+    operation.state = next;
+    if (next.isInFlight() && !previous.isInFlight()) {
+      operation.permit.acquire(limit, loop.getTimeMs());
+      operation.session.inFlightCount++;
+    } else if (previous.isInFlight() && !next.isInFlight()) {
+      operation.permit.release(limit, loop.getTimeMs(), isVerdict);
+      operation.session.inFlightCount--;
+    }
+    if (previous == OperationState.IDLE) {
+      operationCount++;
+      operation.session.addOperation(operation);
+      setRetainedBytes(operation, 2L * operation.message.getSerializedSize());
+    } else if (next == OperationState.DONE) {
+      operationCount--;
+      operation.session.removeOperation(operation);
+      setRetainedBytes(operation, 0);
+    }
+  }
+
+  void setRetainedBytes(RemoteOperation operation, long byteCount) {
+    retainedBytes += byteCount - operation.retainedBytes;
+    operation.retainedBytes = byteCount;
+  }
+
+  boolean admitsRequest(CollectorSession session) {
+    return operationCount < MAX_OPERATION_COUNT
+        && retainedBytes < MAX_RETAINED_BYTES
+        && (limit.getInFlightCount() < MAX_LIMIT_FACTOR * limit.getLimit()
+            || session.inFlightCount < computeCredit());
+  }
+
+  /** Returns the collector's own bundling window, and adapts the limit's target to it. */
+  long updateWindow(NetworkConfiguration configuration) {
+    long windowMs = advice.computeWindowMs(operationCount);
+    advice.updateTarget(limit, credits.isShedding(loop.getTimeMs()), windowMs, configuration);
+    return windowMs;
+  }
+
+  int computeCredit() {
+    long nowMs = loop.getTimeMs();
+    if (nowMs >= creditTimeMs) {
+      creditTimeMs = nowMs + CREDIT_INTERVAL_MS;
+      credits.updateCredit(
+          limit.getLimit(),
+          sessions.stream()
+              .mapToInt(session -> session.inFlightCount)
+              .filter(count -> count > 0)
+              .summaryStatistics(),
+          nowMs);
+    }
+    return credits.getCredit();
+  }
+
+  int computeClientWindowMs(boolean isOverloaded) {
+    int maxWindowMs = Math.min(MAX_CLIENT_WINDOW_MS, WINDOW_MS_PER_CLIENT * sessions.size());
+    return isOverloaded || credits.isShedding(loop.getTimeMs())
+        ? maxWindowMs
+        : Math.min(maxWindowMs, advice.getNetworkRate() / NETWORK_RATE_PER_WINDOW_MS);
+  }
+}

@@ -1,0 +1,76 @@
+package org.wuhollow.peer.collect;
+
+import io.micrometer.core.instrument.Gauge;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.internal.grpc.PeerConnector;
+import org.wuhollow.client.internal.runtime.SharedEventLoop;
+import org.wuhollow.client.internal.submission.Collector;
+import org.wuhollow.client.internal.submission.CollectorSession;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.session.CollectorEndpoint;
+import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
+import org.wuhollow.transport.Transport;
+
+/** A peer's collector. It starts with its first client, so other peers load none of the SDK. */
+public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
+  private final Transport transport;
+  private final int organizationId;
+  private final Supplier<NetworkConfiguration> configurationSupplier;
+  private final AtomicInteger clientCount = new AtomicInteger();
+  private @Nullable Collector collector;
+
+  public PeerCollector(
+      NodeContext context,
+      int organizationId,
+      Supplier<NetworkConfiguration> configurationSupplier) {
+    this.transport = context.getTransport();
+    this.organizationId = organizationId;
+    this.configurationSupplier = configurationSupplier;
+    Gauge.builder("wuhollow.collector.clients", clientCount::get)
+        .description("Clients that use this peer as their collector, or as its standby")
+        .register(context.getMeterRegistry());
+  }
+
+  @Override
+  public synchronized CollectorEndpoint.Stream openStream(
+      Consumer<SessionResponse.Builder> sender) {
+    if (collector == null) {
+      NetworkConfiguration configuration = configurationSupplier.get();
+      String name = configuration.getOrganizationName(organizationId);
+      collector =
+          new Collector(
+              SharedEventLoop.selectNext(),
+              new PeerConnector(transport, name),
+              configuration,
+              name,
+              new SplittableRandom());
+    }
+    CollectorSession session = collector.openSession(sender);
+    clientCount.incrementAndGet();
+    return new CollectorEndpoint.Stream() {
+      @Override
+      public void receiveRequest(SessionRequest request, Runnable onHandled) {
+        session.receiveRequest(request, onHandled);
+      }
+
+      @Override
+      public void close() {
+        clientCount.decrementAndGet();
+        session.close();
+      }
+    };
+  }
+
+  @Override
+  public synchronized void close() {
+    if (collector != null) {
+      collector.close();
+    }
+  }
+}
