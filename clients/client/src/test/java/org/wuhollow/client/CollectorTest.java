@@ -237,7 +237,10 @@ class CollectorTest extends SimulatedClientTest {
   @Test
   void upgradeOfTheContractCostsNoOperation() {
     loop.schedule(
-        500, () -> network.changeConfiguration(next -> next.getContractsBuilder(TestConfigurations.CONTRACT_ID).setVersion(2)));
+        500,
+        () ->
+            network.changeConfiguration(
+                next -> next.getContractsBuilder(TestConfigurations.CONTRACT_ID).setVersion(2)));
 
     assertAllCommitted(runLoad(1_000, 200), 2_500);
     assertEachKeyIncrementedOnce();

@@ -146,6 +146,15 @@ class DelegationAuditTest {
   }
 
   @Test
+  void sessionOfARunIsCheckedToo() throws Exception {
+    chain.setUsesSessionRuns(true);
+    assertThat(commitAndAudit(createDelegated(RECORDED))).endsWith("Audit passed.");
+    chain.forgeSessions();
+    assertThat(commitAndAudit(createDelegated(RECORDED)))
+        .contains("session key that did not sign it");
+  }
+
+  @Test
   void adminCannotDelegate() throws Exception {
     assertThat(commitAndAudit(createDelegated(RECORDED).setIdentity("admin").setIdentityVersion(0)))
         .contains("cannot delegate");

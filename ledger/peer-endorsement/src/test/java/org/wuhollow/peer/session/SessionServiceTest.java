@@ -242,6 +242,38 @@ class SessionServiceTest {
   }
 
   @Test
+  void wrongSessionOfOneRunFailsOnlyThatRun() throws Exception {
+    Authorization delegation = signDelegation("clerk", CLERK_KEY, 1, expiryMs);
+    EndorseRequest single = createDelegatedRequest("clerk", delegation, SESSION_KEY);
+    SignedProposal valid =
+        single.getProposals(0).toBuilder().setSession(single.getSession()).build();
+    SignedProposal unsigned =
+        valid.toBuilder().setProposal(createReferenceCall("clerk", TAKEN_REFERENCE)).build();
+
+    EndorseResponse response = endorseProposals(unsigned, valid);
+
+    assertThat(response.getOutcomes(0).getFailure().getCode()).isEqualTo(Failure.Code.UNAUTHORIZED);
+    Hash id = computeId(valid.getProposal());
+    SessionSignature session = SessionSignature.decode(1, single.getSession());
+    Hash leafHash =
+        BundleEntry.computeLeafHash(
+            id,
+            delegation,
+            response.getOutcomes(1).getResult(),
+            session.computeSessionDigest(session.computeIdsDigest(List.of(id))));
+    Endorsement endorsement =
+        Endorsement.fromRootSignature(response.getRootSignature(), BitSet.valueOf(new long[] {1}));
+    assertThat(
+            new EndorsementVerifier().verify(configuration, endorsement, null, List.of(leafHash)))
+        .isTrue();
+    assertThat(
+            sendEndorseRequest(single.toBuilder().addProposals(valid).build())
+                .getFailure()
+                .getCode())
+        .isEqualTo(Failure.Code.INVALID_REQUEST);
+  }
+
+  @Test
   void refusesEveryBrokenLinkOfADelegation() throws Exception {
     Authorization valid = signDelegation("clerk", CLERK_KEY, 1, expiryMs);
     assertThat(getRefusal("clerk", valid, SESSION_KEY)).isEmpty();

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.collect;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +24,7 @@ public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
   private final int organizationId;
   private final Supplier<NetworkConfiguration> configurationSupplier;
   private final AtomicInteger clientCount = new AtomicInteger();
+  private final Counter proposalCounter;
   private @Nullable Collector collector;
 
   public PeerCollector(
@@ -32,6 +34,10 @@ public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
     this.transport = context.getTransport();
     this.organizationId = organizationId;
     this.configurationSupplier = configurationSupplier;
+    proposalCounter =
+        Counter.builder("wuhollow.collector.proposals")
+            .description("Proposals that clients have sent to this peer's collector")
+            .register(context.getMeterRegistry());
     Gauge.builder("wuhollow.collector.clients", clientCount::get)
         .description("Clients that use this peer as their collector, or as its standby")
         .register(context.getMeterRegistry());
@@ -56,6 +62,7 @@ public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
     return new CollectorEndpoint.Stream() {
       @Override
       public void receiveRequest(SessionRequest request, Runnable onHandled) {
+        proposalCounter.increment(request.getCollect().getEndorse().getProposalsCount());
         session.receiveRequest(request, onHandled);
       }
 
