@@ -97,6 +97,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
 
   /** Given with each result of a proposal that has conflicted. */
   List<RecentDebit> recentDebits = List.of();
+
   /** If set, the peer advises collectors, and passes collect requests here. */
   BiConsumer<SessionRequest, Session> collectorEndpoint;
 

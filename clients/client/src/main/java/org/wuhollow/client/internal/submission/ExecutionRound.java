@@ -70,7 +70,7 @@ final class ExecutionRound implements PeerCall.Listener {
 
   void start() {
     int peerIndex = content.peerIndex();
- boolean needsClaims =
+    boolean needsClaims =
         group.prefersFirstPeer()
             && (group.hasExactReaders()
                 || operations.stream().anyMatch(RoundOperation::hasConflicted));
@@ -79,7 +79,8 @@ final class ExecutionRound implements PeerCall.Listener {
             topology.getLoop(),
             group
                 .createEndorsementRoute(needsClaims, false)
-                .withStartIndex(needsClaims && peerIndex == 0 ? group.getDebitRouter().getIndex() : peerIndex)
+                .withStartIndex(
+                    needsClaims && peerIndex == 0 ? group.getDebitRouter().getIndex() : peerIndex)
                 .withInstalledContract(proposals.getFirst().isInstalled(configuration)),
             topology.createRequest().setEndorse(content.request()).build(),
             this);
