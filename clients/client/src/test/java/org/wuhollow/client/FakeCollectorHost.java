@@ -11,6 +11,7 @@ import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.submission.Collector;
 import org.wuhollow.client.internal.submission.CollectorSession;
 import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.SessionResponse;
 
 /** Runs a real collector in a fake peer, on an event loop that pauses and dies with the peer. */
 final class FakeCollectorHost implements EventLoop {
@@ -23,7 +24,8 @@ final class FakeCollectorHost implements EventLoop {
 
   private final SimulatedEventLoop loop;
   private final Collector collector;
-  private final Map<FakePeer.Session, CollectorSession> sessions = new HashMap<>();
+  private final Map<FakeNode<SessionRequest, SessionResponse>.Session, CollectorSession> sessions =
+      new HashMap<>();
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private boolean isPaused;
 
@@ -40,7 +42,8 @@ final class FakeCollectorHost implements EventLoop {
     peer.collectorEndpoint = this::receiveRequest;
   }
 
-  private void receiveRequest(SessionRequest received, FakePeer.Session session) {
+  private void receiveRequest(
+      SessionRequest received, FakeNode<SessionRequest, SessionResponse>.Session session) {
     SessionRequest request = requestFilter.apply(received);
     if (request != null) {
       collectedCount += request.getCollect().getEndorse().getProposalsCount();

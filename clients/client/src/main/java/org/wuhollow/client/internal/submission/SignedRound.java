@@ -107,8 +107,8 @@ final class SignedRound implements ExecutionRound.Owner {
               .createExecutionMessage()
               .setOperationNumber(operations.get(index).getOperationNumber())
               .setApprovalId(operations.get(index).getCall().approvalId())
-.setRecordsRejection(true)
-.setHasConflicted(operations.get(index).hasConflicted())
+              .setRecordsRejection(true)
+              .setHasConflicted(operations.get(index).hasConflicted())
               .setIsRejectionContended(operations.get(index).isRejectionContended()));
     }
     if (session != null) {
@@ -171,8 +171,8 @@ final class SignedRound implements ExecutionRound.Owner {
               ErrorCode.UNAVAILABLE,
               "not settled: the peer did not record the rejection: " + message);
       case UNAUTHORIZED, NOT_PERMITTED -> {
- ErrorCode code = Failures.toErrorCode(failure);
- if (code == ErrorCode.UNAUTHORIZED && proposal.authorization().isDelegated()) {
+        ErrorCode code = Failures.toErrorCode(failure);
+        if (code == ErrorCode.UNAUTHORIZED && proposal.authorization().isDelegated()) {
           delegations.recordRefusal(operation.getCall().identity(), proposal.authorization());
           listener.retry(operation, new RetryCause(RetryCause.Kind.DELEGATION_REFUSED, message, 0));
         } else if (surveyTimeMs < operation.getRequest().startTimeMs()) {
