@@ -74,6 +74,10 @@
           <forkCount>${system-tests.forkCount}</forkCount>
           <!-- The same on every machine, and the longest fault tests start early. -->
           <runOrder>reversealphabetical</runOrder>
+          <environmentVariables>
+            <!-- DeviceKeyTest writes this file, and loads SoftHSM into its own process. -->
+            <SOFTHSM2_CONF>${project.build.directory}/softhsm2.conf</SOFTHSM2_CONF>
+          </environmentVariables>
         </configuration>
         <executions>
           <execution>

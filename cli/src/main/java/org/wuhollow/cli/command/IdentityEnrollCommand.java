@@ -2,6 +2,7 @@ package org.wuhollow.cli.command;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -12,11 +13,12 @@ import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.IdentityAdministration;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
-import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.transaction.IdentityLimits;
 import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.SigningKeyFiles;
+import org.wuhollow.transport.pkcs11.Pkcs11Uri;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,6 +29,7 @@ import picocli.CommandLine.Parameters;
     description = "Enrolls a client identity or changes it, and generates its key if it has none.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class IdentityEnrollCommand implements Callable<Integer> {
+  @Mixin private Pkcs11Option pkcs11;
   @Mixin private ClientOptions clientOptions;
   @Mixin private Output output;
   @Mixin private LimitOptions limitOptions;
@@ -93,17 +96,26 @@ final class IdentityEnrollCommand implements Callable<Integer> {
   }
 
   private VerifyingKey getPublicKey() throws IOException {
+    Pkcs11Uri token = pkcs11.findToken();
     if (publicKeyHex != null) {
+      if (token != null) {
+        throw new UsageException("give --public-key or --pkcs11, but not both");
+      }
       return UsageException.parseArgument(
           "--public-key", publicKeyHex, hex -> VerifyingKey.fromBytes(ByteString.fromHex(hex)));
     }
     // The key is stored first: a crash must not leave an enrolled identity without one.
     OrganizationDirectory organization = clientOptions.loadOrganization();
+    Path keyFile = organization.getIdentityKeyFile(name);
     if (!organization.hasIdentityKey(name)) {
       // A token of an earlier release names no key, and would act as the new holder of the name.
       new TokenStore(organization.getPath(), InstantSource.system()).revokeIdentityTokens(name);
-      organization.saveIdentityKey(name, SigningKey.generate());
+      SigningKeyFiles.generateKey(keyFile, token);
+    } else if (token != null && !SigningKeyFiles.isInToken(keyFile, token)) {
+      throw new UsageException(
+          "%s has a key already, which is not in that token; move %s away to replace it"
+              .formatted(name, keyFile));
     }
-    return organization.loadIdentityKey(name).getVerifyingKey();
+    return SigningKeyFiles.readVerifyingKey(keyFile);
   }
 }

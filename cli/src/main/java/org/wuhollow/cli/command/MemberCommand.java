@@ -48,13 +48,19 @@ final class MemberCommand {
               description = "Its roles, such as trader, warehouse, shipper or bank.")
           List<String> roles,
       @Mixin NewNodeOptions nodeOptions,
+      @Mixin Pkcs11Option pkcs11,
       @Mixin Output output)
       throws IOException {
     Path bundleFile =
         UsageException.callWithArguments(
             () ->
                 Member.create(
-                    path, name, roles, nodeOptions.createRequests(), publicDirectory.path));
+                    path,
+                    name,
+                    roles,
+                    nodeOptions.createRequests(),
+                    publicDirectory.path,
+                    pkcs11.findToken()));
     output.printResult(
         Map.of("bundle", bundleFile.toString()),
         "Wrote " + bundleFile + "; send it to the other members");

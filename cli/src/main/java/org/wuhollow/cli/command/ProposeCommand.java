@@ -20,6 +20,7 @@ import org.wuhollow.peer.contract.ContractStore;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.transport.EncryptionKeyFiles;
+import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.TlsCredential;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -169,6 +170,7 @@ final class ProposeCommand {
               description =
                   "Add the first or a further encryption key. Earlier ones stay, for earlier values.")
           boolean isEncryptionRotated,
+      @Mixin Pkcs11Option pkcs11,
       @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
     if (!isAdminRotated && !isRecoveryRotated && !isRootRotated && !isEncryptionRotated) {
@@ -189,11 +191,20 @@ final class ProposeCommand {
                             .getPath()
                             .resolve(EncryptionKeyFiles.SUBDIRECTORY)));
           }
+          Path directory = proposer.organization().getPath();
           if (isAdminRotated) {
-            entry.clearAdminKeys().addAdminKeys(rotation.prepareAdminKey());
+            entry
+                .clearAdminKeys()
+                .addAdminKeys(
+                    rotation.prepareAdminKey(
+                        pkcs11.findTokenForSuccessor(
+                            directory.resolve(OrganizationDirectory.ADMIN_KEY_FILE))));
           }
           if (isRecoveryRotated) {
-            entry.setRecoveryKey(rotation.prepareRecoveryKey());
+            entry.setRecoveryKey(
+                rotation.prepareRecoveryKey(
+                    pkcs11.findTokenForSuccessor(
+                        directory.resolve(OrganizationDirectory.RECOVERY_KEY_FILE))));
           }
           if (isRootRotated) {
             entry.addTlsRoots(rotation.prepareTlsRoot());

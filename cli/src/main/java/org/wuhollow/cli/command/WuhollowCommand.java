@@ -17,6 +17,7 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.core.crypto.SignerException;
 import org.wuhollow.node.FailureText;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -154,6 +155,7 @@ public final class WuhollowCommand {
             || failure instanceof ConfigurationException
             || failure instanceof UnsupportedVersionException
             || failure instanceof MalformedDataException
+            || failure instanceof SignerException
             || failure instanceof LedgerException;
     if (!isExpected) {
       exception.printStackTrace(error);

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.CertificateAuthority;
@@ -24,6 +24,7 @@ import org.wuhollow.transport.PublicFiles;
 import org.wuhollow.transport.SigningKeyFiles;
 import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.UpdatesFile;
+import org.wuhollow.transport.pkcs11.Pkcs11Uri;
 
 /**
  * Replaces a member's keys. Every proposal gets keys of its own, which wait in {@code next/keys/}
@@ -41,12 +42,13 @@ public final class KeyRotation {
     this.member = member;
   }
 
-  public ByteString prepareAdminKey() throws IOException {
-    return prepareSigningKey(OrganizationDirectory.ADMIN_KEY_FILE);
+  /** Generates the key in {@code token}, or in a file if that is null. */
+  public ByteString prepareAdminKey(@Nullable Pkcs11Uri token) throws IOException {
+    return prepareSigningKey(OrganizationDirectory.ADMIN_KEY_FILE, token);
   }
 
-  public ByteString prepareRecoveryKey() throws IOException {
-    return prepareSigningKey(OrganizationDirectory.RECOVERY_KEY_FILE);
+  public ByteString prepareRecoveryKey(@Nullable Pkcs11Uri token) throws IOException {
+    return prepareSigningKey(OrganizationDirectory.RECOVERY_KEY_FILE, token);
   }
 
   /**
@@ -103,9 +105,9 @@ public final class KeyRotation {
     }
   }
 
-  private ByteString prepareSigningKey(String name) throws IOException {
+  private ByteString prepareSigningKey(String name, @Nullable Pkcs11Uri token) throws IOException {
     Path file = generateWaitingPath(name);
-    SigningKeyFiles.writeKey(file, SigningKey.generate());
+    SigningKeyFiles.generateKey(file, token);
     return readVerifyingKey(file);
   }
 
@@ -173,7 +175,7 @@ public final class KeyRotation {
   }
 
   private static ByteString readVerifyingKey(Path file) throws IOException {
-    return SigningKeyFiles.readKey(file).getVerifyingKey().getBytes();
+    return SigningKeyFiles.readVerifyingKey(file).getBytes();
   }
 
   private static ByteString readCertificate(Path file) throws IOException {

@@ -35,6 +35,7 @@ import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.SigningKeyFiles;
 import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.UpdatesFile;
+import org.wuhollow.transport.pkcs11.Pkcs11Uri;
 
 /**
  * One organization's private files.
@@ -56,7 +57,12 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
    * Generates all keys in the new directory {@code path}, and returns the published bundle's path.
    */
   public static Path create(
-      Path path, String name, List<String> roles, List<NodeRequest> requests, Path publicDirectory)
+      Path path,
+      String name,
+      List<String> roles,
+      List<NodeRequest> requests,
+      Path publicDirectory,
+      @Nullable Pkcs11Uri token)
       throws IOException {
     ConfigurationValidator.requireName("organization", name);
     Path bundleFile = publicDirectory.resolve(name + MemberBundle.FILE_SUFFIX);
@@ -80,7 +86,8 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
       var member =
           new Member(
-              OrganizationDirectory.create(path, name, Instant.now()), new ClusterDirectory(path));
+              OrganizationDirectory.create(path, name, Instant.now(), token),
+              new ClusterDirectory(path));
       MemberBundle bundle = member.createBundle(roles, requests);
       bundle.write(path.resolve(BUNDLE_FILE));
       bundle.write(bundleFile);

@@ -65,7 +65,8 @@ final class MemberFilesTest {
             createRequest("o1", NodeRole.ORDERER, 7000),
             createRequest("p1", NodeRole.PEER, 7010),
             createRequest("p2", NodeRole.PEER, 7020)),
-        publicDirectory);
+        publicDirectory,
+        null);
     member = Member.of(OrganizationDirectory.load(directory.resolve("alder")));
     Files.writeString(publicDirectory.resolve("network.yaml"), "name: grain\nordering: raft\n");
     configuration = new GenesisAssembler(publicDirectory, List.of()).signGenesis(member);
@@ -117,7 +118,7 @@ final class MemberFilesTest {
 
   @Test
   void waitingKeyIsDurableWithItsNewDirectories() throws Throwable {
-    assertThat(recordSyncedPaths(() -> new KeyRotation(member).prepareAdminKey()))
+    assertThat(recordSyncedPaths(() -> new KeyRotation(member).prepareAdminKey(null)))
         .containsSubsequence("alder", "alder/next", "alder/next/keys/.tmp", "alder/next/keys");
   }
 
@@ -164,11 +165,11 @@ final class MemberFilesTest {
   void eachProposalGetsNewKeysAndAnEarlierOneCanStillApply() throws IOException {
     ByteString firstKey = rotateAdminKey();
     var rotation = new KeyRotation(member);
-    assertThat(rotation.prepareAdminKey()).isNotEqualTo(firstKey);
+    assertThat(rotation.prepareAdminKey(null)).isNotEqualTo(firstKey);
     assertThat(
             List.of(
-                rotation.prepareRecoveryKey(),
-                rotation.prepareRecoveryKey(),
+                rotation.prepareRecoveryKey(null),
+                rotation.prepareRecoveryKey(null),
                 rotation.prepareTlsRoot(),
                 rotation.prepareTlsRoot()))
         .doesNotHaveDuplicates();
@@ -431,7 +432,7 @@ final class MemberFilesTest {
   }
 
   private ByteString rotateAdminKey() throws IOException {
-    ByteString key = new KeyRotation(member).prepareAdminKey();
+    ByteString key = new KeyRotation(member).prepareAdminKey(null);
     var draft = new ConfigurationDraft(configuration.getMessage());
     draft.getOrganization("alder").clearAdminKeys().addAdminKeys(key);
     applyDraft(draft);

@@ -118,6 +118,10 @@ public record NodeDirectory(Path path, Map<String, String> environment) {
   }
 
   public SigningKey loadSigningKey() throws IOException {
+    if (SigningKeyFiles.findDeviceUri(getSigningKeyFile()).isPresent()) {
+      throw new IOException(
+          getSigningKeyFile() + " names a PKCS #11 key, but a node signs too often for a device");
+    }
     return SigningKeyFiles.readKey(getSigningKeyFile());
   }
 }

@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.transport.pkcs11.Pkcs11Uri;
 
 /**
  * The files of one organization's clients and admin. Keys are read when they are needed, so a
@@ -52,8 +54,14 @@ public final class OrganizationDirectory {
   /** Generates the keys of a new organization. The caller adds {@code genesis.bin} later. */
   public static OrganizationDirectory create(Path path, String name, Instant now)
       throws IOException {
-    SigningKeyFiles.writeKey(path.resolve(ADMIN_KEY_FILE), SigningKey.generate());
-    SigningKeyFiles.writeKey(path.resolve(RECOVERY_KEY_FILE), SigningKey.generate());
+    return create(path, name, now, null);
+  }
+
+  /** Generates the admin and recovery keys in {@code token}, unless that is null. */
+  public static OrganizationDirectory create(
+      Path path, String name, Instant now, @Nullable Pkcs11Uri token) throws IOException {
+    SigningKeyFiles.generateKey(path.resolve(ADMIN_KEY_FILE), token);
+    SigningKeyFiles.generateKey(path.resolve(RECOVERY_KEY_FILE), token);
     CertificateAuthority authority = CertificateAuthority.generate(name, now);
     authority.root().write(path.resolve(AUTHORITY_FILE));
     authority
@@ -159,7 +167,7 @@ public final class OrganizationDirectory {
     return new Transport(getCredentialFile(), configurationSupplier, Clock.systemUTC());
   }
 
-  private Path getIdentityKeyFile(String identity) {
+  public Path getIdentityKeyFile(String identity) {
     if (!IDENTITY_NAME.matcher(identity).matches()) {
       throw new IllegalArgumentException(
           "identity name '" + identity + "' must match " + IDENTITY_NAME);

@@ -77,7 +77,7 @@ public final class PemFiles {
     writeBytes(target, true, Files.readAllBytes(source));
   }
 
-  private static void writeBytes(Path file, boolean mayReplace, byte[] bytes) throws IOException {
+  static void writeBytes(Path file, boolean mayReplace, byte[] bytes) throws IOException {
     Path directory = PublicFiles.createParentDirectories(file);
     deleteAbandonedFiles(directory);
     // A temporary file is created with mode 0600.

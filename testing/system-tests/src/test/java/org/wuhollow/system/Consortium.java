@@ -72,12 +72,18 @@ final class Consortium implements AutoCloseable {
 
   /** Runs {@code member init}. The nodes of an earlier directory of the same name keep running. */
   void createMember(String name, String... nodeNames) throws IOException {
+    createMemberWithOptions(name, "", nodeNames);
+  }
+
+  void createMemberWithOptions(String name, String options, String... nodeNames)
+      throws IOException {
     directories.add(new TestCluster(Files.createTempDirectory(root, name).resolve("private")));
     members.put(name, directories.getLast());
     runWithPublicFiles(
             name,
             "member init "
                 + name
+                + options
                 + " --roles trader,warehouse,shipper,bank "
                 + formatNodeOptions(nodeNames))
         .assertSuccess();

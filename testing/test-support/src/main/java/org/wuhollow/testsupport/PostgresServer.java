@@ -1,9 +1,7 @@
 package org.wuhollow.testsupport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetAddress;
@@ -35,11 +33,7 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Skips the test if PostgreSQL is not installed, unless all checks are required. */
   public PostgresServer() throws IOException {
-    assumeTrue(
-        System.getenv("WUHOLLOW_REQUIRE_ALL_CHECKS") != null
-            || Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                .anyMatch(entry -> Files.isExecutable(Path.of(entry, "initdb"))),
-        "initdb is not on the PATH; bin/test installs it");
+    var _ = InstalledPrograms.requireProgram("initdb");
     directory = Files.createTempDirectory("wuhollow-postgres");
     Files.writeString(directory.resolve("password"), PASSWORD);
     // PostgreSQL does not run as root.

@@ -1,0 +1,10 @@
+package org.wuhollow.core.crypto;
+
+/** A {@link Signer}'s device has failed. A later attempt can succeed. */
+public final class SignerException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public SignerException(String message) {
+    super(message);
+  }
+}

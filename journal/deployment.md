@@ -1,0 +1,33 @@
+# Read-only configuration, device keys, the image and the chart
+
+## One writable directory
+
+A node wrote `data/`, `node.pid`, `updates.bin`, `warm-up/`, `aot-cache/`, `contracts/` and a fetched or archived
+`initial-state.bin` beside its keys. About forty places take a node's or an organization's path, in the audit too.
+
+| Option | Result |
+|---|---|
+| A setting `state_directory` | Every reader of `updates.bin` needs two paths and a merge, and so do backup, restore and the audit. Not built. |
+| An init container that copies the secret | A renewed certificate needs a restart, keys land on the data volume, and it helps only in Kubernetes. Not built. |
+| Links from the writable directory to the configuration | Chosen. One class, and the result is an ordinary directory. `updates.bin` is the only file that both sides have; the later one wins. |
+
+The links name the mounted path and not the real one, since Kubernetes updates a volume by replacing its `..data` link.
+
+## The environment
+
+Reading variables in `NodeSettingsFile` itself would have been wrong: the warm-up's scratch nodes run in the same
+process, and `cluster status` reads all nodes' files. Only the node of `NodeDirectory.ofProcess` has overrides.
+For the same reason an address override is keyed by address: a scratch node can have a real node's name.
+
+The first version refused a node's variables in a gateway. An image has one environment for all programs, so each
+server now accepts the others' variables.
+
+## Device keys
+
+The JDK's SunPKCS11 provider has no Ed25519, so the signer uses `ipkcs11wrapper`, which logs to standard output
+unless it is given a logger. The key file holds a URI, because rotation already moves key files durably through
+`next/` and `retired/`, and needed no change. The URI also states the public key: `member sync` reads every waiting
+key, and must not need a recovery token that lies in a safe.
+
+A client looks for a rotated admin key every 10 ms, and so would lock a token with a wrong PIN at once. A process
+therefore remembers each refused PIN.
