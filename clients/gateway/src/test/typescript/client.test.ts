@@ -203,3 +203,32 @@ test("a member pays its customer, whose bank freezes the account and confirms a 
   const account = await fetchAccount();
   assert.deepEqual([account.customer, account.balance], ["F1", "40.00"]);
 });
+
+test("an atomic transaction applies nothing if an operation is rejected, and otherwise all", async () => {
+  const account = { bank: "shipper1", owner: "shipper1", account: "atomic" };
+  const createCall = (name: string, values: Record<string, string>) => ({
+    contract: "grain",
+    function: name,
+    arguments: { account: "atomic", ...values },
+  });
+  const createBody = (amount: string) => ({
+    operations: [
+      createCall("open_account", { owner: "shipper1" }),
+      createCall("deposit_cash", { owner: "shipper1", amount: "10" }),
+      createCall("withdraw_cash", { bank: "shipper1", amount }),
+    ],
+  });
+
+  const { error } = await client.POST("/v1/transactions", { body: createBody("10.01") });
+  assert.equal(error?.operation_index, 2);
+  const commit = await expectSuccess(client.POST("/v1/transactions", { body: createBody("4") }));
+  assert.equal(commit.results.length, 3);
+
+  const statement = await expectSuccess(
+    client.GET("/v1/contracts/grain/reports/account_statement", { params: { query: account } }),
+  );
+  assert.deepEqual(
+    statement.rows.map(({ balance }) => balance),
+    ["10.00", "6.00"],
+  );
+});
