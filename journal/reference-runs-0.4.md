@@ -10,6 +10,8 @@ of signers and the length of the delivery chains set those costs.
 Commit 14fc5bac under `bft`, one run each, with `history: never`. The generators had 4 cores, and the largest 8. Both networks passed `audit --history` with
 all members' keys and the summaries of all nodes. The cluster took 85 core-hours.
 
+**A mistake.** No orderer was in the site of its own organization, so each vote marker cost a round trip between sites. That raises every latency below.
+
 | Load | Result |
 |---|---|
 | 12,000 tx/s and 6,000 reads a second through gateways, 60 s | p50 292 ms, p99 377 ms; 346 stored bytes per transaction |
