@@ -1,7 +1,7 @@
 # The bytes of a stored transaction
 
 **Problem.** The limit is 350 stored bytes per transaction at 12,000 tx/s on the reference setup, and the goal 280. Release 0.3.0 takes 287.
-Confidential amounts and freezes add a measured 47 with two readers, so the **estimate is 340** with three. It has not been measured there.
+Confidential amounts and freezes add a measured 47 with two readers, so the estimate was 340 with three. The reference setup then measured 346.
 
 These are single transactions from the blocks of a network of 4 members, before a debit also read its `freeze/` key, of about 22 bytes.
 
@@ -28,7 +28,7 @@ transactions a bundle, and by subtraction about 105 on the reference setup.
 
 ## Proposals
 
-None is built. Savings are per transaction of the mix, and estimated except for the first.
+These were the candidates before [compression](#compressed-bundles), which overlaps with all of them. Savings are per transaction of the mix, and estimated except for the first.
 
 | Change | Bytes | Saves egress | Cost |
 |---|---|---|---|
@@ -41,3 +41,24 @@ None is built. Savings are per transaction of the mix, and estimated except for 
 | Flags for empty lists, and one byte for a packed reference's code | 3 | Yes | Small |
 
 The changes of the wire format together give about 275. A shorter commitment is no option, since it must resist collisions.
+
+## Compressed bundles
+
+On the [reference setup](reference-runs-0.4.md) the busiest orderer sent 102 of 125 MB/s at 88,000 tx/s, so bytes limit the rate too. Each proposal above needs new code in two decoders, and helps only
+grain. Compressing the whole bundle at its client changes no other format, and saves at every hop. An orderer still reads only the count.
+
+The table has the bundles of one run with 4 members and 2 million keys, at 14fc5bac. Times are the best of 8 passes with the libraries' decoders, on a shared machine.
+
+| Transactions per bundle | Plain, bytes per transaction | LZ4 | LZ4 HC 3 | Zstandard 1 | Deflate 1 |
+|---|---|---|---|---|---|
+| 2.7 | 432 | 397 | 393 | 394 | 395 |
+| 8.4 | 318 | 265 | 260 | 253 | 252 |
+| 17 | 263 | 203 | 197 | 185 | 188 |
+| 90 | 232 | 160 | 149 | 138 | 145 |
+| At 90: µs to compress; to expand | | 1.7; 0.46 | 8.1; 0.45 | 1.4; 0.58 | 3.4; 0.98 |
+
+Zstandard saves 20 bytes more, but a bundle's validity would depend on which invalid frames one version of its decoder accepts, and a lying member could fork peers of two releases.
+LZ4's format fits in five sentences, so peer and audit each have a strict decoder, and a test compares them on damaged blocks. A library compresses.
+
+Expansion is limited to twice the input, since quotas and queues count ordered bytes. A bundle that compresses better is padded.
+Compression could also hide a leak from the tests that search files for marker amounts, so their scanner expands every bundle that it finds.

@@ -42,6 +42,10 @@ public enum RulesFeature {
   IDENTITY_LIMITS(4),
   /** Bundles with the sessions of several clients, and the collectors that build them. */
   SHARED_BUNDLES(4),
+
+  /** Bundles in their compressed form. */
+  COMPRESSED_BUNDLES(4),
+
   /** Atomic proposals, and results of several contracts. */
   COMPOSITION(4);
 

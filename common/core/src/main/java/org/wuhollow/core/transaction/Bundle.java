@@ -43,7 +43,7 @@ public record Bundle(
   /** Decodes the framing but no proposal or result. Throws {@link MalformedDataException}. */
   public static Bundle decode(ByteString bytes) {
     var view = new BundleView();
-    view.readBundle(bytes);
+    view.readBundle(BundleCompression.expandBundle(bytes));
     return view.toBundle();
   }
 

@@ -15,6 +15,7 @@ import org.wuhollow.core.config.OrganizationSetArray;
 import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleCompression;
 import org.wuhollow.core.transaction.BundleView;
 import org.wuhollow.core.transaction.Composition;
 import org.wuhollow.core.transaction.Endorsement;
@@ -89,17 +90,24 @@ final class StatelessValidator {
   }
 
   /** Returns whether the bundle is well formed. */
-  private boolean readBundle(ByteString bytes, BundleView bundle) {
-    if (bytes.size() > configuration.getMaxBundleBytes(1)) {
+  private boolean readBundle(ByteString encoded, BundleView bundle) {
+    if (encoded.size() > configuration.getMaxBundleBytes(1)) {
       return false;
     }
+    ByteString bytes;
     try {
+      bytes =
+          configuration.hasFeature(RulesFeature.COMPRESSED_BUNDLES)
+              ? BundleCompression.expandBundle(encoded)
+              : encoded;
       bundle.readBundle(bytes);
     } catch (MalformedDataException e) {
       return false;
     }
+    int byteCount = Math.max(encoded.size(), bytes.size());
     return bundle.getEntryCount() <= limits.getMaxBundleTransactions()
-        && (bytes.size() <= limits.getMaxBundleBytes() || isSingleCancellation(bundle))
+        && byteCount <= configuration.getMaxBundleBytes(1)
+        && (byteCount <= limits.getMaxBundleBytes() || isSingleCancellation(bundle))
         && (!bundle.hasSession() || configuration.getRulesVersion() > 1)
         && (!bundle.hasSessionRuns() || configuration.hasFeature(RulesFeature.SHARED_BUNDLES))
         && (configuration.hasFeature(RulesFeature.SECRETS)

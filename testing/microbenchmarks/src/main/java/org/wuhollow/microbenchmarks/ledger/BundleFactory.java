@@ -21,6 +21,7 @@ import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleCompression;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.Proposal;
@@ -103,6 +104,7 @@ final class BundleFactory {
             i ->
                 new Bundle(bundles.get(i).entries, endorsements.get(i), bundles.get(i).session)
                     .encode())
+        .map(BundleCompression::compressBundle)
         .toList();
   }
 

@@ -3,6 +3,7 @@ package org.wuhollow.system.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -18,13 +19,21 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.transaction.BundleCompression;
 
-/** Finds amounts of money in bytes, as text or as integers, also within Base64 and hexadecimal. */
+/**
+ * Finds amounts of money in bytes, as text or as integers, also within Base64, hexadecimal and
+ * compressed bundles.
+ */
 final class AmountScanner {
   private static final int PREFIX_BYTES = 3;
+  private static final int MAX_BUNDLE_BYTES = 1 << 16;
   private static final int PREFIX_MASK = (1 << (Byte.SIZE * PREFIX_BYTES)) - 1;
 
   private record Encoding(String amount, ByteBuffer bytes) {}
@@ -65,6 +74,7 @@ final class AmountScanner {
     int prefix = 0;
     for (int index = 0; index < bytes.limit(); index++) {
       prefix = appendByte(prefix, bytes.get(index));
+      expandBundle(bytes, index).ifPresent(plain -> amounts.addAll(scanBytes(plain)));
       int start = index + 1 - PREFIX_BYTES;
       if (start >= 0 && prefixes.get(prefix)) {
         for (Encoding encoding : encodingsByPrefix.get(prefix)) {
@@ -77,6 +87,29 @@ final class AmountScanner {
       }
     }
     return amounts;
+  }
+
+  /** Returns the plain form of a compressed bundle at {@code start}. */
+  private static Optional<ByteBuffer> expandBundle(ByteBuffer bytes, int start) {
+    int length = Math.min(MAX_BUNDLE_BYTES, bytes.limit() - start);
+    byte count = bytes.get(start);
+    // A plain_length has several bytes. The first literal repeats the count. It follows that, the
+    // token and its continuation.
+    if (count <= 0
+        || length < 64
+        || bytes.get(start + 1) != 0
+        || bytes.get(start + 2) >= 0
+        || IntStream.range(5, 12).noneMatch(offset -> bytes.get(start + offset) == count)) {
+      return Optional.empty();
+    }
+
+    try {
+      return Optional.of(
+          BundleCompression.expandBundle(ByteString.copyFrom(bytes.slice(start, length)))
+              .asReadOnlyByteBuffer());
+    } catch (MalformedDataException e) {
+      return Optional.empty();
+    }
   }
 
   private static List<byte[]> encodeAmount(String amount) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Bundle;
 import org.wuhollow.audit.format.Composition;
+import org.wuhollow.audit.format.CompressedBundle;
 import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.format.Result;
@@ -68,11 +69,13 @@ public final class StatelessValidator {
     Limits limits = block.getLimits();
     Bundle bundle;
     try {
-      boolean isWithinLimit = encoded.length <= limits.getMaxBundleBytes();
+      byte[] plain = CompressedBundle.expandBundle(encoded, block.getRulesVersion());
+      int byteCount = Math.max(encoded.length, plain.length);
+      boolean isWithinLimit = byteCount <= limits.getMaxBundleBytes();
       require(
-          isWithinLimit || encoded.length <= 2L * block.epoch().getEarlierMaxTransactionBytes(),
+          isWithinLimit || byteCount <= 2L * block.epoch().getEarlierMaxTransactionBytes(),
           "the bundle exceeds max_bundle_bytes");
-      bundle = Bundle.decode(encoded, networkId, block.getRulesVersion());
+      bundle = Bundle.decode(plain, networkId, block.getRulesVersion());
       require(
           isWithinLimit || isSingleCancellation(bundle),
           "only a single cancellation can exceed max_bundle_bytes");

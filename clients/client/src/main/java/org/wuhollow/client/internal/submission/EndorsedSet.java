@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.routing.Peer;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleCompression;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.EndorsementVerifier;
@@ -144,7 +146,10 @@ final class EndorsedSet {
             .toList();
     SessionSignature signature =
         session == null ? null : session.retainAttempts(getAttempts(indexes));
-    return new Bundle(entries, relevantEndorsements, signature).encode();
+    ByteString plain = new Bundle(entries, relevantEndorsements, signature).encode();
+    return configuration.hasFeature(RulesFeature.COMPRESSED_BUNDLES)
+        ? BundleCompression.compressBundle(plain)
+        : plain;
   }
 
   /** Maps the first delegated attempt of each client in {@code subset} to that client's session. */
