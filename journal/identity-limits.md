@@ -47,6 +47,15 @@ Summing payments counts a cross-bank payment twice, misses offers and consents, 
 
 An identity without limits costs two emptiness checks per proposal, and a call with money one more step object. Amounts are computed only for a limited identity.
 
+`ExecutionBenchmark` (settlement at the buyer's endorser, as `admin`; `-wi 10 -i 4 -prof gc`), alternating, on a shared machine with a load of about 30:
+
+| Commit | Bytes allocated per operation | µs per operation |
+|---|---|---|
+| 7d05f177, before | 20,288; 20,306; 20,616 | 16.3; 218.7; 16.5 |
+| c6609096 | 20,472; 20,272; 20,449 | 15.6; 28.3; 72.7 |
+
+Allocation differs by less than its spread. The times are dominated by the load, and show only that the best runs are equal. A limited identity's cost was not measured.
+
 ## Left open
 
 No limit per day or per currency. `list_approvals` looks up the reference of every request of the last 72 hours, decided ones included, because identity keys cannot be deleted.

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.wuhollow.client.internal.engine.IdentityDocuments;
 
 /**
  * Lists and decides the operations of an organization that wait for a second identity. A future

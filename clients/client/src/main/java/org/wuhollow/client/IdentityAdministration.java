@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.client.internal.engine.IdentityDocuments;
 import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.VerifyingKey;

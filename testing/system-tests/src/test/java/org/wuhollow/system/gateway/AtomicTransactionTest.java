@@ -237,6 +237,7 @@ class AtomicTransactionTest {
         "forward deliver_forward buyer=trader2 id=f1 serial=101; grain offer_trade warehouse=* serial=101 buyer=trader2 bank=bank1 account=main currency=USD price=";
     submitCalls("trader1", List.of(delivery + "4600"))
         .assertProblem(422, "rejected", "price is not that of the forward");
+    assertLimitsBindThePermit(delivery + "4500.25");
     submitCalls("trader1", List.of(delivery + "4500.25")).assertSuccess();
     String payment = "forward pay_forward seller=trader1 id=f1";
     submitCalls("trader2", List.of(payment))
@@ -293,6 +294,30 @@ class AtomicTransactionTest {
         .path("result")
         .path("balance")
         .asText();
+  }
+
+  private void assertLimitsBindThePermit(String delivery) throws IOException {
+    enrollClerk("--functions forward.deliver_forward");
+    String token =
+        cluster.runCommand("token create clerk --as trader1").assertSuccess().output().strip();
+    TestGateway gateway = gateways.get("trader1");
+    JsonNode body = createBody(List.of(delivery));
+    gateway
+        .postJson("/v1/transactions", body, token)
+        .assertProblem(403, "not_permitted", "may not call grain.offer_trade");
+    enrollClerk("--functions unlimited --amount-limit 4500");
+    gateway
+        .postJson("/v1/transactions", body, token)
+        .assertProblem(403, "not_permitted", "the amount 4500.25 exceeds");
+  }
+
+  private void enrollClerk(String limits) throws IOException {
+    JsonNode commit =
+        cluster
+            .runCommand("identity enroll clerk --json --roles trader --as trader1 " + limits)
+            .assertSuccess()
+            .parseJson();
+    maxHeight.accumulateAndGet(commit.path("height").asLong(), Math::max);
   }
 
   private TestGateway.Answer submitCalls(

@@ -196,7 +196,13 @@ class IdentityLimitsTest {
                   outcome instanceof Outcome.Committed
                       || outcome instanceof Outcome.AlreadyCommitted);
       assertThat(outcomes).filteredOn(Outcome.Committed.class::isInstance).hasSize(1);
-      assertThat(client.submit(deal).join()).isInstanceOf(Outcome.AlreadyCommitted.class);
+      var repeats = new Approvals(client, approver);
+      assertThat(
+              List.of(
+                  client.submit(deal).join(),
+                  repeats.approveRequest(id).join(),
+                  repeats.declineRequest(id).join()))
+          .hasOnlyElementsOfType(Outcome.AlreadyCommitted.class);
       maxHeight.accumulateAndGet(client.getHeight(), Math::max);
     }
     assertReceivedAmount("1120.00");

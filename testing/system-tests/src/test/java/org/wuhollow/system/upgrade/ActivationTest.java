@@ -28,6 +28,9 @@ final class ActivationTest {
       assertThat(cluster.startCluster().assertSuccess().error())
           .contains("not activated yet", "warehouse1-peer1 (0.3.0)");
 
+      String enrollment = "identity enroll clerk --roles bank --amount-limit 5 --as bank1";
+      cluster.runCommand(enrollment).assertFailure("earlier peers would not enforce them");
+
       Path proposal = directory.resolve("rules");
       assertThat(
               mixed
@@ -53,6 +56,11 @@ final class ActivationTest {
       cluster
           .invokeGrain("bank1", "deposit_cash owner=trader1 account=main amount=1")
           .assertSuccess();
+      cluster.runCommand(enrollment).assertSuccess();
+      cluster
+          .invokeGrain(
+              "bank1", "deposit_cash owner=trader1 account=main amount=6", "--identity", "clerk")
+          .assertInvalidRequest("exceeds amount_limit 5");
       cluster.assertConsistent();
     }
   }

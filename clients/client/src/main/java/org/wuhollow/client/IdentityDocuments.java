@@ -1,4 +1,4 @@
-package org.wuhollow.client.internal.engine;
+package org.wuhollow.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -15,16 +15,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.client.ApprovalRequest;
-import org.wuhollow.client.Operation;
 import org.wuhollow.core.transaction.IdentityLimits;
 
 /** Parses the answers of the identity contract's queries. */
-public final class IdentityDocuments {
+final class IdentityDocuments {
   private static final JsonFactory JSON = new JsonFactory();
 
   /** An answer of {@code list_approvals}. */
-  public record Page(List<ApprovalRequest> requests, @Nullable String nextAfter) {}
+  record Page(List<ApprovalRequest> requests, @Nullable String nextAfter) {}
 
   /** A JSON value: an object has fields, an array has items, and any other has a text. */
   private record Node(Map<String, Node> fields, List<Node> items, String text) {
@@ -44,16 +42,16 @@ public final class IdentityDocuments {
   private IdentityDocuments() {}
 
   /** Parses an answer of {@code get_identity} about the caller's own organization. */
-  public static IdentityLimits parseLimits(ByteString json) {
+  static IdentityLimits parseLimits(ByteString json) {
     String text = parseDocument(json).findText("limits");
     return text == null ? IdentityLimits.NONE : IdentityLimits.parseText(text);
   }
 
-  public static ApprovalRequest parseRequest(ByteString json) {
+  static ApprovalRequest parseRequest(ByteString json) {
     return convertRequest(parseDocument(json));
   }
 
-  public static Page parsePage(ByteString json) {
+  static Page parsePage(ByteString json) {
     Node page = parseDocument(json);
     return new Page(
         page.getField("approvals").items.stream().map(IdentityDocuments::convertRequest).toList(),
