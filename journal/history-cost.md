@@ -45,7 +45,15 @@ The import fell by over 60%, and a transaction by 20 to 30%. The aim of one half
 The follower's profile is now flat, and mostly cache misses: 56% Java, of which a quarter is the sort, and 37% RocksDB with its `memcmp`. A transaction writes about 7 entries.
 Not tried: keeping a term that a change does not alter, which saves a tenth of the entries but needs each term's start version in the row, and writing closed entries as sorted files.
 
+## Under load
+
+`run-reports` ran once on an idle machine of 32 cores, at the commit "Import the history through sorted files", with `FILL_RATE=45000 FILL_SECONDS=230`. Without the history, the p99 of writes at 12,000 a second was 77 and 80 ms.
+The only run with it was ended by its caller's timeout of 200 s, before the script printed the reports' times or the p99. So L3 is still not measured, and slow reports are not ruled out as the cause.
+The script now prints its first table earlier. That run did give 67 µs of CPU per offered transaction over 30 s. This can include catching up after the warm-up, or be the price of small batches on 40 million keys.
+
 ## The audit
 
 The audit replays the ledger, splits atomic transactions into calls with its own code, and gives rows and calls to grain's indexer, which it finds as a service. It sums hashes of the output,
 as it does for rows. That would have found the effect that was booked under the wrong call. A second implementation of all of grain's terms would have doubled the work of each new report.
+
+On the ledger above, on 8 shared cores, the audit of one peer took 150 s and 366 s of CPU time with its history, and 74 s and 227 s without, once each. The difference includes the earlier check of rows.

@@ -35,7 +35,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - The event filter `customer` misses a change of only a loan's or credit's status record.
 
 ## History and replicas
-- The history takes about 45 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try.
+- The history takes about 45 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try. No report was timed at 12,000 tx/s.
 - The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that. Postings only have to add up, and block times only have checksums.
 - A report does not detect a history's file that was changed with a valid checksum. Only the audit does.
 - No test cuts the power under a history's store, which RocksDB writes natively. A copy of a running store and truncated manifests stand for that.
