@@ -67,6 +67,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Tail latency of small clients behind one slow peer](one-slow-peer.md)
 - [A thousand cold clients, and a member whose peer lags](cold-clients-and-lagging-members.md)
 - [The gateway](gateway.md)
+- [Company sign-in, shared revocations and the access log](sign-in.md)
 - [Sharing each block among event streams](event-streams.md)
 - [The PostgreSQL replica](postgresql-replica.md)
 - [A gateway without a thread or a connection per transaction](gateway-http2.md)

@@ -24,3 +24,9 @@ all members' keys and the summaries of all nodes. The cluster took 85 core-hours
 
 After that power loss, orderers listened after 3.6 s and peers after 5.9 s. The markers confirmed the disks only after 13.3 s.
 An idle network had reached view 20 by the end of its warm-up, without a fault.
+
+## Second cluster
+
+**Question.** Do the routing of debits, compressed bundles, collectors and the orderers' new recovery reach the targets for latency, the highest rate, a thousand clients and failures,
+with the history on and the orderers in their members' sites? And does an upgrade from 0.3.0 at peak refuse anything? Each depends on 2-core machines that share nothing, and on
+round trips between sites, so the reference setup is again the smallest cluster that can say.

@@ -1,7 +1,6 @@
+import { getToken } from "./credentials.js";
 import { encodeQuery } from "./ui/dom.js";
 
-// Session storage ends with the tab, and is never sent without being asked for, as a cookie is.
-const TOKEN_KEY = "wuhollow-token";
 // Both exceed the gateway's timeout, so that its own answer arrives first.
 const GET_TIMEOUT_MS = 20_000;
 const POST_TIMEOUT_MS = 35_000;
@@ -26,19 +25,6 @@ export class ApiError extends Error {
 /** @param {unknown} error */
 export function isAccessDenied(error) {
   return error instanceof ApiError && ["unauthenticated", "forbidden"].includes(error.code);
-}
-
-export function hasToken() {
-  return sessionStorage.getItem(TOKEN_KEY) !== null;
-}
-
-/** @param {string} token */
-export function saveToken(token) {
-  sessionStorage.setItem(TOKEN_KEY, token);
-}
-
-export function deleteToken() {
-  sessionStorage.removeItem(TOKEN_KEY);
 }
 
 /**
@@ -110,9 +96,10 @@ async function sendRequest(url, options, headers, parseSuccess = parseJson) {
   let response;
   let body;
   try {
-    response = await fetch(url, {
+    // A proxy can serve the console below a path prefix.
+    response = await fetch(`.${url}`, {
       ...options,
-      headers: { ...headers, Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+      headers: { ...headers, Authorization: `Bearer ${await getToken()}` },
     });
     body = (response.ok ? parseSuccess : parseJson)(await response.text());
   } catch {

@@ -1,5 +1,7 @@
-import { deleteToken, fetchJson, hasToken, isAccessDenied } from "./api.js";
+import { fetchJson, isAccessDenied } from "./api.js";
+import { deleteToken, hasToken } from "./credentials.js";
 import { createBrand } from "./shell/brand.js";
+import { finishCompanySignIn } from "./shell/company-sign-in.js";
 import { showConsole } from "./shell/layout.js";
 import { showSignIn, signOut } from "./shell/sign-in.js";
 import { suppressRepeatedClicks } from "./ui/confirmation.js";
@@ -30,8 +32,7 @@ async function startSession() {
 }
 
 suppressRepeatedClicks();
-if (hasToken()) {
-  startSession();
-} else {
-  showSignIn(startSession);
-}
+finishCompanySignIn().then(
+  () => (hasToken() ? startSession() : showSignIn(startSession)),
+  (error) => showSignIn(startSession, error),
+);

@@ -23,9 +23,14 @@ export function createTopBar(session) {
     createElement(
       "div",
       { class: "stack" },
-      createElement("strong", {}, `${session.identity} of ${session.organization}`),
+      createElement("strong", {}, `${describeCaller(session)} of ${session.organization}`),
       createElement("small", {}, describeAccess(session)),
     ),
     createButton("Sign out", signOut),
   );
+}
+
+/** @param {Schemas["Session"]} session */
+function describeCaller({ user, identity }) {
+  return user === undefined || user === identity ? identity : `${user} as ${identity}`;
 }

@@ -2,6 +2,8 @@ package org.wuhollow.cli.command;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -12,8 +14,12 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.gateway.access.Revocations;
 import org.wuhollow.gateway.access.TokenRecord;
 import org.wuhollow.gateway.access.TokenStore;
+import org.wuhollow.transport.OrganizationDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -89,7 +95,7 @@ final class TokenCommand {
     }
   }
 
-  @Command(name = "revoke", description = "Revokes a token, also for a running gateway.")
+  @Command(name = "revoke", description = "Revokes a token at every gateway of the organization.")
   static final class Revoke implements Callable<Integer> {
     @Mixin private ClientOptions clientOptions;
     @Mixin private Output output;
@@ -97,9 +103,41 @@ final class TokenCommand {
     @Parameters(paramLabel = "ID", description = "ID of the token, from 'token list'.")
     private String id;
 
+    @Option(
+        names = "--foreign",
+        description = "The token is not in this directory: take its ID from an access log.")
+    private boolean isForeign;
+
     @Override
     public Integer call() throws IOException {
-      openStore(clientOptions).revokeToken(id);
+      TokenStore store = openStore(clientOptions);
+      if (!isForeign) {
+        store.revokeToken(id);
+      } else if (!TokenStore.isId(id)) {
+        throw new UsageException("a token's ID has 16 lowercase hexadecimal digits");
+      }
+      Path adminKeyFile =
+          clientOptions.loadOrganization().getPath().resolve(OrganizationDirectory.ADMIN_KEY_FILE);
+      String signerName =
+          Files.exists(adminKeyFile)
+              ? ClientIdentity.ADMIN_NAME
+              : store.findIdentity(id).orElse(ClientIdentity.ADMIN_NAME);
+      try (LedgerClient client = clientOptions.openClient()) {
+        String cause =
+            switch (client
+                .cancel(clientOptions.loadIdentity(signerName), Revocations.formatReference(id))
+                .join()) {
+              case Outcome.Settled _ -> null;
+              case Outcome.Unsettled unsettled -> unsettled.message();
+              case Outcome.Failed failed -> failed.message();
+            };
+        if (cause != null) {
+          output.printProgress(
+              "error: gateways on other directories can still accept the token; repeat the command. Cause: "
+                  + cause);
+          return ExitCodes.UNSETTLED;
+        }
+      }
       output.printResult(Map.of("revoked", id), "Revoked " + id);
       return ExitCodes.SUCCESS;
     }

@@ -1,6 +1,6 @@
 package org.wuhollow.gateway;
 
-import io.netty.handler.ssl.SslContext;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -19,8 +19,10 @@ import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.gateway.api.ApiRoutes;
 import org.wuhollow.gateway.api.WarmUp;
 import org.wuhollow.gateway.http.Router;
+import org.wuhollow.gateway.log.AccessLog;
 import org.wuhollow.gateway.metrics.GatewayMetrics;
 import org.wuhollow.gateway.metrics.HealthMonitor;
+import org.wuhollow.gateway.oidc.OpenIdProvider;
 import org.wuhollow.gateway.server.HttpServer;
 import org.wuhollow.gateway.server.ServerLimits;
 import org.wuhollow.transport.OrganizationDirectory;
@@ -33,6 +35,7 @@ public final class Gateway implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   private final Deque<Runnable> closers = new ArrayDeque<>();
+  private final AccessLog log;
   private final URI uri;
 
   private Gateway(
@@ -40,8 +43,18 @@ public final class Gateway implements AutoCloseable {
       GatewaySettings settings,
       Consumer<LongSupplier> sdkWarmUp)
       throws IOException {
+    log = new AccessLog(settings.accessLog());
     try {
-      SslContext tls = settings.tls() == null ? null : settings.tls().createContext();
+      CertificateReloader tls =
+          settings.tls() == null ? null : new CertificateReloader(settings.tls());
+      if (tls != null) {
+        closers.push(tls::close);
+      }
+      OpenIdProvider provider =
+          settings.oidc() == null ? null : new OpenIdProvider(settings.oidc());
+      if (provider != null) {
+        closers.push(provider::close);
+      }
       bindOldTokens(organization);
       // Callbacks only encode a response and queue it, so they need no thread of their own.
       LedgerClient client = LedgerClient.open(organization.getPath(), Runnable::run);
@@ -57,18 +70,20 @@ public final class Gateway implements AutoCloseable {
       closers.push(metrics::close);
       ServerLimits limits = ServerLimits.createDefaults();
       Router router =
-          new ApiRoutes(organization, client, reader, health, metrics)
+          new ApiRoutes(organization, client, reader, health, metrics, log, provider)
               .createRouter(limits.requestMemory());
       HttpServer server =
           new HttpServer(
               new InetSocketAddress(settings.address(), settings.port()),
               tls,
-              router,
+              settings.proxies().guardEndpoint(router, tls != null),
               limits,
               metrics::recordResponse);
       closers.push(
           () -> {
             health.close();
+            // A load balancer sends requests until it has seen the failing readiness check.
+            Uninterruptibles.sleepUninterruptibly(settings.drainDelay());
             server.drainRequests(DRAIN_TIMEOUT);
           });
       // The server closes after the SDK, so that requests which outlast the drain get an answer.
@@ -117,6 +132,7 @@ public final class Gateway implements AutoCloseable {
     while (!closers.isEmpty()) {
       closers.pop().run();
     }
+    log.close();
   }
 
   /** A directory that is read-only, or has a damaged token, must not stop the other tokens. */

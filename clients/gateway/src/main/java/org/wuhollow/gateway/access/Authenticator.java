@@ -2,6 +2,7 @@ package org.wuhollow.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
@@ -11,8 +12,10 @@ import java.time.InstantSource;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.AttemptListener;
@@ -26,6 +29,7 @@ import org.wuhollow.gateway.http.ProblemCode;
  */
 public final class Authenticator {
   private static final String SCHEME = "Bearer ";
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration ROTATION_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ROTATION_POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -44,36 +48,100 @@ public final class Authenticator {
   private final TokenStore store;
   private final IdentityLoader identityLoader;
   private final InstantSource clock;
+  private final Revocations revocations;
+  private final @Nullable Function<String, Caller> providerTokens;
 
   /** Holds only tokens that were in the store, so callers cannot make it grow. */
   private final Map<String, Lease> leasesByTokenId = new ConcurrentHashMap<>();
 
+  /** Knows only the tokens and revocations in {@code store}. */
   public Authenticator(TokenStore store, IdentityLoader identityLoader, InstantSource clock) {
+    this(
+        store,
+        identityLoader,
+        clock,
+        new Revocations((_, _) -> CompletableFuture.completedFuture(Optional.empty())),
+        null);
+  }
+
+  public Authenticator(
+      TokenStore store,
+      IdentityLoader identityLoader,
+      InstantSource clock,
+      Revocations revocations,
+      @Nullable Function<String, Caller> providerTokens) {
+    this.revocations = revocations;
+    this.providerTokens = providerTokens;
     this.store = store;
     this.identityLoader = identityLoader;
     this.clock = clock;
   }
 
-  public Caller authenticateCaller(@Nullable String authorization) {
+  public static String parseToken(@Nullable String authorization) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new Problem(
           ProblemCode.UNAUTHENTICATED,
           "send the header 'Authorization: Bearer TOKEN'; 'wuhollow token create' makes a token");
     }
-    return authenticateToken(authorization.substring(SCHEME.length()).strip());
+    return authorization.substring(SCHEME.length()).strip();
   }
 
-  public Caller authenticateToken(String text) {
-    Lease lease = findLease(text);
-    Caller caller = lease == null ? renewLease(text, loadCaller(text)) : refreshCaller(lease);
-    checkExpiry(caller);
-    return caller;
+  /**
+   * Returns the bearer of a genuine token, which must then pass {@link #checkToken}.
+   *
+   * @param refusalListener gets the ID of a refused token that has the form of a stored one
+   */
+  public Caller identifyCaller(String text, Consumer<String> refusalListener) {
+    if (providerTokens != null && !TokenStore.hasPrefix(text)) {
+      return providerTokens.apply(text);
+    }
+    try {
+      Lease lease = findLease(text);
+      return lease == null ? renewLease(text, loadCaller(text)) : refreshCaller(lease);
+    } catch (Problem e) {
+      TokenStore.findId(text).ifPresent(refusalListener);
+      throw e;
+    }
   }
 
   /** Throws if the token was revoked or has expired since {@code caller} was authenticated. */
   public void checkToken(Caller caller) {
-    checkExpiry(refreshCaller(Objects.requireNonNull(leasesByTokenId.get(caller.tokenId()))));
+    checkExpiry(
+        caller.user() != null
+            ? caller
+            : refreshCaller(Objects.requireNonNull(leasesByTokenId.get(caller.tokenId()))));
+    if (revocations.isRevoked(caller)) {
+      throw createUnknownTokenProblem();
+    }
+  }
+
+  /** Returns false if a request must first pass {@link #checkTokenAtPeers}. */
+  public boolean hasRecentAnswer(Caller caller) {
+    return revocations.hasRecentAnswer(caller);
+  }
+
+  /**
+   * Like {@link #checkToken}, but first waits for the revocations of the member's other gateways.
+   *
+   * @param needsPeer whether to throw if no peer has ever answered for this token
+   */
+  public void checkTokenAtPeers(Caller caller, Duration timeout, boolean needsPeer) {
+    if (!revocations.awaitAnswer(
+            caller, needsPeer ? timeout : Comparators.min(timeout, STATUS_TIMEOUT))
+        && needsPeer) {
+      throw new Problem(
+          ProblemCode.UNAVAILABLE,
+          "not settled: no peer of the organization has answered within "
+              + timeout.toSeconds()
+              + " s whether the token is revoked; repeat the request");
+    }
+    checkToken(caller);
+  }
+
+  /** Refuses the token from now on, without waiting for the next look-up. */
+  public void recordRevocation(Caller caller) {
+    revocations.recordRevocation(caller.tokenId());
   }
 
   /**
@@ -89,8 +157,7 @@ public final class Authenticator {
       SigningKey key = keySelector.apply(loadAdmin());
       if (!key.getVerifyingKey().equals(caller.identity().signingKey().getVerifyingKey())) {
         // A new identity has no cached refusal, and a refusal of the same key is then final.
-        return Optional.of(
-            replaceIdentity(caller, new ClientIdentity(ClientIdentity.ADMIN_NAME, key)));
+        return Optional.of(caller.withIdentity(new ClientIdentity(ClientIdentity.ADMIN_NAME, key)));
       }
       LockSupport.parkNanos(ROTATION_POLL_INTERVAL.toNanos());
     }
@@ -134,12 +201,7 @@ public final class Authenticator {
     ClientIdentity admin = loadAdmin();
     return TokenStore.formatPublicKey(admin).equals(TokenStore.formatPublicKey(caller.identity()))
         ? caller
-        : replaceIdentity(caller, admin);
-  }
-
-  private static Caller replaceIdentity(Caller caller, ClientIdentity identity) {
-    return new Caller(
-        caller.tokenId(), caller.expiry(), caller.isReadOnly(), caller.mayApprove(), identity);
+        : caller.withIdentity(admin);
   }
 
   private ClientIdentity loadAdmin() {
@@ -179,7 +241,8 @@ public final class Authenticator {
           Instant.parse(stored.expires()),
           stored.readOnly(),
           stored.governance(),
-          identity);
+          identity,
+          null);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -189,7 +252,11 @@ public final class Authenticator {
     if (!clock.instant().isBefore(caller.expiry())) {
       throw new Problem(
           ProblemCode.UNAUTHENTICATED,
-          "the token expired at " + caller.expiry() + "; 'wuhollow token create' makes another");
+          "the token expired at "
+              + caller.expiry()
+              + (caller.user() == null
+                  ? "; 'wuhollow token create' makes another"
+                  : "; sign in again"));
     }
   }
 

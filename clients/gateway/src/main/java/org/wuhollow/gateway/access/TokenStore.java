@@ -132,11 +132,35 @@ public final class TokenStore {
 
   /** Returns once no gateway on this directory accepts the token any more. */
   public void revokeToken(String id) throws IOException {
-    if (!ID.matcher(id).matches() || !Files.exists(getFile(id))) {
+    if (!ID.matcher(id).matches()
+        || !(Files.exists(getFile(id)) || Files.exists(getTombstone(id)))) {
       throw new IllegalArgumentException(
           "no token has that ID; 'wuhollow token list' shows the IDs");
     }
-    revokeTokens(List.of(id));
+    revokeTokens(Files.exists(getFile(id)) ? List.of(id) : List.of());
+  }
+
+  /** Returns the identity of a token of this directory, also of a revoked one. */
+  public Optional<String> findIdentity(String id) throws IOException {
+    for (Path file : isId(id) ? List.of(getFile(id), getTombstone(id)) : List.<Path>of()) {
+      if (Files.exists(file)) {
+        return Optional.ofNullable(
+            Json.MAPPER.readTree(Files.readAllBytes(file)).path("identity").textValue());
+      }
+    }
+    return Optional.empty();
+  }
+
+  public static boolean isId(String text) {
+    return ID.matcher(text).matches();
+  }
+
+  static boolean hasPrefix(String text) {
+    return text.startsWith(PREFIX);
+  }
+
+  static Optional<String> findId(String text) {
+    return TOKEN.matcher(text).matches() ? Optional.of(extractId(text)) : Optional.empty();
   }
 
   /** Revokes all tokens of {@code identity}, so that enrolling its name again restores none. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.EventSharing;
@@ -15,6 +16,8 @@ import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.access.EnrollmentChecker;
+import org.wuhollow.gateway.access.ProviderTokens;
+import org.wuhollow.gateway.access.Revocations;
 import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.MemoryBudget;
@@ -26,8 +29,10 @@ import org.wuhollow.gateway.http.RequestBodies;
 import org.wuhollow.gateway.http.Responder;
 import org.wuhollow.gateway.http.Response;
 import org.wuhollow.gateway.http.Router;
+import org.wuhollow.gateway.log.AccessLog;
 import org.wuhollow.gateway.metrics.GatewayMetrics;
 import org.wuhollow.gateway.metrics.HealthMonitor;
+import org.wuhollow.gateway.oidc.OpenIdProvider;
 import org.wuhollow.transport.OrganizationDirectory;
 
 /** The route table. Every path under {@code /v1} needs a token. */
@@ -44,25 +49,32 @@ public final class ApiRoutes {
   private final EnrollmentChecker enrollments;
   private final Router router = new Router();
   private final TokenRouter tokenRouter;
+  private final @Nullable OpenIdProvider provider;
 
   public ApiRoutes(
       OrganizationDirectory organization,
       LedgerClient client,
       LedgerReader reader,
       HealthMonitor health,
-      GatewayMetrics metrics) {
+      GatewayMetrics metrics,
+      AccessLog log,
+      @Nullable OpenIdProvider provider) {
     InstantSource clock = InstantSource.system();
     this.organization = organization;
     this.client = client;
     this.reader = reader;
     this.health = health;
     this.metrics = metrics;
+    this.provider = provider;
+    Authenticator.IdentityLoader identityLoader = name -> ClientIdentity.load(organization, name);
     authenticator =
         new Authenticator(
             new TokenStore(organization.getPath(), clock),
-            name -> ClientIdentity.load(organization, name),
-            clock);
-    tokenRouter = new TokenRouter(router, authenticator);
+            identityLoader,
+            clock,
+            new Revocations(client::findOutcome),
+            provider == null ? null : new ProviderTokens(provider, identityLoader));
+    tokenRouter = new TokenRouter(router, authenticator, log);
     enrollments = new EnrollmentChecker(client);
   }
 
@@ -96,9 +108,9 @@ public final class ApiRoutes {
     addLedgerRead("/v1/references", ledger::getReference);
     NetworkRoutes network =
         new NetworkRoutes(client, reader, enrollments, metrics.getWindow(), health);
-    addBlockingRead("/v1/session", network::getSession);
-    addBlockingRead("/v1/network", network::getNetwork);
-    addBlockingRead("/v1/metrics", network::getMetrics);
+    tokenRouter.addStatusRoute("/v1/session", createBlockingRead(network::getSession));
+    tokenRouter.addStatusRoute("/v1/network", createBlockingRead(network::getNetwork));
+    tokenRouter.addStatusRoute("/v1/metrics", createBlockingRead(network::getMetrics));
     EventRoute events = new EventRoute(client, reader, authenticator, this::checkStreamAccess);
     tokenRouter.addRoute(
         "GET",
@@ -171,6 +183,7 @@ public final class ApiRoutes {
     for (String path : List.of("/readyz", "/health/ready")) {
       router.addRoute("GET", path, _ -> Endpoint.Admission.ofResponse(describeReadiness()));
     }
+    SignInRoutes.addRoutes(router, provider);
     ConsoleFiles.addRoutes(router);
   }
 
@@ -193,29 +206,30 @@ public final class ApiRoutes {
 
   /** The route runs once the client has reached the request's Min-Height. */
   private void addLedgerRead(String pattern, BiFunction<Request, Caller, Object> route) {
-    addBlockingRead(
-        pattern,
-        (request, caller) -> {
-          waitForMinHeight(CallOptions.parse(request), caller);
-          return enrollments.trackRefusal(caller.identity(), () -> route.apply(request, caller));
-        });
-  }
-
-  /** {@code route} returns a {@link Response}, or a JSON document. */
-  private void addBlockingRead(String pattern, BiFunction<Request, Caller, Object> route) {
     tokenRouter.addRoute(
         "GET",
         pattern,
-        (request, caller) ->
-            admitRead(
-                request,
-                responder -> {
-                  Object result = route.apply(request, caller);
-                  // The route can have waited for a height above a revocation.
-                  authenticator.checkToken(caller);
-                  responder.sendResponse(
-                      result instanceof Response response ? response : Response.ofJson(result));
-                }));
+        createBlockingRead(
+            (request, caller) -> {
+              waitForMinHeight(CallOptions.parse(request), caller);
+              return enrollments.trackRefusal(
+                  caller.identity(), () -> route.apply(request, caller));
+            }));
+  }
+
+  /** {@code route} returns a {@link Response}, or a JSON document. */
+  private BiFunction<Request, Caller, Endpoint.Admission> createBlockingRead(
+      BiFunction<Request, Caller, Object> route) {
+    return (request, caller) ->
+        admitRead(
+            request,
+            responder -> {
+              Object result = route.apply(request, caller);
+              // The route can have waited for a height above a revocation.
+              authenticator.checkToken(caller);
+              responder.sendResponse(
+                  result instanceof Response response ? response : Response.ofJson(result));
+            });
   }
 
   private static Endpoint.Admission admitRead(Request request, Consumer<Responder> action) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.wuhollow.client.Query;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.Endpoint;
@@ -15,6 +16,8 @@ import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.RequestBodies;
 import org.wuhollow.gateway.http.Responder;
 import org.wuhollow.gateway.http.Response;
+import org.wuhollow.gateway.log.AccessEntry;
+import org.wuhollow.gateway.log.AccessLog;
 
 /** Starts the independent calls of one request, and streams each result as a line of JSON. */
 final class BatchRoute {
@@ -23,8 +26,11 @@ final class BatchRoute {
   private final ContractCalls calls;
   private final Authenticator authenticator;
   private final MemoryBudget requestMemory;
+  private final AccessLog log;
 
-  BatchRoute(ContractCalls calls, Authenticator authenticator, MemoryBudget requestMemory) {
+  BatchRoute(
+      ContractCalls calls, Authenticator authenticator, MemoryBudget requestMemory, AccessLog log) {
+    this.log = log;
     this.calls = calls;
     this.authenticator = authenticator;
     this.requestMemory = requestMemory;
@@ -40,21 +46,31 @@ final class BatchRoute {
     }
     return new Endpoint.Admission(
         BatchItem.MAX_BATCH_BYTES,
-        (body, responder) -> startItems(BatchItem.parseBatch(body), caller, options, responder));
+        (body, responder) ->
+            startItems(request, BatchItem.parseBatch(body), caller, options, responder));
   }
 
   private void startItems(
-      List<BatchItem> items, Caller caller, CallOptions options, Responder responder) {
+      Request request,
+      List<BatchItem> items,
+      Caller caller,
+      CallOptions options,
+      Responder responder) {
     requestMemory.reserveBytes((long) items.size() * MemoryBudget.CALL_OVERHEAD_BYTES);
     responder.startStream("application/x-ndjson");
     AtomicInteger openCount = new AtomicInteger(items.size());
     for (int index = 0; index < items.size(); index++) {
       int itemIndex = index;
+      BatchItem item = items.get(index);
+      AccessEntry entry =
+          AccessEntry.ofItem(request, index, item.contract(), item.function(), item.isQuery());
       startItem(
-          items.get(index),
+          item,
+          entry,
           caller,
           options,
           response -> {
+            log.addEntry(entry, response);
             requestMemory.releaseBytes(MemoryBudget.CALL_OVERHEAD_BYTES);
             responder.writeChunk(formatLine(itemIndex, response));
             if (openCount.decrementAndGet() == 0) {
@@ -65,22 +81,56 @@ final class BatchRoute {
   }
 
   private void startItem(
-      BatchItem item, Caller batchCaller, CallOptions batchOptions, Consumer<Response> consumer) {
+      BatchItem item,
+      AccessEntry entry,
+      Caller batchCaller,
+      CallOptions batchOptions,
+      Consumer<Response> consumer) {
+    reportFailure(
+        consumer,
+        () -> {
+          Caller caller =
+              item.token() == null
+                  ? batchCaller
+                  : authenticator.identifyCaller(item.token(), entry::setTokenId);
+          entry.setCaller(caller);
+          authenticator.checkToken(caller);
+          var call =
+              new ContractCalls.Call(
+                  caller,
+                  item.contract(),
+                  item.function(),
+                  item.arguments(),
+                  batchOptions.applyItem(item));
+          if (item.token() == null || authenticator.hasRecentAnswer(caller)) {
+            startCall(item, call, consumer);
+          } else {
+            Thread.startVirtualThread(
+                () ->
+                    reportFailure(
+                        consumer,
+                        () -> {
+                          authenticator.checkTokenAtPeers(
+                              caller,
+                              batchOptions.getTimeout(Query.DEFAULT_TIMEOUT),
+                              /* needsPeer= */ true);
+                          startCall(item, call, consumer);
+                        }));
+          }
+        });
+  }
+
+  private void startCall(BatchItem item, ContractCalls.Call call, Consumer<Response> consumer) {
+    if (item.isQuery()) {
+      calls.evaluateQuery(call, consumer);
+    } else {
+      calls.submitTransaction(call.toSubmission(), consumer);
+    }
+  }
+
+  private static void reportFailure(Consumer<Response> consumer, Runnable step) {
     try {
-      Caller caller =
-          item.token() == null ? batchCaller : authenticator.authenticateToken(item.token());
-      var call =
-          new ContractCalls.Call(
-              caller,
-              item.contract(),
-              item.function(),
-              item.arguments(),
-              batchOptions.applyItem(item));
-      if (item.isQuery()) {
-        calls.evaluateQuery(call, consumer);
-      } else {
-        calls.submitTransaction(call.toSubmission(), consumer);
-      }
+      step.run();
     } catch (RuntimeException e) {
       consumer.accept(Problem.fromFailure(e).toResponse());
     }

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
+import org.wuhollow.client.Outcome;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.Simulation;
@@ -18,6 +19,7 @@ import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
+import org.wuhollow.gateway.access.Revocations;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.MemoryBudget;
@@ -93,8 +95,11 @@ final class ContractCalls {
         (request, caller) -> admitOperations(request, caller, this::previewTransaction));
     router.addRoute("GET", "/v1/contracts/{contract}/queries/{name}", this::admitQuery);
     router.addRoute(
-        "POST", "/v1/batch", new BatchRoute(this, authenticator, requestMemory)::admitBatch);
+        "POST",
+        "/v1/batch",
+        new BatchRoute(this, authenticator, requestMemory, router.log())::admitBatch);
     router.addRoute("POST", "/v1/references/cancel", this::admitCancellation);
+    router.addRoute("POST", "/v1/session/revoke", this::admitRevocation);
     new ApprovalRoutes(client, authenticator).addRoutes(router);
   }
 
@@ -120,6 +125,24 @@ final class ContractCalls {
                 client.cancel(
                     caller.identity(), key, timeout, authenticator.createSubmissionCheck(caller)),
                 outcome -> OutcomeResponses.describeCancellation(key, outcome),
+                responder::sendResponse));
+  }
+
+  /** Also a read-only token may revoke itself. */
+  private Endpoint.Admission admitRevocation(Request request, Caller caller) {
+    Parameters.parse(request);
+    String reference = Revocations.formatReference(caller.tokenId());
+    Duration timeout = CallOptions.parse(request).getTimeout(Operation.DEFAULT_TIMEOUT);
+    return Endpoint.Admission.withoutBody(
+        responder ->
+            respondWhenDone(
+                client.cancel(caller.identity(), reference, timeout),
+                outcome -> {
+                  if (outcome instanceof Outcome.Settled) {
+                    authenticator.recordRevocation(caller);
+                  }
+                  return OutcomeResponses.describeCancellation(reference, outcome);
+                },
                 responder::sendResponse));
   }
 

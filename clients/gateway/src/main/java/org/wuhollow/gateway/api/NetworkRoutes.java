@@ -72,6 +72,9 @@ final class NetworkRoutes {
             .put("read_only", caller.isReadOnly())
             .put("may_approve", caller.mayApprove())
             .put("expires", caller.expiry().toString());
+    if (caller.user() != null) {
+      json.put("user", caller.user());
+    }
     json.put("roles_known", roles.isPresent());
     GovernanceRoutes.putSuspension(json, configuration, client.getOrganizationId());
     roles.orElse(List.of()).forEach(json.putArray("roles")::add);

@@ -36,11 +36,11 @@ final class OutcomeResponses {
             .put("attempts", outcome.orderedAttemptCount());
     return switch (outcome) {
       case Outcome.Committed(Hash id, long height, int index, ByteString returnValue, _) ->
-          Response.ofJson(
+          describeSuccess(
               resultWriter.apply(
                   putCommit(json.put("replayed", false), id, height, index), returnValue));
       case Outcome.AlreadyCommitted(Hash id, long height, int index, ByteString returnValue, _) ->
-          Response.ofJson(
+          describeSuccess(
               resultWriter.apply(
                   putCommit(json.put("replayed", true), id, height, index), returnValue));
       case Outcome.Rejected(String message, long height, boolean isCancellation, _) ->
@@ -72,11 +72,11 @@ final class OutcomeResponses {
     ObjectNode json = Json.createObject().put("idempotency_key", key);
     return switch (outcome) {
       case Outcome.AlreadyCommitted(Hash id, long height, int index, ByteString returnValue, _) ->
-          Response.ofJson(
+          describeSuccess(
               Json.putResult(
                   putCommit(json.put("outcome", "committed"), id, height, index), returnValue));
       case Outcome.Rejected(String message, long height, boolean isCancellation, _) ->
-          Response.ofJson(
+          describeSuccess(
               json.put("outcome", isCancellation ? "cancelled" : "rejected")
                   .put("height", Long.toString(height))
                   .put("detail", message));
@@ -85,6 +85,10 @@ final class OutcomeResponses {
               "the cancellation of key " + key + " ended as " + outcome);
       case Outcome.Failed _, Outcome.Unsettled _ -> describeOutcome(key, outcome);
     };
+  }
+
+  private static Response describeSuccess(ObjectNode json) {
+    return Response.ofJson(json).withSummaryOf(json);
   }
 
   private static ObjectNode putCommit(ObjectNode json, Hash transactionId, long height, int index) {

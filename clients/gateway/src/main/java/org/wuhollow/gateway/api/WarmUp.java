@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
@@ -33,6 +34,7 @@ import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.gateway.http.Router;
+import org.wuhollow.gateway.log.AccessLog;
 import org.wuhollow.gateway.metrics.GatewayMetrics;
 import org.wuhollow.gateway.server.HttpServer;
 import org.wuhollow.gateway.server.LoopbackClient;
@@ -55,7 +57,7 @@ public final class WarmUp {
 
   private WarmUp() {}
 
-  public static synchronized void warmRequestPath(@Nullable SslContext tls) {
+  public static synchronized void warmRequestPath(@Nullable Supplier<SslContext> tls) {
     if (hasRun) {
       return;
     }
@@ -77,21 +79,24 @@ public final class WarmUp {
   }
 
   private static void sendRequests(
-      @Nullable SslContext tls, TokenStore store, GatewayMetrics metrics) throws IOException {
+      @Nullable Supplier<SslContext> tls, TokenStore store, GatewayMetrics metrics)
+      throws IOException {
     var identity = new ClientIdentity("warm-up", SigningKey.generate());
     String token = store.createToken(identity, false, Duration.ofHours(1)).text();
     Authenticator authenticator = new Authenticator(store, _ -> identity, InstantSource.system());
     ServerLimits limits = ServerLimits.createDefaults();
     Router router = new Router();
+    var log = new AccessLog(_ -> {});
     new ContractCalls(createStubClient(), (_, _) -> List.of(), authenticator, metrics)
-        .addRoutes(new TokenRouter(router, authenticator), limits.requestMemory());
-    try (HttpServer server =
-        new HttpServer(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            tls,
-            router,
-            limits,
-            metrics::recordResponse)) {
+        .addRoutes(new TokenRouter(router, authenticator, log), limits.requestMemory());
+    try (log;
+        HttpServer server =
+            new HttpServer(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                tls,
+                router,
+                limits,
+                metrics::recordResponse)) {
       LoopbackClient.sendRequests(
           server, false, HTTP1_REQUEST_COUNT, index -> createRequest(index, token));
       LoopbackClient.sendRequests(

@@ -97,7 +97,8 @@ public final class Problem extends RuntimeException {
 
   /** {@code document} is {@link #toJson} with further members. */
   public Response toResponse(ObjectNode document) {
-    return new Response(status, headers, UnsafeByteOperations.unsafeWrap(Json.encode(document)));
+    return new Response(status, headers, UnsafeByteOperations.unsafeWrap(Json.encode(document)))
+        .withSummaryOf(document);
   }
 
   /** Netty has the reason phrases from before RFC 9110. */

@@ -1,8 +1,10 @@
 package org.wuhollow.gateway.http;
 
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,9 @@ public final class Request {
   private final @Nullable String query;
   private final Function<String, List<? extends CharSequence>> headerLookup;
   private Map<String, String> pathParameters = Map.of();
+  private InetAddress sourceAddress = InetAddress.getLoopbackAddress();
+  private InetAddress clientAddress = sourceAddress;
+  private Consumer<Response> responseListener = _ -> {};
 
   /** {@code headerLookup} returns all values of a lowercase header name. */
   public Request(
@@ -50,6 +55,38 @@ public final class Request {
       throw Problem.ofInvalidRequest("the header '" + lowercaseName + "' appears more than once");
     }
     return values.isEmpty() ? null : values.getFirst().toString();
+  }
+
+  public List<String> listHeaders(String lowercaseName) {
+    return headerLookup.apply(lowercaseName).stream().map(CharSequence::toString).toList();
+  }
+
+  /** Returns the other end of the connection. */
+  public InetAddress getSourceAddress() {
+    return sourceAddress;
+  }
+
+  public void setSourceAddress(InetAddress address) {
+    sourceAddress = address;
+    clientAddress = address;
+  }
+
+  /** Returns the source, or the client that a trusted proxy has named. */
+  public String getClientAddress() {
+    return clientAddress.getHostAddress();
+  }
+
+  void setClientAddress(InetAddress address) {
+    clientAddress = address;
+  }
+
+  /** The listener gets the response, or the head of a stream, also after a disconnect. */
+  public void setResponseListener(Consumer<Response> listener) {
+    responseListener = listener;
+  }
+
+  public void reportResponse(Response response) {
+    responseListener.accept(response);
   }
 
   public String getPathParameter(String name) {

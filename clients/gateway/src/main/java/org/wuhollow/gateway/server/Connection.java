@@ -3,6 +3,8 @@ package org.wuhollow.gateway.server;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 
 /** The accounting and the timeouts of one connection. Confined to its event loop. */
 final class Connection {
@@ -11,6 +13,7 @@ final class Connection {
 
   private final ServerLoop loop;
   private final Channel channel;
+  private final InetAddress sourceAddress;
   private int runningCount;
   private long unsentBytes;
   private long idleSinceNanos = System.nanoTime();
@@ -23,6 +26,11 @@ final class Connection {
   Connection(ServerLoop loop, Channel channel) {
     this.loop = loop;
     this.channel = channel;
+    sourceAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+  }
+
+  InetAddress getSourceAddress() {
+    return sourceAddress;
   }
 
   ServerLoop getLoop() {

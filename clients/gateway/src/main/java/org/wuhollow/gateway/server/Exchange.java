@@ -59,6 +59,7 @@ final class Exchange implements Responder {
   /** Not null exactly while the body is being received. */
   private Endpoint.@Nullable Admission admission;
 
+  private @Nullable Request request;
   private byte[] body = NO_BYTES;
   private int bodyBytes;
   private long reservedBytes;
@@ -81,6 +82,8 @@ final class Exchange implements Responder {
   boolean receiveHead(
       Request request,
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> headers) {
+    this.request = request;
+    request.setSourceAddress(connection.getSourceAddress());
     isHead = request.isHead();
     try {
       Endpoint.Admission admitted = loop.getEndpoint().admitRequest(request);
@@ -172,10 +175,7 @@ final class Exchange implements Responder {
         () -> {
           // After the start of a stream, a failure can only end it early.
           ByteString content = hasHead ? ByteString.EMPTY : response.body();
-          writeHead(
-              response.status(),
-              response.headers(),
-              response.status() == 304 ? -1 : content.size());
+          writeHead(response, response.status() == 304 ? -1 : content.size());
           writeContent(List.of(content), true);
         });
   }
@@ -184,7 +184,7 @@ final class Exchange implements Responder {
   public void startStream(String contentType) {
     // By default, nginx holds back a response until its buffer is full.
     Response head = Response.ofText(contentType, "").withHeader("x-accel-buffering", "no");
-    loop.enqueueWrite(() -> writeHead(200, head.headers(), -1));
+    loop.enqueueWrite(() -> writeHead(head, -1));
   }
 
   @Override
@@ -238,11 +238,15 @@ final class Exchange implements Responder {
     }
   }
 
-  private void writeHead(int status, Map<String, String> headers, int contentBytes) {
+  private void writeHead(Response response, int contentBytes) {
     if (!hasHead && !hasEnded) {
       hasHead = true;
-      loop.recordStatus(status);
-      framing.writeHead(status, headers, contentBytes);
+      loop.recordStatus(response.status());
+      if (request != null) {
+        request.reportResponse(response);
+        request = null;
+      }
+      framing.writeHead(response.status(), response.headers(), contentBytes);
     }
   }
 

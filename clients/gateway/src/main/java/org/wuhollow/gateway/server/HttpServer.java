@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.gateway.http.Endpoint;
@@ -57,7 +58,7 @@ public final class HttpServer implements AutoCloseable {
           Epoll.isAvailable() ? HalfClosureIoHandler.createFactory() : NioIoHandler.newFactory());
   private final Map<EventExecutor, ServerLoop> loops = new HashMap<>();
   private final ServerLimits limits;
-  private final @Nullable SslContext tls;
+  private final @Nullable Supplier<SslContext> tls;
   private final Channel listener;
   private int connectionCount;
 
@@ -68,7 +69,7 @@ public final class HttpServer implements AutoCloseable {
    */
   public HttpServer(
       InetSocketAddress address,
-      @Nullable SslContext tls,
+      @Nullable Supplier<SslContext> tls,
       Endpoint endpoint,
       ServerLimits limits,
       IntConsumer statusListener)
@@ -179,7 +180,7 @@ public final class HttpServer implements AutoCloseable {
     changeConnectionCount(channel.parent(), 1);
     var _ = channel.closeFuture().addListener(_ -> changeConnectionCount(channel.parent(), -1));
     ServerLoop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));
-    Pipelines.addHandlers(channel, loop.addConnection(channel), tls);
+    Pipelines.addHandlers(channel, loop.addConnection(channel), tls == null ? null : tls.get());
   }
 
   /** At the limit, further connections wait in the kernel's backlog. */

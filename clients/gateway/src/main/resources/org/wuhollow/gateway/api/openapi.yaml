@@ -16,6 +16,16 @@ paths:
         "200":
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
+  /v1/session/revoke:
+    post:
+      operationId: revoke_token
+      summary: Revoke the caller's own token at every gateway of the organization
+      parameters:
+        - $ref: "#/components/parameters/TimeoutSeconds"
+      responses:
+        "200":
+          description: The token is revoked.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Settlement"}}}
   /v1/network:
     get:
       operationId: get_network
@@ -377,7 +387,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/AppliedProposal"}}}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: From 'wuhollow token create'.}
+    token: {type: http, scheme: bearer, description: From 'wuhollow token create' or the gateway's OpenID provider.}
   parameters:
     IdempotencyKey:
       name: Idempotency-Key
@@ -605,6 +615,7 @@ components:
         roles_known: {type: boolean, description: False until a peer has answered for the identity.}
         organization: {type: string}
         identity: {type: string}
+        user: {type: string, description: The name that the OpenID provider has stated.}
         read_only: {type: boolean}
         may_approve: {type: boolean, description: The token can approve governance proposals.}
         expires: {type: string, format: date-time}

@@ -37,7 +37,7 @@ class AuthenticatorTest {
 
   @Test
   void tokenIsValidUntilItExpires() throws IOException {
-    assertThat(authenticator.authenticateCaller("bearer " + token.text()).identity().name())
+    assertThat(authenticateCaller(authenticator, "bearer " + token.text()).identity().name())
         .isEqualTo("clerk");
     now = now.plus(Duration.ofDays(1));
     assertRefused(token.text(), "expired at 2030-01-02");
@@ -45,7 +45,7 @@ class AuthenticatorTest {
 
   @Test
   void revocationAppliesToACachedToken() throws IOException {
-    authenticator.authenticateCaller("Bearer " + token.text());
+    authenticateCaller(authenticator, "Bearer " + token.text());
     store.revokeToken(token.stored().id());
     assertRefused(token.text(), "revoked");
     assertThat(store.listTokens()).isEmpty();
@@ -62,7 +62,7 @@ class AuthenticatorTest {
 
   @Test
   void cachedTokenIdNeedsItsSecret() {
-    authenticator.authenticateToken(token.text());
+    authenticateCaller(authenticator, "Bearer " + token.text());
     assertRefused("whl_" + token.stored().id() + "_" + "0".repeat(64), "unknown");
   }
 
@@ -83,8 +83,9 @@ class AuthenticatorTest {
                 bytes -> {
                   Files.write(getTokenFile(), bytes.toByteArray());
                   assertThat(store.listTokens()).hasSize(1);
-                  new Authenticator(store, _ -> new ClientIdentity("clerk", key), () -> now)
-                      .authenticateCaller("Bearer " + token.text());
+                  authenticateCaller(
+                      new Authenticator(store, _ -> new ClientIdentity("clerk", key), () -> now),
+                      "Bearer " + token.text());
                 },
                 IOException.class,
                 UncheckedIOException.class,
@@ -109,7 +110,7 @@ class AuthenticatorTest {
     String boundRecord = Files.readString(getTokenFile());
     Files.writeString(getTokenFile(), boundRecord.replaceFirst("\"public_key\":\"\\w+\",", ""));
     assertThat(getTokenFile()).content().doesNotContain("public_key");
-    authenticator.authenticateToken(token.text());
+    authenticateCaller(authenticator, "Bearer " + token.text());
 
     OrganizationDirectory organization = OrganizationDirectory.create(directory, "bank1", now);
     organization.saveIdentityKey("clerk", key);
@@ -121,10 +122,11 @@ class AuthenticatorTest {
   void adminTokenFollowsARotatedKey() throws Exception {
     String text =
         store.createToken(new ClientIdentity("admin", key), false, Duration.ofDays(1)).text();
-    authenticator.authenticateToken(text);
+    authenticateCaller(authenticator, "Bearer " + text);
     key = SigningKey.generate();
     Thread.sleep(TokenStore.LEASE_DURATION);
-    assertThat(authenticator.authenticateToken(text).identity().signingKey()).isSameAs(key);
+    assertThat(authenticateCaller(authenticator, "Bearer " + text).identity().signingKey())
+        .isSameAs(key);
   }
 
   @Test
@@ -134,7 +136,8 @@ class AuthenticatorTest {
     SigningKey waitingKey = SigningKey.generate();
 
     assertThat(
-            authenticator.awaitRotatedKey(authenticator.authenticateToken(text), _ -> waitingKey))
+            authenticator.awaitRotatedKey(
+                authenticateCaller(authenticator, "Bearer " + text), _ -> waitingKey))
         .map(caller -> caller.identity().signingKey())
         .containsSame(waitingKey);
   }
@@ -144,8 +147,14 @@ class AuthenticatorTest {
   }
 
   private void assertRefused(String text, String expectedMessage) {
-    assertThatThrownBy(() -> authenticator.authenticateCaller("Bearer " + text))
+    assertThatThrownBy(() -> authenticateCaller(authenticator, "Bearer " + text))
         .isInstanceOf(Problem.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  private static Caller authenticateCaller(Authenticator authenticator, String authorization) {
+    Caller caller = authenticator.identifyCaller(Authenticator.parseToken(authorization), _ -> {});
+    authenticator.checkToken(caller);
+    return caller;
   }
 }

@@ -39,6 +39,7 @@ import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Responder;
 import org.wuhollow.gateway.http.Response;
 import org.wuhollow.gateway.http.Router;
+import org.wuhollow.gateway.log.AccessLog;
 import org.wuhollow.gateway.metrics.GatewayMetrics;
 
 /** Drives the routes without a server, over a client whose calls the test completes. */
@@ -82,7 +83,9 @@ class RevocationTest {
     token = store.createToken(CLERK, false, Duration.ofDays(1));
     var authenticator = new Authenticator(store, _ -> CLERK, () -> now);
     new ContractCalls(client, (_, _) -> List.of(), authenticator, metrics)
-        .addRoutes(new TokenRouter(router, authenticator), new MemoryBudget(1 << 20));
+        .addRoutes(
+            new TokenRouter(router, authenticator, new AccessLog(_ -> {})),
+            new MemoryBudget(1 << 20));
   }
 
   @AfterEach

@@ -75,7 +75,7 @@ class ConsoleTest {
                   .assertSuccess()
                   .output()
                   .strip());
-          try (var proxy = new TlsProxy(nginx, directory.resolve("proxy"), gateways)) {
+          try (var proxy = TlsProxy.forGateways(nginx, directory.resolve("proxy"), gateways)) {
             environment.put(
                 "WUHOLLOW_PROXY_URLS", Json.MAPPER.writeValueAsString(proxy.getUrlsByName()));
             NodeTests.runScript("test:console-roles", cluster, gateways, environment);

@@ -19,6 +19,7 @@ import org.wuhollow.gateway.http.MemoryBudget;
 import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Responder;
 import org.wuhollow.gateway.http.Response;
+import org.wuhollow.gateway.log.AccessLog;
 import org.wuhollow.gateway.metrics.GatewayMetrics;
 import org.wuhollow.gateway.metrics.HealthMonitor;
 import org.wuhollow.system.TestCluster;
@@ -71,7 +72,7 @@ class PausedStreamRevocationTest {
           LedgerReader reader = LedgerReader.open(organization.getPath(), client);
           var health = new HealthMonitor(() -> true, () -> {});
           var metrics = new GatewayMetrics(InstantSource.system())) {
-        new ApiRoutes(organization, client, reader, health, metrics)
+        new ApiRoutes(organization, client, reader, health, metrics, new AccessLog(_ -> {}), null)
             .createRouter(new MemoryBudget(1 << 20))
             .admitRequest(
                 new Request(

@@ -1,5 +1,6 @@
 package org.wuhollow.system.gateway;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,16 +13,27 @@ final class TlsProxy implements AutoCloseable {
   private final Map<String, String> urlsByName = new HashMap<>();
   private final Process process;
 
-  TlsProxy(String nginx, Path directory, Map<String, TestGateway> gateways)
+  /** Serves each gateway at the root of its own port. */
+  static TlsProxy forGateways(String nginx, Path directory, Map<String, TestGateway> gateways)
+      throws IOException, InterruptedException {
+    return new TlsProxy(
+        nginx,
+        directory,
+        "",
+        Maps.transformValues(
+            gateways, gateway -> "location / { proxy_pass %s; }".formatted(gateway.getUrl())));
+  }
+
+  /** Both {@code upstreams} and the locations are in the syntax of nginx.conf. */
+  TlsProxy(String nginx, Path directory, String upstreams, Map<String, String> locationsByName)
       throws IOException, InterruptedException {
     Files.createDirectories(directory);
     NodeTests.createCertificate(directory, "proxy");
-    StringBuilder servers = new StringBuilder();
-    int port = FreePorts.findRange(gateways.size());
-    for (Map.Entry<String, TestGateway> entry : gateways.entrySet()) {
+    StringBuilder servers = new StringBuilder(upstreams);
+    int port = FreePorts.findRange(locationsByName.size());
+    for (Map.Entry<String, String> entry : locationsByName.entrySet()) {
       servers.append(
-          "server { listen 127.0.0.1:%s ssl http2; location / { proxy_pass %s; } }%n"
-              .formatted(port, entry.getValue().getUrl()));
+          "server { listen 127.0.0.1:%s ssl http2; %s }%n".formatted(port, entry.getValue()));
       urlsByName.put(entry.getKey(), "https://127.0.0.1:" + port++);
     }
     Files.writeString(

@@ -255,6 +255,23 @@ class WebClientsTest {
       assertThat(
               Curl.startCurl("--cacert", certificate, url + "/metrics").inputReader(UTF_8).lines())
           .contains("wuhollow_gateway_ready 1.0");
+      NodeTests.createCertificate(directory, "own");
+      assertThat(
+              Curl.startCurl(
+                      "--cacert",
+                      certificate,
+                      "--retry",
+                      "200",
+                      "--retry-delay",
+                      "1",
+                      "--retry-all-errors",
+                      url + "/healthz")
+                  .inputReader(UTF_8)
+                  .lines()
+                  .toList()
+                  .getLast())
+          .as("the renewed certificate is served")
+          .contains("live");
       gateway.destroy();
       assertThat(gateway.waitFor(TestCluster.TIMEOUT)).isTrue();
     } finally {

@@ -1,0 +1,140 @@
+package org.wuhollow.gateway.access;
+
+import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.Outcome;
+import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.ProblemCode;
+
+/**
+ * Shares the revocations of tokens between a member's gateways. A revocation takes a reference of
+ * the member, so it is permanent and replicated, and it names neither a user nor a secret.
+ */
+public final class Revocations {
+  private static final Duration REFRESH_AGE = Duration.ofSeconds(2);
+
+  /** With an older answer, a request waits for the next one. */
+  private static final Duration MAX_ANSWER_AGE = Duration.ofSeconds(4);
+
+  /** After this wait the last answer stands, so that an outage of references stops no reads. */
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  private static final int MAX_TOKEN_COUNT = 100_000;
+
+  /** As {@link org.wuhollow.client.LedgerClient#findOutcome}. */
+  public interface OutcomeLookup {
+    CompletableFuture<Optional<Outcome.Settled>> findOutcome(
+        ClientIdentity identity, String reference);
+  }
+
+  /** What the peers have answered about one token. */
+  private final class TokenState {
+    volatile boolean isRevoked;
+    volatile boolean hasAnswer;
+
+    /** Of the last answer or, after one, of the last wait that timed out. */
+    volatile long checkedNanos;
+
+    private @Nullable CompletableFuture<Void> lookup;
+    private long lookupNanos;
+
+    boolean isYoungerThan(Duration age) {
+      return isRevoked || (hasAnswer && System.nanoTime() - checkedNanos < age.toNanos());
+    }
+
+    /** Concurrent requests share a look-up, and a failure is not repeated at once. */
+    synchronized CompletableFuture<Void> startLookup(Caller caller) {
+      if (lookup == null
+          || (lookup.isDone() && System.nanoTime() - lookupNanos >= RETRY_DELAY.toNanos())) {
+        lookupNanos = System.nanoTime();
+        lookup =
+            outcomes
+                .findOutcome(caller.identity(), formatReference(caller.tokenId()))
+                .thenAccept(this::recordAnswer);
+      }
+      return lookup;
+    }
+
+    private void recordAnswer(Optional<Outcome.Settled> outcome) {
+      if (outcome.isPresent()) {
+        isRevoked = true;
+      }
+      checkedNanos = System.nanoTime();
+      hasAnswer = true;
+    }
+  }
+
+  private final OutcomeLookup outcomes;
+  private final ConcurrentMap<String, TokenState> statesByTokenId =
+      CacheBuilder.newBuilder().maximumSize(MAX_TOKEN_COUNT).<String, TokenState>build().asMap();
+
+  public Revocations(OutcomeLookup outcomes) {
+    this.outcomes = outcomes;
+  }
+
+  /** Returns the reference whose cancellation revokes the token. */
+  public static String formatReference(String tokenId) {
+    return "revoked-token:" + tokenId;
+  }
+
+  /** Returns the last answer, and asks again in the background if that is old. */
+  boolean isRevoked(Caller caller) {
+    TokenState state = getState(caller.tokenId());
+    if (!state.isYoungerThan(REFRESH_AGE)) {
+      var _ = state.startLookup(caller);
+    }
+    return state.isRevoked;
+  }
+
+  boolean hasRecentAnswer(Caller caller) {
+    return getState(caller.tokenId()).isYoungerThan(MAX_ANSWER_AGE);
+  }
+
+  void recordRevocation(String tokenId) {
+    getState(tokenId).isRevoked = true;
+  }
+
+  /** Blocks for a new answer. Returns false if there has been none at all after {@code timeout}. */
+  boolean awaitAnswer(Caller caller, Duration timeout) {
+    TokenState state = getState(caller.tokenId());
+    long deadlineNanos =
+        System.nanoTime()
+            + Math.min(
+                timeout.toNanos(), state.hasAnswer ? REFRESH_TIMEOUT.toNanos() : Long.MAX_VALUE);
+    while (!state.isYoungerThan(MAX_ANSWER_AGE)) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        state.checkedNanos = System.nanoTime();
+        return state.hasAnswer;
+      }
+      Throwable failure =
+          state
+              .startLookup(caller)
+              .handle((_, thrown) -> thrown)
+              .completeOnTimeout(null, remainingNanos, TimeUnit.NANOSECONDS)
+              .join();
+      if (failure != null) {
+        ProblemCode code = Problem.fromFailure(failure).getCode();
+        if (code == ProblemCode.FORBIDDEN || code == ProblemCode.INVALID_REQUEST) {
+          // The peers refuse the identity or the client, and so the request too.
+          return true;
+        }
+        LockSupport.parkNanos(Math.min(RETRY_DELAY.toNanos(), remainingNanos));
+      }
+    }
+    return true;
+  }
+
+  private TokenState getState(String tokenId) {
+    TokenState state = statesByTokenId.get(tokenId);
+    return state != null ? state : statesByTokenId.computeIfAbsent(tokenId, _ -> new TokenState());
+  }
+}
