@@ -11,14 +11,19 @@ skip_check() {
   echo "warning: $1" >&2
 }
 
-# Installs the conda-forge package $2 into the subdirectory $1. micromamba registers it under HOME.
+has_commands() {
+  local name
+  for name; do command -v "$name" >/dev/null || return; done
+}
+
+# Installs the conda-forge packages $2... into the subdirectory $1. micromamba registers it under HOME.
 install_conda_package() {
   local environment=("HOME=$toolchain_directory/conda-root")
   if [[ -f ~/.condarc ]]; then environment+=("CONDARC=${CONDARC:-$HOME/.condarc}"); fi
   command -v micromamba >/dev/null &&
     env "${environment[@]}" micromamba create --quiet --yes \
       --root-prefix "$toolchain_directory/conda-root" --prefix "$toolchain_directory/$1" \
-      --override-channels --channel conda-forge "$2" >&2
+      --override-channels --channel conda-forge "${@:2}" >&2
 }
 
 # Unpacks the Debian packages $2... and their missing dependencies into the subdirectory $1.

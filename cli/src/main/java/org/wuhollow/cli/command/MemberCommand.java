@@ -1,5 +1,6 @@
 package org.wuhollow.cli.command;
 
+import org.wuhollow.governance.KubernetesExport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -243,6 +244,25 @@ final class MemberCommand {
     output.printResult(
         Map.of("effects", effects),
         effects.isEmpty() ? "All keys were already there" : String.join("\n", effects));
+  }
+
+  @Command(
+      name = "kubernetes",
+      description = "Writes the secrets and the values of the Helm chart for this member.")
+  void exportForKubernetes(
+      @Mixin ClientOptions clientOptions,
+      @Option(names = "--out", required = true, paramLabel = "O", description = "Directory for secrets.json, which holds private keys, and values.yaml.")
+          Path outputDirectory,
+      @Option(names = "--with-admin-key", description = "Give the gateways the admin key, which tokens of admin need.")
+          boolean hasAdminKey,
+      @Mixin Output output)
+      throws IOException {
+    KubernetesExport.writeFiles(clientOptions.loadMember(), hasAdminKey, outputDirectory)
+        .forEach(warning -> output.printProgress("warning: " + warning));
+    String secrets = outputDirectory.resolve(KubernetesExport.SECRETS_FILE).toString();
+    String values = outputDirectory.resolve(KubernetesExport.VALUES_FILE).toString();
+    output.printResult(
+        Map.of("secrets", secrets, "values", values), "Wrote " + secrets + " and " + values);
   }
 
   private static void printEffects(

@@ -72,6 +72,11 @@ public final class PemFiles {
     writeBytes(file, mayReplace, text.toString().getBytes(US_ASCII));
   }
 
+  /** Creates or replaces {@code file} atomically and durably, with mode 0600. */
+  public static void writePrivateFile(Path file, byte[] bytes) throws IOException {
+    writeBytes(file, true, bytes);
+  }
+
   /** Creates or replaces {@code target} atomically and durably, also on another file system. */
   public static void copyFile(Path source, Path target) throws IOException {
     writeBytes(target, true, Files.readAllBytes(source));
