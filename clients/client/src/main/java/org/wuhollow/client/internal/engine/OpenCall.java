@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.engine;
 
+import org.wuhollow.core.crypto.SignerException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -67,6 +68,10 @@ final class OpenCall<T> {
       timer.cancel();
       errorConsumer.accept(error);
     }
+  }
+
+  void fail(SignerException failure) {
+    fail(new LedgerException(ErrorCode.UNAVAILABLE, String.valueOf(failure.getMessage())));
   }
 
   /** Fails the call, unless {@code failure} says that its peer is unavailable. */

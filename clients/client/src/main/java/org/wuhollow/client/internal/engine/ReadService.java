@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.engine;
 
+import org.wuhollow.core.crypto.SignerException;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -159,12 +160,19 @@ final class ReadService {
   }
 
   private void sendQueries(
-      List<OpenQuery> queries, List<ByteString> signatures, long configurationNumber) {
+      List<OpenQuery> queries, List<ReaderSignatures.Result> signatures, long configurationNumber) {
     List<Item> items = new ArrayList<>(queries.size());
     for (int index = 0; index < queries.size(); index++) {
-      items.add(new Item(queries.get(index), signatures.get(index), configurationNumber));
+      ReaderSignatures.Result signed = signatures.get(index);
+      if (signed.failure() == null) {
+        items.add(new Item(queries.get(index), signed.signature(), configurationNumber));
+      } else {
+        queries.get(index).call().fail(signed.failure());
+      }
     }
-    new QueryCall(items, nextPeerIndex++, 0).start();
+    if (!items.isEmpty()) {
+      new QueryCall(items, nextPeerIndex++, 0).start();
+    }
   }
 
   private final class QueryCall extends RetryingCall {
@@ -300,14 +308,18 @@ final class ReadService {
       Hash nonce = new Hash(0, 0, 0, 0);
       ByteString bytes = proposal.encode();
       Hash id = Proposal.computeTransactionId(networkId, nonce, bytes);
+      ByteString signature;
+      try {
+        signature = selectSigner(contractCall, topology.getConfiguration()).signingKey().sign(SignatureDomain.PROPOSAL, networkId, id);
+      } catch (SignerException e) {
+        call.fail(e);
+        return null;
+      }
       SignedProposal.Builder signed =
           SignedProposal.newBuilder()
               .setNonce(nonce.toByteString())
               .setProposal(bytes)
-              .setSignature(
-                  selectSigner(contractCall, topology.getConfiguration())
-                      .signingKey()
-                      .sign(SignatureDomain.PROPOSAL, networkId, id))
+              .setSignature(signature)
               .addAllOpenings(Lists.transform(sealed.openings(), Opening::toMessage))
               .setIsSimulation(true);
       return topology

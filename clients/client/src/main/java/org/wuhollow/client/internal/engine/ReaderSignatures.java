@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.engine;
 
+import org.wuhollow.core.crypto.SignerException;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,9 @@ final class ReaderSignatures {
     }
   }
 
+  /** {@code signature} is empty if there is a {@code failure}. */
+  record Result(ByteString signature, @Nullable SignerException failure) {}
+
   private final EventLoop loop;
   private final Hash networkId;
   // Least recently used first.
@@ -35,8 +39,8 @@ final class ReaderSignatures {
     this.networkId = networkId;
   }
 
-  /** Passes one signature per identity to {@code consumer}, on the event loop. */
-  void loadSignatures(List<ClientIdentity> identities, Consumer<List<ByteString>> consumer) {
+  /** Passes one result per identity to {@code consumer}, on the event loop. */
+  void loadSignatures(List<ClientIdentity> identities, Consumer<List<Result>> consumer) {
     @Nullable ByteString[] cached = new ByteString[identities.size()];
     int missCount = 0;
     for (int index = 0; index < cached.length; index++) {
@@ -49,20 +53,24 @@ final class ReaderSignatures {
         missCount >= MIN_SIGNATURES_FOR_WORKERS,
         index -> {
           ByteString signature = cached[index];
-          return signature != null ? signature : signCredential(identities.get(index));
+          return signature != null ? new Result(signature, null) : signCredential(identities.get(index));
         },
         loaded -> {
           for (int index = 0; index < cached.length; index++) {
-            if (cached[index] == null) {
-              cacheSignature(identities.get(index), loaded.get(index));
+            if (cached[index] == null && loaded.get(index).failure() == null) {
+              cacheSignature(identities.get(index), loaded.get(index).signature());
             }
           }
           consumer.accept(loaded);
         });
   }
 
-  private ByteString signCredential(ClientIdentity identity) {
-    return ReaderCredential.sign(networkId, identity.name(), identity.signingKey()).signature();
+  private Result signCredential(ClientIdentity identity) {
+    try {
+      return new Result(ReaderCredential.sign(networkId, identity.name(), identity.signingKey()).signature(), null);
+    } catch (SignerException e) {
+      return new Result(ByteString.EMPTY, e);
+    }
   }
 
   private void cacheSignature(ClientIdentity identity, ByteString signature) {

@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.submission;
 
+import org.wuhollow.core.crypto.SignerException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -49,15 +50,24 @@ final class CancellationCall extends RetryingCall {
   }
 
   private void signCancellation(Attempt attempt) {
-    attemptsByCancellation.put(attempt.createCancellation(topology.getConfiguration()), attempt);
+    try {
+      attemptsByCancellation.put(attempt.createCancellation(topology.getConfiguration()), attempt);
+    } catch (SignerException e) {
+      // The other cancellations go on, and this one follows when its device is back.
+      topology.getLoop().schedule(REFUSAL_DELAY_MS, () -> retryCancellation(attempt));
+    }
+  }
+
+  private void retryCancellation(Attempt attempt) {
+    attempt.isAwaitingCancellationEndorsement = false;
+    if (attempt.isPending()) {
+      new CancellationCall(submitter, List.of(attempt)).start();
+    }
   }
 
   @Override
   protected @Nullable SessionRequest createRequest() {
     attemptsByCancellation.values().removeIf(attempt -> !attempt.isPending());
-    if (attemptsByCancellation.isEmpty()) {
-      return null;
-    }
     if (isRefused || configurationNumber != topology.getConfiguration().getNumber()) {
       isRefused = false;
       configurationNumber = topology.getConfiguration().getNumber();
@@ -65,6 +75,9 @@ final class CancellationCall extends RetryingCall {
       List<Attempt> attempts = List.copyOf(attemptsByCancellation.values());
       attemptsByCancellation.clear();
       attempts.forEach(this::signCancellation);
+    }
+    if (attemptsByCancellation.isEmpty()) {
+      return null;
     }
     splitAtBundleLimits();
     EndorseRequest.Builder request = EndorseRequest.newBuilder();

@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.submission;
 
+import org.wuhollow.core.crypto.SignerException;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,12 @@ final class Delegations {
       return null;
     }
     if (grant.inline == null || !isUsable(grant.inline.expiryMs() - timestampMs)) {
-      grant.inline = signDelegation(identity, grant.identityVersion, timestampMs);
+      try {
+        grant.inline = signDelegation(identity, grant.identityVersion, timestampMs);
+      } catch (SignerException e) {
+        // The direct signature reports the failure for each operation.
+        return null;
+      }
       grant.recorded = null;
     }
     boolean isActive = ++grant.useCount >= MIN_USE_COUNT_FOR_POSITION;

@@ -1,5 +1,7 @@
 package org.wuhollow.client.internal.submission;
 
+import java.util.Optional;
+import org.wuhollow.core.crypto.SignerException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,26 +31,33 @@ final class RoundSigner {
     this.delegations = delegations;
   }
 
+  /**
+   * Calls {@code consumer}, unless a signing device fails. Then {@code failureConsumer} gets one entry
+   * per operation, which is null if that one could be signed.
+   */
   void signRound(
       List<OpenOperation> operations,
       long checkedHeight,
       long expiryHeight,
-      Consumer<Signatures> consumer) {
+      Consumer<Signatures> consumer,
+ Consumer<List<@Nullable SignerException>> failureConsumer) {
     NetworkConfiguration configuration = topology.getConfiguration();
     Hash networkId = configuration.getNetworkId();
     int organizationId = topology.getOrganizationId();
     long timestampMs = topology.getLoop().getWallClockMs();
     @Nullable Authorization[] authorizations = new Authorization[operations.size()];
     int delegatedCount = findDelegations(operations, timestampMs, authorizations);
+    @Nullable SignerException[] failures = new SignerException[operations.size()];
 
-    ParallelMapper.mapIndexes(
+    ParallelMapper.<Optional<SaltedProposal>>mapIndexes(
         topology.getLoop(),
         operations.size(),
         operations.size() - delegatedCount >= MIN_SIGNATURES_FOR_WORKERS,
         index -> {
           ContractCall call = operations.get(index).getCall();
           SealedCall sealed = SealedCall.create(call, configuration);
-          return SaltedProposal.create(
+          try {
+ return Optional.of(SaltedProposal.create(
               sealed
                   .call()
                   .createProposal(organizationId, timestampMs, expiryHeight, checkedHeight),
@@ -56,9 +65,20 @@ final class RoundSigner {
               RandomBytes.drawBytes(Proposal.SALT_BYTES),
               networkId,
               call.identity().selectSigningKey(configuration, organizationId),
-              authorizations[index]);
+              authorizations[index]));
+          } catch (SignerException e) {
+            failures[index] = e;
+            return Optional.empty();
+          }
         },
-        proposals -> consumer.accept(new Signatures(proposals, signSession(proposals, networkId))));
+        results -> {
+          if (results.contains(Optional.<SaltedProposal>empty())) {
+            failureConsumer.accept(Arrays.asList(failures));
+          } else {
+            List<SaltedProposal> proposals = results.stream().map(Optional::orElseThrow).toList();
+            consumer.accept(new Signatures(proposals, signSession(proposals, networkId)));
+          }
+        });
   }
 
   /** Fills {@code authorizations} where the session signs, and returns their count. */

@@ -1,5 +1,7 @@
 package org.wuhollow.client.internal.submission;
 
+import java.util.ArrayList;
+import org.wuhollow.core.crypto.SignerException;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -85,7 +87,26 @@ final class SignedRound implements ExecutionRound.Owner {
               } else {
                 collector.sendRound(new CollectedRound(context, this, content));
               }
-            });
+            },
+            failures -> restartWithoutFailures(failures, collector));
+  }
+
+  /** One identity's device must not fail the operations of others. Nothing has been sent yet. */
+  private void restartWithoutFailures(
+      List<@Nullable SignerException> failures, @Nullable CollectorConnection collector) {
+    List<OpenOperation> remaining = new ArrayList<>();
+    for (int index = 0; index < operations.size(); index++) {
+      SignerException failure = failures.get(index);
+      if (failure == null) {
+        remaining.add(operations.get(index));
+      } else {
+        finishWithError(
+            operations.get(index), ErrorCode.UNAVAILABLE, "not settled: " + failure.getMessage());
+      }
+    }
+    if (!remaining.isEmpty()) {
+      new SignedRound(context, listener, delegations, remaining, peerIndex).start(collector);
+    }
   }
 
   OpenOperation getOperation(int index) {
