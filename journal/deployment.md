@@ -31,3 +31,23 @@ key, and must not need a recovery token that lies in a safe.
 
 A client looks for a rotated admin key every 10 ms, and so would lock a token with a wrong PIN at once. A process
 therefore remembers each refused PIN.
+
+The first version threw a device's failure on the client's event loop. The other identities' operations of that
+round then waited for their timeouts, and a cancellation was lost. Returning an invalid signature instead would have
+needed no change in the SDK, but peers answer it with `UNAUTHORIZED`, which is final, and a reader's credential is
+cached. The SDK now handles `SignerException` wherever an identity signs; `SignerFaultTest` failed in all four cases before.
+
+## The image
+
+Jib needs a base image, and so a registry. The script unpacks Debian's packages instead, which apt resolves against
+an empty status file, and `umoci` adds three tar files with fixed times and owners. It copies the whole JDK: a smaller
+runtime from `jlink` could make an installed contract fail on one member's peers only.
+
+## The chart
+
+One StatefulSet for all peers would roll by itself, but it ties a key to an ordinal: removing a node in the middle
+would hand a volume to another identity, and every pod would mount every key. Each node is therefore a set of its own,
+with `OnDelete`, since otherwise an upgrade restarts all of them at once.
+
+A secret's keys are flat, and a volume cannot be mounted inside a secret's. The generated values therefore list each file's
+path. Tokens are flat already and have a secret of their own, so that a new one needs no restart.

@@ -1,6 +1,5 @@
 package org.wuhollow.cli.command;
 
-import org.wuhollow.governance.KubernetesExport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.governance.EncryptionKeys;
 import org.wuhollow.governance.KeyRotation;
+import org.wuhollow.governance.KubernetesExport;
 import org.wuhollow.governance.Member;
 import org.wuhollow.governance.MemberBundle;
 import org.wuhollow.governance.NetworkInstaller;
@@ -251,9 +251,16 @@ final class MemberCommand {
       description = "Writes the secrets and the values of the Helm chart for this member.")
   void exportForKubernetes(
       @Mixin ClientOptions clientOptions,
-      @Option(names = "--out", required = true, paramLabel = "O", description = "Directory for secrets.json, which holds private keys, and values.yaml.")
+      @Option(
+              names = "--out",
+              required = true,
+              paramLabel = "O",
+              description =
+                  "Directory for secrets.json, which holds private keys, and values.yaml.")
           Path outputDirectory,
-      @Option(names = "--with-admin-key", description = "Give the gateways the admin key, which tokens of admin need.")
+      @Option(
+              names = "--with-admin-key",
+              description = "Give the gateways the admin key, which tokens of admin need.")
           boolean hasAdminKey,
       @Mixin Output output)
       throws IOException {

@@ -59,7 +59,8 @@ public final class KubernetesExport {
     PemFiles.writePrivateFile(
         outputDirectory.resolve(SECRETS_FILE),
         JSON.writerWithDefaultPrettyPrinter()
-            .writeValueAsBytes(Map.of("apiVersion", "v1", "kind", "List", "items", export.secrets)));
+            .writeValueAsBytes(
+                Map.of("apiVersion", "v1", "kind", "List", "items", export.secrets)));
     PublicFiles.writeFile(
         outputDirectory.resolve(VALUES_FILE), new YAMLMapper().writeValueAsBytes(export.values));
     return export.warnings;
@@ -94,7 +95,8 @@ public final class KubernetesExport {
         .withObjectProperty("nodes")
         .putObject(name)
         .put("role", settings.role().toString())
-        .put("address", HostAndPort.fromParts(definition.getHost(), definition.getPort()).toString())
+        .put(
+            "address", HostAndPort.fromParts(definition.getHost(), definition.getPort()).toString())
         .put("port", definition.getPort())
         .set("secret", addSecret("node-" + name, files));
   }
@@ -114,7 +116,8 @@ public final class KubernetesExport {
       files.put(adminFile, directory.resolve(adminFile));
     }
     ObjectNode secret = addSecret("gateway", files);
-    secret.set("tokensName", addSecret("tokens", listFiles(directory.resolve("tokens"), "")).get("name"));
+    secret.set(
+        "tokensName", addSecret("tokens", listFiles(directory.resolve("tokens"), "")).get("name"));
     values.putObject("gateway").set("secret", secret);
   }
 
@@ -143,7 +146,8 @@ public final class KubernetesExport {
     SortedMap<String, Path> files = new TreeMap<>();
     for (String name : names) {
       if (Files.exists(directory.resolve(name))) {
-        try (Stream<Path> paths = Files.walk(directory.resolve(name), FileVisitOption.FOLLOW_LINKS)) {
+        try (Stream<Path> paths =
+            Files.walk(directory.resolve(name), FileVisitOption.FOLLOW_LINKS)) {
           paths
               .filter(Files::isRegularFile)
               .forEach(file -> files.put(directory.relativize(file).toString(), file));

@@ -49,7 +49,9 @@ final class Commands {
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     // The user's own clusters are none of a test's business.
     builder.environment().keySet().removeIf(name -> name.matches("(HELM_|KUBE).*"));
-    builder.environment().put("KUBECONFIG", CHECKOUT + "/testing/deployment-tests/target/no-kubeconfig");
+    builder
+        .environment()
+        .put("KUBECONFIG", CHECKOUT + "/testing/deployment-tests/target/no-kubeconfig");
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     Process process = builder.start();
     process.getOutputStream().close();

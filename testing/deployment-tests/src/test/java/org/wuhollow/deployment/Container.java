@@ -58,7 +58,8 @@ final class Container implements AutoCloseable {
   }
 
   void start() throws IOException {
-    List<String> arguments = specification.path("args").valueStream().map(JsonNode::asText).toList();
+    List<String> arguments =
+        specification.path("args").valueStream().map(JsonNode::asText).toList();
     server = new ChildProcess(image.createCommand(options, arguments), directory.resolve("log"));
   }
 

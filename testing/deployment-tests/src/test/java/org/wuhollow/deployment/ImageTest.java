@@ -42,7 +42,10 @@ class ImageTest {
   void requirePrograms() throws Exception {
     List.of("umoci", "bwrap", "helm", "apt-get").forEach(InstalledPrograms::requireProgram);
     InstalledPrograms.requireCondition(
-        new ProcessBuilder(Commands.formatCommand("bwrap --unshare-user --ro-bind / / true")).start().waitFor() == 0,
+        new ProcessBuilder(Commands.formatCommand("bwrap --unshare-user --ro-bind / / true"))
+                .start()
+                .waitFor()
+            == 0,
         "bubblewrap cannot create a user namespace");
     Files.setAttribute(root, "unix:mode", 0755);
   }
@@ -100,7 +103,9 @@ class ImageTest {
     Path hosts = Files.writeString(root.resolve("hosts"), "127.0.0.9:" + basePort + "\n");
     runWuhollow("cluster init --dir %s/cluster --hosts %s --orgs 3 --orderers 1", root, hosts);
     for (String member : MEMBERS) {
-      runWuhollow("member kubernetes --dir %s/cluster --as %s --out %s/%s --with-admin-key", root, member, root, member);
+      runWuhollow(
+          "member kubernetes --dir %s/cluster --as %s --out %s/%s --with-admin-key",
+          root, member, root, member);
     }
     for (String member : MEMBERS) {
       exportMember(member);
@@ -111,7 +116,9 @@ class ImageTest {
   /** Creates the member's containers, or updates their secrets. */
   private void exportMember(String member) throws Exception {
     Path directory = root.resolve(member);
-    runWuhollow("member kubernetes --dir %s/cluster --as %s --out %s --with-admin-key", root, member, directory);
+    runWuhollow(
+        "member kubernetes --dir %s/cluster --as %s --out %s --with-admin-key",
+        root, member, directory);
     JsonNode secrets = new ObjectMapper().readTree(directory.resolve("secrets.json").toFile());
     for (JsonNode object : renderChart(member)) {
       JsonNode pod = object.at("/spec/template/spec");
@@ -145,7 +152,8 @@ class ImageTest {
         orderer: *node
         gateway: {env: *env, replicas: %s, port: %s, trustedProxies: [127.0.0.1]}
         """
-            .formatted(listForeignOverrides(member), member.equals("trader1") ? 1 : 0, basePort + 8));
+            .formatted(
+                listForeignOverrides(member), member.equals("trader1") ? 1 : 0, basePort + 8));
     return new YAMLMapper()
         .readerFor(JsonNode.class)
         .<JsonNode>readValues(
@@ -161,7 +169,9 @@ class ImageTest {
     for (String other : MEMBERS) {
       if (!other.equals(member)) {
         for (JsonNode node :
-            new YAMLMapper().readTree(root.resolve(other + "/values.yaml").toFile()).path("nodes")) {
+            new YAMLMapper()
+                .readTree(root.resolve(other + "/values.yaml").toFile())
+                .path("nodes")) {
           overrides.add(node.path("address").asText() + "=127.0.0.1:" + node.path("port"));
         }
       }
@@ -198,7 +208,8 @@ class ImageTest {
       files.filter(Files::isRegularFile).map(Path::toString).forEach(command::add);
     }
     runProgram(command);
-    runProgram("%s/jar cf %s/notes.jar -C %s/classes . -C %s/resources .", tools, root, root, source);
+    runProgram(
+        "%s/jar cf %s/notes.jar -C %s/classes . -C %s/resources .", tools, root, root, source);
     return root.resolve("notes.jar");
   }
 
@@ -206,7 +217,10 @@ class ImageTest {
   private HttpResponse<String> addNote(String token, String id) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(
-                containers.get(GATEWAY).getUri().resolve("/v1/contracts/notes/transactions/add_note"))
+                containers
+                    .get(GATEWAY)
+                    .getUri()
+                    .resolve("/v1/contracts/notes/transactions/add_note"))
             .header("Authorization", "Bearer " + token)
             .header("Idempotency-Key", "note-" + id)
             .header("Content-Type", "application/json")
@@ -216,7 +230,8 @@ class ImageTest {
             .build();
     return Commands.retryUntilSuccess(
         () -> {
-          HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+          HttpResponse<String> response =
+              client.send(request, HttpResponse.BodyHandlers.ofString());
           assertThat(response.statusCode()).as(response.body()).isNotIn(404, 503, 504);
           return response;
         });

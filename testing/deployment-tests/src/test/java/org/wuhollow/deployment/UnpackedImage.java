@@ -29,7 +29,8 @@ final class UnpackedImage {
     Files.setAttribute(directory, "unix:mode", 0755);
     // The other user may have no access to the checkout, where bin/test installs it.
     Files.copy(InstalledPrograms.requireProgram("bwrap"), directory.resolve("bwrap"));
-    process = new ObjectMapper().readTree(directory.resolve("config.json").toFile()).path("process");
+    process =
+        new ObjectMapper().readTree(directory.resolve("config.json").toFile()).path("process");
   }
 
   Path getFile(String path) {

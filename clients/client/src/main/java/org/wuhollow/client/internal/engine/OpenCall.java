@@ -1,6 +1,5 @@
 package org.wuhollow.client.internal.engine;
 
-import org.wuhollow.core.crypto.SignerException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -9,6 +8,7 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.internal.routing.Failures;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.runtime.TimerWheel;
+import org.wuhollow.core.crypto.SignerException;
 import org.wuhollow.protocol.Failure;
 
 /** A call of the public API that has not completed. Used on the event loop only. */

@@ -1,6 +1,5 @@
 package org.wuhollow.client.internal.engine;
 
-import org.wuhollow.core.crypto.SignerException;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -28,6 +27,7 @@ import org.wuhollow.client.internal.submission.SealedCall;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SignerException;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.secret.Opening;
 import org.wuhollow.core.transaction.Proposal;
@@ -310,7 +310,10 @@ final class ReadService {
       Hash id = Proposal.computeTransactionId(networkId, nonce, bytes);
       ByteString signature;
       try {
-        signature = selectSigner(contractCall, topology.getConfiguration()).signingKey().sign(SignatureDomain.PROPOSAL, networkId, id);
+        signature =
+            selectSigner(contractCall, topology.getConfiguration())
+                .signingKey()
+                .sign(SignatureDomain.PROPOSAL, networkId, id);
       } catch (SignerException e) {
         call.fail(e);
         return null;

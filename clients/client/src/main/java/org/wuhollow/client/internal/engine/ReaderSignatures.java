@@ -1,6 +1,5 @@
 package org.wuhollow.client.internal.engine;
 
-import org.wuhollow.core.crypto.SignerException;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.runtime.ParallelMapper;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignerException;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.transport.ReaderCredential;
 
@@ -53,7 +53,9 @@ final class ReaderSignatures {
         missCount >= MIN_SIGNATURES_FOR_WORKERS,
         index -> {
           ByteString signature = cached[index];
-          return signature != null ? new Result(signature, null) : signCredential(identities.get(index));
+          return signature != null
+              ? new Result(signature, null)
+              : signCredential(identities.get(index));
         },
         loaded -> {
           for (int index = 0; index < cached.length; index++) {
@@ -67,7 +69,9 @@ final class ReaderSignatures {
 
   private Result signCredential(ClientIdentity identity) {
     try {
-      return new Result(ReaderCredential.sign(networkId, identity.name(), identity.signingKey()).signature(), null);
+      return new Result(
+          ReaderCredential.sign(networkId, identity.name(), identity.signingKey()).signature(),
+          null);
     } catch (SignerException e) {
       return new Result(ByteString.EMPTY, e);
     }

@@ -1,6 +1,5 @@
 package org.wuhollow.client.internal.submission;
 
-import org.wuhollow.core.crypto.SignerException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -15,6 +14,7 @@ import org.wuhollow.client.internal.routing.PeerCall;
 import org.wuhollow.client.internal.routing.PeerGroup;
 import org.wuhollow.client.internal.routing.RetryingCall;
 import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.core.crypto.SignerException;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.EndorseResponse;
 import org.wuhollow.protocol.SessionRequest;

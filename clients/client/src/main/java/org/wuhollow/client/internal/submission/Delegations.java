@@ -1,6 +1,5 @@
 package org.wuhollow.client.internal.submission;
 
-import org.wuhollow.core.crypto.SignerException;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SignatureDomain;
+import org.wuhollow.core.crypto.SignerException;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.transaction.Authorization;

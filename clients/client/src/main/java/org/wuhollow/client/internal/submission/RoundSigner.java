@@ -1,15 +1,15 @@
 package org.wuhollow.client.internal.submission;
 
-import java.util.Optional;
-import org.wuhollow.core.crypto.SignerException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.ParallelMapper;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SignerException;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Proposal;
 
@@ -32,15 +32,15 @@ final class RoundSigner {
   }
 
   /**
-   * Calls {@code consumer}, unless a signing device fails. Then {@code failureConsumer} gets one entry
-   * per operation, which is null if that one could be signed.
+   * Calls {@code consumer}, unless a signing device fails. Then {@code failureConsumer} gets one
+   * entry per operation, which is null if that one could be signed.
    */
   void signRound(
       List<OpenOperation> operations,
       long checkedHeight,
       long expiryHeight,
       Consumer<Signatures> consumer,
- Consumer<List<@Nullable SignerException>> failureConsumer) {
+      Consumer<List<@Nullable SignerException>> failureConsumer) {
     NetworkConfiguration configuration = topology.getConfiguration();
     Hash networkId = configuration.getNetworkId();
     int organizationId = topology.getOrganizationId();
@@ -57,15 +57,16 @@ final class RoundSigner {
           ContractCall call = operations.get(index).getCall();
           SealedCall sealed = SealedCall.create(call, configuration);
           try {
- return Optional.of(SaltedProposal.create(
-              sealed
-                  .call()
-                  .createProposal(organizationId, timestampMs, expiryHeight, checkedHeight),
-              sealed.openings(),
-              RandomBytes.drawBytes(Proposal.SALT_BYTES),
-              networkId,
-              call.identity().selectSigningKey(configuration, organizationId),
-              authorizations[index]));
+            return Optional.of(
+                SaltedProposal.create(
+                    sealed
+                        .call()
+                        .createProposal(organizationId, timestampMs, expiryHeight, checkedHeight),
+                    sealed.openings(),
+                    RandomBytes.drawBytes(Proposal.SALT_BYTES),
+                    networkId,
+                    call.identity().selectSigningKey(configuration, organizationId),
+                    authorizations[index]));
           } catch (SignerException e) {
             failures[index] = e;
             return Optional.empty();

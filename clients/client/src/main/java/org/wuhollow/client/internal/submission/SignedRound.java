@@ -1,7 +1,6 @@
 package org.wuhollow.client.internal.submission;
 
 import java.util.ArrayList;
-import org.wuhollow.core.crypto.SignerException;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -12,6 +11,7 @@ import org.wuhollow.client.Outcome;
 import org.wuhollow.client.internal.routing.Failures;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.SignerException;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SessionResponse;

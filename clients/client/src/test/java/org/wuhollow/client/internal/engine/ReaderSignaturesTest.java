@@ -39,7 +39,8 @@ class ReaderSignaturesTest {
 
   private ByteString loadSignature(ClientIdentity identity) {
     List<ByteString> loaded = new ArrayList<>();
-    signatures.loadSignatures(List.of(identity), results -> results.forEach(result -> loaded.add(result.signature())));
+    signatures.loadSignatures(
+        List.of(identity), results -> results.forEach(result -> loaded.add(result.signature())));
     return loaded.getFirst();
   }
 }
