@@ -13,9 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.wuhollow</groupId>
-      <artifactId>wuhollow-distribution</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
+      <artifactId>wuhollow-cli</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -49,4 +47,24 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- Running the tests needs the release archive, but compiling them does not. -->
+    <profile>
+      <id>release-archive</id>
+      <activation>
+        <property>
+          <name>!skipTests</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>org.wuhollow</groupId>
+          <artifactId>wuhollow-distribution</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>
