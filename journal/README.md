@@ -70,6 +70,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Company sign-in, shared revocations and the access log](sign-in.md)
 - [Sharing each block among event streams](event-streams.md)
 - [The PostgreSQL replica](postgresql-replica.md)
+- [Catching up over small blocks](small-block-catch-up.md)
 - [A gateway without a thread or a connection per transaction](gateway-http2.md)
 - [Submissions in the console](console-submissions.md)
 - [CSV import: duplicates and ambiguous numbers](csv-import.md)

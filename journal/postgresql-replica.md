@@ -32,8 +32,8 @@ The recorded 79,000 transactions repeat, so the index pages were cached; a table
 One database session at 39 µs allows about 25,000 tx/s, so the goal is missed by half. Reaching it needs several sessions, or fewer indexes.
 The other options were not built, so they have no figures.
 
-Catching up over blocks of one transaction was slow on a loaded host, at 25 to 200 tx/s: each block with a secret costs one call to the peer, in series.
-Revealing the secrets of several small blocks in one call is not built.
+Catching up over blocks of one transaction was slow on a loaded host, at 25 to 200 tx/s: each block with a secret cost one call to the peer, in series.
+[Small blocks now share that call](small-block-catch-up.md).
 
 ## Wrong guesses
 

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -198,6 +199,58 @@ final class ScriptedNodeReaderTest {
     try (EventStream stream = reader.openEvents(EventCursor.atEndOfBlock(0), EventFilter.ALL)) {
       pollUntil(() -> stream.pollEvent(Duration.ZERO).isEmpty() && isConfigurationRequested);
     }
+  }
+
+  @Test
+  void cursorPassesEachOfManyBlocksThatArriveTogether() throws IOException {
+    var random = new Random(7);
+    List<StoredBlock> blocks = new ArrayList<>();
+    List<EventCursor> expectedCursors = new ArrayList<>();
+    for (int height = 1; height <= 400; height++) {
+      // Some blocks have no transaction, and some several segments.
+      int transactionCount = random.nextInt(40) == 0 ? 20_000 : random.nextInt(4);
+      List<Integer> creatorIds = new ArrayList<>();
+      for (int index = 0; index < transactionCount; index++) {
+        creatorIds.add(random.nextInt(transactionCount + 2) == 0 ? 2 : 1);
+        if (creatorIds.getLast() == 2) {
+          expectedCursors.add(new EventCursor(height, index));
+        }
+      }
+      expectedCursors.add(EventCursor.atEndOfBlock(height));
+      blocks.add(createBlock(height, creatorIds));
+    }
+    startNode("bank1-peer1", createBlockService(blocks));
+    EventFilter filter =
+        EventFilter.ALL.withParties(Set.of(reader.getConfiguration().getOrganizationName(2)));
+
+    // The second stream makes the feed cache its blocks.
+    try (EventStream first = reader.openEvents(EventCursor.START, filter);
+        EventStream second = reader.openEvents(EventCursor.START, filter)) {
+      assertThat(readCursors(first, blocks.size())).isEqualTo(expectedCursors);
+      assertThat(readCursors(second, blocks.size())).isEqualTo(expectedCursors);
+    }
+    EventCursor start =
+        expectedCursors.stream().skip(50).filter(cursor -> !cursor.isEndOfBlock()).findFirst().orElseThrow();
+    try (EventStream resumed = reader.openEvents(start, filter)) {
+      assertThat(readCursors(resumed, blocks.size()))
+          .isEqualTo(
+              expectedCursors.subList(expectedCursors.indexOf(start) + 1, expectedCursors.size()));
+    }
+  }
+
+  /** Returns the cursors of the events, and of each end of a block at which the stream stops. */
+  private static List<EventCursor> readCursors(EventStream stream, long endHeight) {
+    List<EventCursor> cursors = new ArrayList<>();
+    while (!stream.getCursor().equals(EventCursor.atEndOfBlock(endHeight))) {
+      EventCursor previous = stream.getCursor();
+      stream.pollEvent(TestCluster.TIMEOUT).ifPresent(event -> cursors.add(event.cursor()));
+      assertThat(stream.getCursor()).isNotEqualTo(previous);
+      assertThat(stream.findBlockTimeMs()).hasValue(stream.getCursor().height());
+      if (stream.getCursor().isEndOfBlock()) {
+        cursors.add(stream.getCursor());
+      }
+    }
+    return cursors;
   }
 
   @Test
@@ -525,9 +578,10 @@ final class ScriptedNodeReaderTest {
     };
   }
 
+  /** The block's time equals its height. */
   private static ByteString encodeHeader(long height) {
     return new BlockHeader(
-            BlockHeader.Kind.BATCHES, height, 0, 0, ID, List.of(ID), ByteString.EMPTY)
+            BlockHeader.Kind.BATCHES, height, 0, height, ID, List.of(ID), ByteString.EMPTY)
         .encode();
   }
 
@@ -562,8 +616,12 @@ final class ScriptedNodeReaderTest {
     return createBlock(List.of(creatorId));
   }
 
-  /** Returns block 1, with a valid transaction of each creator. */
   private static StoredBlock createBlock(List<Integer> creatorIds) {
+    return createBlock(1, creatorIds);
+  }
+
+  /** Returns a block with a valid transaction of each creator. */
+  private static StoredBlock createBlock(long height, List<Integer> creatorIds) {
     List<ByteString> bundles = new ArrayList<>();
     for (int creatorId : creatorIds) {
       var entry =
@@ -581,7 +639,7 @@ final class ScriptedNodeReaderTest {
         .getBlockBuilder()
         .addPayloads(Batches.encode(bundles))
         .getSignedHeaderBuilder()
-        .setHeader(encodeHeader(1));
+        .setHeader(encodeHeader(height));
     return block.build();
   }
 
@@ -590,7 +648,7 @@ final class ScriptedNodeReaderTest {
     return new DeliveryServiceGrpc.DeliveryServiceImplBase() {
       @Override
       public void deliverCommitted(DeliverRequest request, StreamObserver<StoredBlock> responses) {
-        blocks.forEach(responses::onNext);
+        blocks.stream().skip(request.getStartHeight() - 1).forEach(responses::onNext);
       }
 
       @Override

@@ -29,11 +29,11 @@ final class BlockFeed {
   private record BlockKey(BlockFeed feed, long height) {}
 
   /** Shared by the process. One segment, since each would get a share of the weight. */
-  private static final Cache<BlockKey, SharedBlock> CACHE =
+  private static final Cache<BlockKey, SharedBlocks> CACHE =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MAX_CACHE_BYTES)
-          .<BlockKey, SharedBlock>weigher((key, block) -> block.getEstimatedBytes())
+          .<BlockKey, SharedBlocks>weigher((key, blocks) -> blocks.getEstimatedBytesPerBlock())
           .expireAfterWrite(Duration.ofSeconds(10))
           .softValues()
           .build();
@@ -72,15 +72,15 @@ final class BlockFeed {
   }
 
   /**
-   * Returns the future of the block after {@code cursor}. Its reference is empty if the request
+   * Returns the future of blocks that include the one after {@code cursor}. Its reference is empty if the request
    * must be repeated, and fails if peers refuse the identity of {@code caller} or the cursor.
    *
    * @throws LedgerException with {@code UNAVAILABLE} if the feed has too many sources
    */
-  CompletableFuture<SoftReference<SharedBlock>> requestBlock(
+  CompletableFuture<SoftReference<SharedBlocks>> requestBlock(
       PeerCaller caller, EventCursor cursor) {
     var key = new BlockKey(this, cursor.getNextHeight());
-    SharedBlock block = CACHE.getIfPresent(key);
+    SharedBlocks block = CACHE.getIfPresent(key);
     if (block == null) {
       synchronized (this) {
         block = CACHE.getIfPresent(key);
@@ -98,17 +98,19 @@ final class BlockFeed {
   }
 
   /** Moves {@code source} to the next height. Returns false if another source supplies that. */
-  synchronized boolean publishBlock(BlockSource source, SharedBlock block) {
-    long height = block.getHeight();
-    if (!sourcesByHeight.remove(height, source)) {
+  synchronized boolean publishBlocks(BlockSource source, SharedBlocks blocks) {
+    if (!sourcesByHeight.remove(blocks.getFirstHeight(), source)) {
       return false;
     }
+    long nextHeight = blocks.getLastHeight() + 1;
     // A cached block outlives a young collection, which a single stream has no reason to pay for.
     if (hasSeveralStreams()) {
-      CACHE.put(new BlockKey(this, height), block);
+      for (long height = blocks.getFirstHeight(); height < nextHeight; height++) {
+        CACHE.put(new BlockKey(this, height), blocks);
+      }
     }
-    return !CACHE.asMap().containsKey(new BlockKey(this, height + 1))
-        && sourcesByHeight.putIfAbsent(height + 1, source) == null;
+    return !CACHE.asMap().containsKey(new BlockKey(this, nextHeight))
+        && sourcesByHeight.putIfAbsent(nextHeight, source) == null;
   }
 
   synchronized void removeSource(BlockSource source) {

@@ -22,7 +22,7 @@ final class BlockSource {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(1);
 
-  private record Request(PeerCaller caller, CompletableFuture<SoftReference<SharedBlock>> block) {}
+  private record Request(PeerCaller caller, CompletableFuture<SoftReference<SharedBlocks>> block) {}
 
   private final BlockFeed feed;
   private final RecordDecoders records;
@@ -49,7 +49,7 @@ final class BlockSource {
   }
 
   /** The caller holds the feed's lock. A stream that closes cancels the future. */
-  CompletableFuture<SoftReference<SharedBlock>> requestBlock(PeerCaller requester) {
+  CompletableFuture<SoftReference<SharedBlocks>> requestBlock(PeerCaller requester) {
     var request = new Request(requester, new CompletableFuture<>());
     if (requests.isEmpty()) {
       demand.release();
@@ -91,7 +91,7 @@ final class BlockSource {
 
   /** Returns whether the source is still needed. */
   private boolean serveRequests() {
-    Optional<BlockStream.ReceivedBlock> received = stream.pollBlock();
+    List<BlockStream.ReceivedBlock> received = stream.pollBlocks();
     while (received.isEmpty()) {
       failure = stream.findFailure();
       List<Request> open = listOpenRequests();
@@ -101,21 +101,21 @@ final class BlockSource {
       if (stream.wasDenied()) {
         replaceIdentity(open);
       }
-      received = stream.pollBlock();
+      received = stream.pollBlocks();
     }
     failure = Optional.empty();
-    var block = new SharedBlock(received.get(), caller.getOrganizationId(), records);
-    cursor = EventCursor.atEndOfBlock(block.getHeight());
+    var blocks = new SharedBlocks(received, caller.getOrganizationId(), records);
+    cursor = EventCursor.atEndOfBlock(blocks.getLastHeight());
     idleStartNanos = System.nanoTime();
     List<Request> served;
     boolean isNeeded;
     synchronized (feed) {
-      isNeeded = feed.publishBlock(this, block);
+      isNeeded = feed.publishBlocks(this, blocks);
       served = takeRequests();
     }
-    var reference = new SoftReference<>(block);
+    var reference = new SoftReference<>(blocks);
     served.forEach(request -> request.block().complete(reference));
-    block.prepareFirstSegment();
+    blocks.prepareFirstSegment();
     return isNeeded;
   }
 

@@ -53,12 +53,24 @@ final class BlockStream implements AutoCloseable {
   }
 
   /**
-   * Returns the next block, or empty after a failure or {@link #STALL_CHECK_NANOS}.
+   * Returns the next block and those that have arrived after it, or none after a failure or {@link #STALL_CHECK_NANOS}.
    *
    * @throws LedgerException if the stream is closed, its identity is revoked, or the cursor is
    *     above the ledger's height
    */
-  Optional<ReceivedBlock> pollBlock() {
+  List<ReceivedBlock> pollBlocks() {
+    List<ReceivedBlock> blocks = new ArrayList<>();
+    do {
+      pollBlock().ifPresent(blocks::add);
+    } while (hasQueuedBlock());
+    return blocks;
+  }
+
+  private synchronized boolean hasQueuedBlock() {
+    return subscription != null && subscription.hasQueuedBlock();
+  }
+
+  private Optional<ReceivedBlock> pollBlock() {
     BlockSubscription current = openSubscription();
     switch (current.pollMessage(STALL_CHECK_NANOS - (System.nanoTime() - idleStartNanos))) {
       case BlockSubscription.Message.OfBlock message -> {

@@ -15,7 +15,11 @@ import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.StoredBlock;
 
-/** The committed blocks of one peer, on a connection of their own. */
+/**
+ * The committed blocks of one peer, on a connection of their own. It receives them in batches: each
+ * block's arrival requests the next until the batch is full, and the next batch starts once all are
+ * polled. A batch has one memory lease.
+ */
 final class BlockSubscription implements AutoCloseable {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final BlockMemory PROCESS_MEMORY =
@@ -23,6 +27,12 @@ final class BlockSubscription implements AutoCloseable {
 
   /** What a stream reads ahead, in direct memory, which the JVM limits to the size of the heap. */
   private static final int WINDOW_BYTES = Math.clamp(HEAP_BYTES / 1_024, 64 << 10, 8 << 20);
+
+  /** The block that reaches this size is the last of its batch. */
+  private static final int BATCH_BYTES = 128 << 10;
+
+  /** A peer reveals a confined identity's secrets of at most this many blocks in one call. */
+  private static final int MAX_BATCH_BLOCK_COUNT = 64;
 
   /** A block, or the end of the stream. */
   sealed interface Message {
@@ -40,6 +50,8 @@ final class BlockSubscription implements AutoCloseable {
   private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
   private final BlockMemory.Lease memory = PROCESS_MEMORY.openLease(this::handleEviction);
   private boolean isBlockRequested;
+  private long batchBytes;
+  private int batchBlockCount;
   private boolean isClosed;
 
   BlockSubscription(PeerCaller caller, NodeDefinition peer, long startHeight) {
@@ -56,7 +68,9 @@ final class BlockSubscription implements AutoCloseable {
           @Override
           public void onMessage(StoredBlock block) {
             memory.completeBlock();
-            addMessage(new Message.OfBlock(block));
+            if (addBlock(block)) {
+              call.request(1);
+            }
           }
 
           @Override
@@ -73,17 +87,18 @@ final class BlockSubscription implements AutoCloseable {
     return peer;
   }
 
-  /** Ends the lease of the previous block. */
+  boolean hasQueuedBlock() {
+    return messages.peek() instanceof Message.OfBlock;
+  }
+
+  /** After the last block of a batch, it ends the lease of that batch. */
   @Nullable Message pollMessage(long timeoutNanos) {
-    if (!isBlockRequested) {
-      isBlockRequested = true;
+    if (tryStartBatch()) {
       memory.releaseBlock();
       call.request(1);
     }
     try {
-      Message message = messages.poll(timeoutNanos, TimeUnit.NANOSECONDS);
-      isBlockRequested = !(message instanceof Message.OfBlock);
-      return message;
+      return messages.poll(timeoutNanos, TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       throw PeerCaller.handleInterrupt();
     }
@@ -106,6 +121,25 @@ final class BlockSubscription implements AutoCloseable {
     }
     memory.close();
     channel.shutdownNow();
+  }
+
+  private synchronized boolean tryStartBatch() {
+    if (isBlockRequested || !messages.isEmpty()) {
+      return false;
+    }
+    isBlockRequested = true;
+    batchBytes = 0;
+    batchBlockCount = 0;
+    return true;
+  }
+
+  /** Returns whether the batch takes a further block. */
+  private synchronized boolean addBlock(StoredBlock block) {
+    addMessage(new Message.OfBlock(block));
+    batchBytes += block.getSerializedSize();
+    batchBlockCount++;
+    isBlockRequested = batchBytes < BATCH_BYTES && batchBlockCount < MAX_BATCH_BLOCK_COUNT;
+    return isBlockRequested;
   }
 
   private synchronized void addMessage(Message message) {

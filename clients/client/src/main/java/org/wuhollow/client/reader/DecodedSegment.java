@@ -9,43 +9,52 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.wuhollow.client.reader.TransactionDecoder.PublicTransaction;
 import org.wuhollow.core.block.StoredTransaction;
 
 /**
- * Consecutive valid transactions of a block, decoded once for all streams. A filter costs a look-up
+ * Consecutive valid transactions, decoded once for all streams. A filter costs a look-up
  * in an index per value, however many transactions there are. Thread-safe.
  */
 final class DecodedSegment {
-  private final TransactionDecoder decoder;
-  private final List<PublicTransaction> transactions;
-  private final List<SharedEvent> publicEvents;
+  /** Consecutive valid transactions of one block. */
+  record BlockPart(TransactionDecoder decoder, long timeMs, List<StoredTransaction> transactions) {}
+
+  /** The transactions of a {@link BlockPart} are those from one offset to before the other. */
+  private record PartRange(TransactionDecoder decoder, int startOffset, int endOffset) {}
+
+  private final List<PartRange> ranges = new ArrayList<>();
+  private final List<PublicTransaction> transactions = new ArrayList<>();
+  private final List<SharedEvent> publicEvents = new ArrayList<>();
   private final SharedValue<List<SharedEvent>> revealedEvents = new SharedValue<>();
 
   /** Each maps a value to the offsets of the events that have it. */
   private final Map<EventAttribute, SharedValue<Map<String, BitSet>>> indexes =
       new ConcurrentHashMap<>();
 
-  DecodedSegment(TransactionDecoder decoder, long timeMs, List<StoredTransaction> stored) {
-    this.decoder = decoder;
-    transactions = decoder.decodePublic(stored);
-    publicEvents =
-        transactions.stream()
-            .map(
-                transaction ->
-                    new SharedEvent(
-                        new LedgerEvent(
-                            new EventCursor(decoder.height(), transaction.stored().index()),
-                            timeMs,
-                            transaction.content())))
-            .toList();
+  /** Each part has its own call of a formatter, whose failure thus affects only one block. */
+  DecodedSegment(List<BlockPart> parts) {
+    for (BlockPart part : parts) {
+      int startOffset = transactions.size();
+      for (PublicTransaction transaction : part.decoder().decodePublic(part.transactions())) {
+        var cursor = new EventCursor(part.decoder().height(), transaction.stored().index());
+        transactions.add(transaction);
+        publicEvents.add(
+            new SharedEvent(new LedgerEvent(cursor, part.timeMs(), transaction.content())));
+      }
+      ranges.add(new PartRange(part.decoder(), startOffset, transactions.size()));
+    }
   }
 
-  /** Returns the offsets of the events from {@code startIndex} on that match all conditions. */
-  BitSet findMatches(List<EventFilter.Condition> conditions, int startIndex) {
+  EventCursor getCursor(int offset) {
+    return publicEvents.get(offset).getEvent().cursor();
+  }
+
+  /** Returns the offsets of the events after {@code cursor} that match all conditions. */
+  BitSet findMatches(List<EventFilter.Condition> conditions, EventCursor cursor) {
     int startOffset = 0;
-    while (startOffset < transactions.size()
-        && transactions.get(startOffset).stored().index() < startIndex) {
+    while (startOffset < transactions.size() && !getCursor(startOffset).isAfter(cursor)) {
       startOffset++;
     }
     var matches = new BitSet(transactions.size());
@@ -66,27 +75,42 @@ final class DecodedSegment {
     if (offsets.stream().noneMatch(offset -> transactions.get(offset).hasSecrets())) {
       return selectItems(publicEvents, offsets);
     }
-    return isShared
-        ? selectItems(
-            revealedEvents.getOrCompute(() -> revealEvents(transactions, publicEvents, revealer)),
-            offsets)
-        : revealEvents(
-            selectItems(transactions, offsets), selectItems(publicEvents, offsets), revealer);
+    return selectItems(
+        isShared
+            ? revealedEvents.getOrCompute(
+                () -> revealEvents(findMatches(List.of(), EventCursor.START), revealer))
+            : revealEvents(offsets, revealer),
+        offsets);
   }
 
-  private List<SharedEvent> revealEvents(
-      List<PublicTransaction> selected, List<SharedEvent> events, SecretRevealer revealer) {
-    List<TransactionContent> contents = decoder.revealContents(selected, revealer);
-    List<SharedEvent> revealed = new ArrayList<>(events);
-    for (int offset = 0; offset < contents.size(); offset++) {
-      TransactionContent content = contents.get(offset);
-      if (!content.secrets().equals(RevealedSecrets.NONE)) {
-        LedgerEvent event = events.get(offset).getEvent();
-        revealed.set(
-            offset, new SharedEvent(new LedgerEvent(event.cursor(), event.timeMs(), content)));
+  /** Returns all events, of which those at {@code offsets} have their secrets. */
+  private List<SharedEvent> revealEvents(BitSet offsets, SecretRevealer revealer) {
+    RevealedSecrets secrets =
+        revealer.revealTransactions(
+            ranges.getLast().decoder().configuration(),
+            offsets.stream().mapToObj(offset -> transactions.get(offset).secrets()).toList());
+    List<SharedEvent> events = new ArrayList<>(publicEvents);
+    for (PartRange range : ranges) {
+      List<Integer> selected =
+          IntStream.range(range.startOffset(), range.endOffset())
+              .filter(offset -> offsets.get(offset) && transactions.get(offset).hasSecrets())
+              .boxed()
+              .toList();
+      List<TransactionContent> contents =
+          range
+              .decoder()
+              .revealContents(selected.stream().map(transactions::get).toList(), secrets);
+      for (int index = 0; index < contents.size(); index++) {
+        TransactionContent content = contents.get(index);
+        if (!content.secrets().equals(RevealedSecrets.NONE)) {
+          LedgerEvent event = events.get(selected.get(index)).getEvent();
+          events.set(
+              selected.get(index),
+              new SharedEvent(new LedgerEvent(event.cursor(), event.timeMs(), content)));
+        }
       }
     }
-    return revealed;
+    return events;
   }
 
   private BitSet findOffsets(EventAttribute attribute, Set<String> values) {
@@ -117,7 +141,7 @@ final class DecodedSegment {
       int eventOffset = offset;
       attribute.forEachValue(
           transactions.get(offset).content(),
-          decoder.records(),
+          ranges.getFirst().decoder().records(),
           value -> index.computeIfAbsent(value, key -> new BitSet()).set(eventOffset));
     }
     return index;

@@ -50,6 +50,10 @@ public record EventCursor(long height, int index) {
     return index == END_INDEX;
   }
 
+  boolean isAfter(EventCursor other) {
+    return height == other.height ? index > other.index : height > other.height;
+  }
+
   /** Returns the lowest height that can hold a later event. */
   long getNextHeight() {
     return isEndOfBlock() || height == 0 ? height + 1 : height;

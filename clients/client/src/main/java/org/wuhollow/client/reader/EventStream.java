@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -26,16 +25,25 @@ import org.wuhollow.client.LedgerException;
 public final class EventStream implements AutoCloseable {
   private static final Duration REVEAL_TIMEOUT = Duration.ofSeconds(5);
 
-  /** How far the stream has read the block that follows its cursor. */
+  /** How far the stream has read the blocks that follow its cursor. */
   private static final class BlockPosition {
-    private final SharedBlock block;
-    private Iterator<SharedEvent> events = List.<SharedEvent>of().iterator();
+    private final SharedBlocks blocks;
+    private List<SharedEvent> events = List.of();
+    private int eventOffset;
 
     /** That of the first segment after {@link #events} that can have a match. */
     private int segmentIndex;
 
-    BlockPosition(SharedBlock block) {
-      this.block = block;
+    BlockPosition(SharedBlocks blocks) {
+      this.blocks = blocks;
+    }
+
+    boolean hasEvent() {
+      return eventOffset < events.size();
+    }
+
+    boolean hasEventAt(long height) {
+      return hasEvent() && events.get(eventOffset).getEvent().cursor().height() == height;
     }
   }
 
@@ -52,7 +60,7 @@ public final class EventStream implements AutoCloseable {
   /** Soft, so that slow consumers cannot fill the heap. The cursor restores it. */
   private SoftReference<BlockPosition> position = new SoftReference<>(null);
 
-  private volatile @Nullable CompletableFuture<SoftReference<SharedBlock>> request;
+  private volatile @Nullable CompletableFuture<SoftReference<SharedBlocks>> request;
   private long requestedHeight;
   private volatile boolean isClosed;
 
@@ -103,7 +111,7 @@ public final class EventStream implements AutoCloseable {
     return cursor;
   }
 
-  /** Returns the time of the last block that the stream has received, if there is one. */
+  /** Returns the time of the last block that the stream has reached, if there is one. */
   public OptionalLong findBlockTimeMs() {
     return blockTimeMs;
   }
@@ -125,8 +133,8 @@ public final class EventStream implements AutoCloseable {
   private @Nullable SharedEvent pollSharedEvent(Duration timeout) {
     checkOpen();
     BlockPosition current = position.get();
-    if (current != null && current.events.hasNext()) {
-      return takeEvent(current);
+    if (current != null && current.hasEvent()) {
+      return readEvent(current);
     }
     long startNanos = System.nanoTime();
     do {
@@ -135,7 +143,7 @@ public final class EventStream implements AutoCloseable {
           current = receiveBlock(timeout.toNanos() - (System.nanoTime() - startNanos));
         }
         if (current != null) {
-          return readSegment(current) ? takeEvent(current) : null;
+          return readEvent(current);
         }
       } catch (LedgerException e) {
         recordFailure(e);
@@ -147,7 +155,7 @@ public final class EventStream implements AutoCloseable {
   }
 
   private @Nullable BlockPosition receiveBlock(long timeoutNanos) {
-    CompletableFuture<SoftReference<SharedBlock>> pending = request;
+    CompletableFuture<SoftReference<SharedBlocks>> pending = request;
     if (pending == null || requestedHeight != cursor.getNextHeight()) {
       pending = requestBlock(cursor);
       failure = Optional.empty();
@@ -155,9 +163,9 @@ public final class EventStream implements AutoCloseable {
     if (timeoutNanos <= 0 && !pending.isDone()) {
       return null;
     }
-    SharedBlock block;
+    SharedBlocks blocks;
     try {
-      block = pending.get(timeoutNanos, TimeUnit.NANOSECONDS).get();
+      blocks = pending.get(timeoutNanos, TimeUnit.NANOSECONDS).get();
     } catch (TimeoutException | CancellationException e) {
       return null;
     } catch (InterruptedException e) {
@@ -167,80 +175,105 @@ public final class EventStream implements AutoCloseable {
       throw PeerCaller.unwrapFailure(e);
     }
     request = null;
-    if (block == null) {
+    if (blocks == null) {
       return null;
     }
-    var received = new BlockPosition(block);
+    var received = new BlockPosition(blocks);
     position = new SoftReference<>(received);
-    blockTimeMs = OptionalLong.of(received.block.getTimeMs());
+    blockTimeMs = OptionalLong.of(blocks.getTimeMs(cursor.getNextHeight()));
     try {
-      // Its source then receives and decodes the next block while this one is read.
-      var unused = requestBlock(EventCursor.atEndOfBlock(block.getHeight()));
+      // Its source then receives and decodes the next blocks while these are read.
+      var unused = requestBlock(EventCursor.atEndOfBlock(blocks.getLastHeight()));
     } catch (LedgerException e) {
       // The stream asks again when it needs that block.
     }
     return received;
   }
 
-  private synchronized CompletableFuture<SoftReference<SharedBlock>> requestBlock(
+  private synchronized CompletableFuture<SoftReference<SharedBlocks>> requestBlock(
       EventCursor start) {
     checkOpen();
     cancelRequest();
     request = null;
-    CompletableFuture<SoftReference<SharedBlock>> pending = feed.requestBlock(caller, start);
+    CompletableFuture<SoftReference<SharedBlocks>> pending = feed.requestBlock(caller, start);
     request = pending;
     requestedHeight = start.getNextHeight();
     return pending;
   }
 
-  /** Returns false at the end of the block. */
-  private boolean readSegment(BlockPosition current) {
+  /** Returns null if the cursor's next block has no further match, and then passes that block. */
+  private @Nullable SharedEvent readEvent(BlockPosition current) {
+    if (cursor.isEndOfBlock()) {
+      blockTimeMs = OptionalLong.of(current.blocks.getTimeMs(cursor.getNextHeight()));
+    }
+    if (!current.hasEvent()) {
+      readSegment(current);
+    }
+    if (!current.hasEventAt(cursor.getNextHeight())) {
+      endBlock(current);
+      return null;
+    }
+    SharedEvent event = current.events.get(current.eventOffset++);
+    cursor = event.getEvent().cursor();
+    try {
+      if (current.hasEvent()
+          ? !current.hasEventAt(cursor.height())
+          : skipToMatches(current).isEmpty()) {
+        endBlock(current);
+      }
+    } catch (LedgerException e) {
+      // The cursor has passed the event, so it must be returned. The next poll fails again.
+    }
+    return event;
+  }
+
+  private void readSegment(BlockPosition current) {
     BitSet matches = skipToMatches(current);
     if (!matches.isEmpty()) {
       // Without its secrets, an event would show the organization's own amounts as unreadable.
       current.events =
           current
-              .block
+              .blocks
               .getSegment(current.segmentIndex)
               .listEvents(
                   matches,
                   revealer,
-                  sharing != EventSharing.PUBLIC_CONTENTS && feed.hasSeveralStreams())
-              .iterator();
+                  sharing != EventSharing.PUBLIC_CONTENTS && feed.hasSeveralStreams());
+      current.eventOffset = 0;
       current.segmentIndex++;
     }
     failure = Optional.empty();
-    return !matches.isEmpty();
   }
 
-  private SharedEvent takeEvent(BlockPosition current) {
-    SharedEvent event = current.events.next();
-    cursor = event.getEvent().cursor();
-    if (!current.events.hasNext()) {
-      try {
-        skipToMatches(current);
-      } catch (LedgerException e) {
-        // The cursor has passed the event, so it must be returned. The next poll fails again.
-      }
-    }
-    return event;
-  }
-
-  /** Moves to the next segment with matches and returns those, or else to the end of the block. */
+  /**
+   * Moves to the next segment with a match in the cursor's next block, and returns all its matches,
+   * which can extend to later blocks. Returns none if there is no such segment.
+   */
   private BitSet skipToMatches(BlockPosition current) {
-    SharedBlock block = current.block;
-    int startIndex = block.getHeight() == cursor.height() ? cursor.index() + 1 : 0;
-    for (; current.segmentIndex < block.getSegmentCount(); current.segmentIndex++) {
-      if (block.getLastIndex(current.segmentIndex) >= startIndex) {
-        BitSet matches = block.getSegment(current.segmentIndex).findMatches(conditions, startIndex);
+    SharedBlocks blocks = current.blocks;
+    long height = cursor.getNextHeight();
+    for (;
+        current.segmentIndex < blocks.getSegmentCount()
+            && blocks.getSegmentStartHeight(current.segmentIndex) <= height;
+        current.segmentIndex++) {
+      if (blocks.getSegmentEnd(current.segmentIndex).isAfter(cursor)) {
+        DecodedSegment segment = blocks.getSegment(current.segmentIndex);
+        BitSet matches = segment.findMatches(conditions, cursor);
         if (!matches.isEmpty()) {
-          return matches;
+          return segment.getCursor(matches.nextSetBit(0)).height() == height
+              ? matches
+              : new BitSet();
         }
       }
     }
-    cursor = EventCursor.atEndOfBlock(block.getHeight());
-    position.clear();
     return new BitSet();
+  }
+
+  private void endBlock(BlockPosition current) {
+    cursor = EventCursor.atEndOfBlock(cursor.getNextHeight());
+    if (cursor.height() == current.blocks.getLastHeight()) {
+      position.clear();
+    }
   }
 
   /** Throws {@code cause} unless waiting can remove it. */
@@ -252,7 +285,7 @@ public final class EventStream implements AutoCloseable {
   }
 
   private void cancelRequest() {
-    CompletableFuture<SoftReference<SharedBlock>> pending = request;
+    CompletableFuture<SoftReference<SharedBlocks>> pending = request;
     if (pending != null) {
       pending.cancel(false);
     }

@@ -78,12 +78,9 @@ record TransactionDecoder(
         .toList();
   }
 
-  /** Returns the contents with the secrets that {@code revealer} gets, in the same order. */
+  /** Returns the contents with their secrets among {@code revealed}, in the same order. */
   List<TransactionContent> revealContents(
-      List<PublicTransaction> transactions, SecretRevealer revealer) {
-    RevealedSecrets revealed =
-        revealer.revealTransactions(
-            configuration, transactions.stream().map(PublicTransaction::secrets).toList());
+      List<PublicTransaction> transactions, RevealedSecrets revealed) {
     List<TransactionContent> contents = new ArrayList<>(transactions.size());
     List<List<KeyChange>> undecodedChanges = new ArrayList<>(transactions.size());
     for (PublicTransaction transaction : transactions) {
