@@ -32,12 +32,11 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - By reading: under rules version 3, only the SDK and the command refuse a confined identity. A raw `identity enroll` with that role gives one that 0.3.0 does not confine.
 - By reading: a JAR's slow check or report delays other contracts' proofs, and a hanging formatter all of its member's event streams.
 - `import payments` checks each row alone, so a file that exceeds the balance is paid in part.
-- The event filter `customer` misses a change of only a loan's or credit's status record.
 
 ## History and replicas
 - The history takes about 45 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try. No report was timed at 12,000 tx/s.
 - The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that. Postings only have to add up, and block times only have checksums.
 - A report does not detect a history's file that was changed with a valid checksum. Only the audit does.
 - No test cuts the power under a history's store, which RocksDB writes natively. A copy of a running store and truncated manifests stand for that.
-- A replica that catches up over blocks of one transaction makes a blocking call for each, and reached 25 to 350 transactions a second on a loaded host.
+- A stream or replica that catches up over small blocks of an installed contract makes a blocking call to its formatter for each. That was not timed.
 - Seen once under load: the audit of a running peer missed block 1. The assumed cause, a `backfill` file whose gap was already closed, is fixed; the original race was not reproduced.

@@ -56,6 +56,12 @@ record CreditId(int bankId, int applicantId, int beneficiaryId, String name) {
     return new Party(beneficiaryId, terms.beneficiaryCustomer());
   }
 
+  /** Only the terms name the customers, so a change of any other record needs this. */
+  void emitCustomerEvents(Request request, CreditTerms terms) {
+    request.emitCustomerEvent(getApplicant(terms));
+    request.emitCustomerEvent(getBeneficiary(terms));
+  }
+
   Optional<Credit> findCredit(GrainState state) {
     return findOpened(state, bankId, name)
         .filter(

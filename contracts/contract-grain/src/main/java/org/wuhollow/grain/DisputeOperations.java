@@ -35,6 +35,7 @@ final class DisputeOperations {
     }
     String reason = arguments.getOptionalText("reason");
     request.context().put(id.buildDisputeKey(), reason.getBytes(UTF_8));
+    request.emitCustomerEvent(id.getBorrower(terms));
   }
 
   /** An endorsement is not consent, so a majority decides by one call of each member. */
@@ -73,6 +74,7 @@ final class DisputeOperations {
     } else {
       recordVote(dispute, ruling, vote);
     }
+    request.emitCustomerEvent(id.getBorrower(terms));
   }
 
   private static void requireDecidable(LoanDispute dispute, Decision decision) {

@@ -156,6 +156,7 @@ final class LoanOperations {
     }
     terms.collateral().forEach(item -> collateral.moveReceipt(item, Holding.ofHolder(bankId)));
     request.context().put(id.buildStatusKey(), loan.withStatus(Loan.Status.ENFORCED).encode());
+    request.emitCustomerEvent(id.getBorrower(terms));
   }
 
   static void requestCollateralChange(Request request) {

@@ -46,5 +46,6 @@ record OpenedCredit(CreditId id, Credit credit, CreditTerms terms) {
 
   void putCredit(Request request, Credit changed) {
     request.context().put(id.buildStatusKey(), changed.encode());
+    id.emitCustomerEvents(request, terms);
   }
 }

@@ -137,6 +137,7 @@ final class PresentationOperations {
         () -> "a presentation under " + id.describeCredit(state) + " is binding until ");
     releaseTitle(state, id, signed.presentation().title());
     request.context().put(id.buildPresentationKey(), signed.toReclaimed().encode());
+    id.emitCustomerEvents(request, id.getTerms(state));
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.wuhollow.grain;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Instant;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -112,6 +114,15 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
   /** Stores a change of a receipt, with the function's memo argument as its note. */
   void putReceiptWithNote(Title.OfReceipt title, Receipt receipt) {
     state.putReceipt(title, receipt, arguments.getMemo());
+  }
+
+  /** Lets event filters find the transaction for a customer that no changed record names. */
+  void emitCustomerEvent(Party party) {
+    // This omits a member itself, and any other text that a record's guards have written.
+    if (GrainArguments.isIdentifier(party.customer())) {
+      String name = state.getName(party.memberId()) + "/" + party.customer();
+      context.emitEvent("customer", ('"' + name + '"').getBytes(UTF_8));
+    }
   }
 
   void returnJson(Consumer<JsonObject> content) {

@@ -1,7 +1,5 @@
 package org.wuhollow.grain;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,11 +32,7 @@ final class TradeOperations {
     var _ = request.arguments().getOptionalHash("terms_hash");
     request.putReceiptWithNote(
         title, receipt.withHolding(Holding.ofHolder(request.getCounterparty("to", "to_customer"))));
-    // The changed record no longer names the customer that gave it away, whom event filters need.
-    String customer = receipt.holding().customer();
-    if (!customer.isEmpty()) {
-      request.context().emitEvent("customer", ('"' + customer + '"').getBytes(UTF_8));
-    }
+    request.emitCustomerEvent(receipt.holding().getHolder());
   }
 
   static void offerTrade(Request request) {

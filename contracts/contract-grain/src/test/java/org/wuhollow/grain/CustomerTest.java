@@ -1,10 +1,12 @@
 package org.wuhollow.grain;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.contract.Caller;
 
 /** Customer A of seller holds the receipts 2 and 3, and B holds 4. Each has 1,000 at bank. */
 class CustomerTest extends LoanTestBase {
@@ -194,6 +196,54 @@ class CustomerTest extends LoanTestBase {
     assertFields("get_receipt" + SECOND, "customer=B", "status=live");
     assertCash("seller customer=A", "1500.00");
     assertCash("seller customer=B", "500.00");
+  }
+
+  @Test
+  void transferEmitsTheFormerCustomerOnly() {
+    assertThat(listEmittedCustomers(seller, "transfer_receipt to=buyer customer=A" + SECOND))
+        .containsExactly("\"seller/A\"");
+    assertThat(listEmittedCustomers(seller, "transfer_receipt to=buyer" + RECEIPT)).isEmpty();
+  }
+
+  @Test
+  void loanStepsThatKeepTheTermsEmitTheCustomer() {
+    invoke(seller, REQUEST.replace("elevator/1", "elevator/2") + " customer=A");
+    invoke(bank, OPEN);
+
+    assertThat(listEmittedCustomers(seller, DISPUTE + " customer=A"))
+        .containsExactly("\"seller/A\"");
+    assertThat(listEmittedCustomers(port, DECIDE + "bar")).containsExactly("\"seller/A\"");
+    harness.setTime(DISPUTE_END);
+    assertThat(listEmittedCustomers(bank, ENFORCE)).containsExactly("\"seller/A\"");
+  }
+
+  @Test
+  void creditStepsThatKeepTheTermsEmitBothCustomers() {
+    invoke(
+        seller,
+        "request_credit bank=bank credit=C1 customer=B beneficiary=seller beneficiary_customer=A amount=500 commodity=corn quantity=280000 account=main expires="
+            + MATURITY);
+    invoke(bank, "open_credit applicant=seller beneficiary=seller credit=C1");
+    String present = "present_documents bank=bank credit=C1 account=main customer=A" + SECOND;
+    List<String> expected = List.of("\"seller/B\"", "\"seller/A\"");
+
+    assertThat(listEmittedCustomers(seller, present)).isEqualTo(expected);
+    assertThat(
+            listEmittedCustomers(
+                bank, "decide_credit credit=C1 decision=refuse discrepancies=late"))
+        .isEqualTo(expected);
+    invoke(seller, present);
+    harness.setTime(MATURITY);
+    assertThat(listEmittedCustomers(seller, "reclaim_documents bank=bank credit=C1 customer=A"))
+        .isEqualTo(expected);
+    assertThat(listEmittedCustomers(bank, "close_credit credit=C1")).isEqualTo(expected);
+  }
+
+  private List<String> listEmittedCustomers(Caller caller, String command) {
+    return commit(caller, command).result().events().stream()
+        .filter(event -> event.name().equals("customer"))
+        .map(event -> new String(event.payload(), UTF_8))
+        .toList();
   }
 
   @Test

@@ -230,7 +230,11 @@ final class ScriptedNodeReaderTest {
       assertThat(readCursors(second, blocks.size())).isEqualTo(expectedCursors);
     }
     EventCursor start =
-        expectedCursors.stream().skip(50).filter(cursor -> !cursor.isEndOfBlock()).findFirst().orElseThrow();
+        expectedCursors.stream()
+            .skip(50)
+            .filter(cursor -> !cursor.isEndOfBlock())
+            .findFirst()
+            .orElseThrow();
     try (EventStream resumed = reader.openEvents(start, filter)) {
       assertThat(readCursors(resumed, blocks.size()))
           .isEqualTo(

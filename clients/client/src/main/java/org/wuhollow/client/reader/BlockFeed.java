@@ -72,8 +72,9 @@ final class BlockFeed {
   }
 
   /**
-   * Returns the future of blocks that include the one after {@code cursor}. Its reference is empty if the request
-   * must be repeated, and fails if peers refuse the identity of {@code caller} or the cursor.
+   * Returns the future of blocks that include the one after {@code cursor}. Its reference is empty
+   * if the request must be repeated, and fails if peers refuse the identity of {@code caller} or
+   * the cursor.
    *
    * @throws LedgerException with {@code UNAVAILABLE} if the feed has too many sources
    */

@@ -53,7 +53,8 @@ final class BlockStream implements AutoCloseable {
   }
 
   /**
-   * Returns the next block and those that have arrived after it, or none after a failure or {@link #STALL_CHECK_NANOS}.
+   * Returns the next block and those that have arrived after it, or none after a failure or {@link
+   * #STALL_CHECK_NANOS}.
    *
    * @throws LedgerException if the stream is closed, its identity is revoked, or the cursor is
    *     above the ledger's height

@@ -14,8 +14,8 @@ import org.wuhollow.client.reader.TransactionDecoder.PublicTransaction;
 import org.wuhollow.core.block.StoredTransaction;
 
 /**
- * Consecutive valid transactions, decoded once for all streams. A filter costs a look-up
- * in an index per value, however many transactions there are. Thread-safe.
+ * Consecutive valid transactions, decoded once for all streams. A filter costs a look-up in an
+ * index per value, however many transactions there are. Thread-safe.
  */
 final class DecodedSegment {
   /** Consecutive valid transactions of one block. */

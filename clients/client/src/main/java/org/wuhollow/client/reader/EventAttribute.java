@@ -3,6 +3,8 @@ package org.wuhollow.client.reader;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.contract.RecordType;
@@ -19,8 +21,10 @@ enum EventAttribute {
   /** A member's name, and also a member's name with one of its customers. */
   PARTY;
 
-  /** Its payload is the JSON string of the customer for whom the caller acted. */
+  /** Its payload is the JSON string {@code "MEMBER/CUSTOMER"} of a customer that it concerns. */
   private static final String CUSTOMER_EVENT = "customer";
+
+  private static final Pattern CUSTOMER_PAYLOAD = Pattern.compile("\"([^/\"]+)/([^/\"]+)\"");
 
   /** Joins the two parts of a {@code CALL} or {@code PARTY}. No first part has a slash. */
   static String joinNames(String first, String second) {
@@ -58,7 +62,10 @@ enum EventAttribute {
     consumer.accept(content.organization(), null);
     for (TransactionContent.ContractEvent event : content.events()) {
       if (event.name().equals(CUSTOMER_EVENT)) {
-        consumer.accept(content.organization(), event.payload().toStringUtf8().replace("\"", ""));
+        Matcher matcher = CUSTOMER_PAYLOAD.matcher(event.payload().toStringUtf8());
+        if (matcher.matches()) {
+          consumer.accept(matcher.group(1), matcher.group(2));
+        }
       }
     }
     for (KeyChange change : content.changes()) {

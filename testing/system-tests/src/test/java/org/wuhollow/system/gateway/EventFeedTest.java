@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -129,6 +130,53 @@ class EventFeedTest {
   }
 
   @Test
+  void customerFilterSelectsAPresentationForTheApplicant() throws Exception {
+    trader.commitCall(
+        "request_credit bank=bank1 credit=C1 customer=ann beneficiary=shipper1 beneficiary_customer=ann"
+            + " amount=5 commodity=corn quantity=56000 account=main expires=2099-01-01T00:00:00Z");
+    bank.commitCall("open_credit applicant=trader1 beneficiary=shipper1 credit=C1");
+    for (String call :
+        List.of(
+            "warehouse1 grain register_site site=ames location=Iowa license=L1",
+            "warehouse1 grain issue_receipt site=ames ticket=T1 serial=1 owner=shipper1 customer=ann"
+                + " commodity=corn grade=2 gross=56000",
+            "shipper1 grain present_documents bank=bank1 credit=C1 customer=ann account=main"
+                + " warehouse=warehouse1 serial=1")) {
+      cluster.runCommand("invoke --as " + call).assertSuccess();
+    }
+    String query = "after=" + HEIGHT.get() + "&function=present_documents&customer=";
+    Consumer applicant = openStream(trader, trader.getToken(), query + "ann");
+    Consumer beneficiary = openStream(trader, trader.getToken(), query + "shipper1/ann");
+    Consumer other = openStream(trader, trader.getToken(), query + "bob");
+
+    long height = depositToAll();
+
+    assertThat(applicant.readEvents(height)).hasSize(1);
+    assertThat(beneficiary.readEvents(height)).hasSize(1);
+    assertThat(other.readEvents(height)).isEmpty();
+  }
+
+  @Test
+  void streamsThatCatchUpOverSmallBlocksGetTheirOwnSecrets() throws Exception {
+    String token = createToken("bob-phone", "--customer bob");
+    long startHeight = HEIGHT.get();
+    // Over the 64 blocks of which a peer reveals a confined identity's secrets in one call.
+    int roundCount = 30;
+    for (int round = 0; round < roundCount; round++) {
+      depositToAll();
+    }
+    long height = HEIGHT.get();
+    String query = "function=deposit_cash&after=" + startHeight;
+
+    assertThat(openStream(trader, token, query).readAmounts(height))
+        .isEqualTo(repeatAmounts(roundCount, "null", "22", "null"));
+    assertThat(openStream(trader, trader.getToken(), query).readAmounts(height))
+        .isEqualTo(repeatAmounts(roundCount, "11", "22", "null"));
+    assertThat(openStream(trader, trader.getToken(), query + "&customer=ann").readAmounts(height))
+        .isEqualTo(repeatAmounts(roundCount, "11"));
+  }
+
+  @Test
   void confinedStreamGetsNoSecretThatAnotherStreamRevealed() throws Exception {
     String token = createToken("ann-phone", "--customer ann");
     Consumer earlier = openStream(trader.getToken(), "");
@@ -209,6 +257,10 @@ class EventFeedTest {
     return bank.commitCall("deposit_cash amount=33 owner=shipper1 account=main customer=ann")
         .get("height")
         .asLong();
+  }
+
+  private static List<String> repeatAmounts(int count, String... amounts) {
+    return Collections.nCopies(count, List.of(amounts)).stream().flatMap(List::stream).toList();
   }
 
   private static String createToken(String identity, String options) {
