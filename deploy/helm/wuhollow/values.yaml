@@ -50,7 +50,7 @@ gateway:
   resources:
     requests: {cpu: "2", memory: 4Gi}
     limits: {memory: 4Gi}
-  # For example an OIDC client's secret, or a PKCS #11 module and its PIN.
+  # For example the file of WUHOLLOW_OIDC_CONFIG and its client secret, or a PKCS #11 module and its PIN.
   extraVolumes: []
   extraVolumeMounts: []
   nodeSelector: {}

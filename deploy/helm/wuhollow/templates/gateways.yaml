@@ -3,7 +3,9 @@
 {{- $name := include "wuhollow.name" (list $ "gateway") }}
 {{- $labels := include "wuhollow.labels" (list $ "gateway") }}
 {{- $scheme := ternary "HTTP" "HTTPS" (empty $gateway.tlsSecretName) }}
-{{- $variables := dict "WUHOLLOW_PORT" $gateway.port }}
+{{- $variables := dict "WUHOLLOW_PORT" $gateway.port "WUHOLLOW_TRUSTED_PROXIES" (join "," $gateway.trustedProxies) "WUHOLLOW_ACCESS_LOG" "-" }}
+{{- /* The ingress learns of a pod's termination only after it has begun. */}}
+{{- $_ := set $variables "WUHOLLOW_DRAIN_DELAY_S" 5 }}
 {{- if $gateway.tlsSecretName }}
 {{- $_ := set $variables "WUHOLLOW_TLS_CERTIFICATE" "/etc/wuhollow-tls/tls.crt" }}
 {{- $_ := set $variables "WUHOLLOW_TLS_KEY" "/etc/wuhollow-tls/tls.key" }}
@@ -41,9 +43,6 @@ spec:
           ports:
             - {name: api, containerPort: {{ $gateway.port }}}
           {{- include "wuhollow.probes" (list "api" $scheme) | nindent 10 }}
-          lifecycle:
-            # The ingress learns of a pod's termination only after it has begun.
-            preStop: {exec: {command: [sleep, "5"]}}
           volumeMounts: {{- include "wuhollow.volumeMounts" . | nindent 12 }}
             - {name: tokens, mountPath: /var/lib/wuhollow/tokens, readOnly: true}
             {{- if $gateway.tlsSecretName }}

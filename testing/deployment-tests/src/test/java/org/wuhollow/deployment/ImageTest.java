@@ -87,7 +87,7 @@ class ImageTest {
     assertThat(containers.get(GATEWAY).runCommand("query notes get_note author=trader1 id=1"))
         .contains("Bin 4 is full");
     containers.get("trader1-trader1-peer1").runCommand("backup --to /tmp/backup");
-    containers.get(GATEWAY).terminate();
+    assertThat(containers.get(GATEWAY).terminate()).contains("add_note").doesNotContain(token);
   }
 
   private String buildImage(String name) throws Exception {
