@@ -44,6 +44,7 @@ final class Election {
   private final RandomGenerator random;
   private final long processNonce;
   private final ElectionBackoff backoff = new ElectionBackoff();
+  private final PredecessorProbe probe = new PredecessorProbe();
   private final Map<Integer, Long> slownessReportTimesMs = new HashMap<>();
   private final Set<Integer> preVoterIds = new HashSet<>();
 
@@ -97,6 +98,7 @@ final class Election {
     if (term != suspectedTerm) {
       preVoterIds.clear();
       lastLeaderContactMs = clockMs.getAsLong();
+      probe.recordLeaderContact(lastLeaderContactMs);
       isAwaitingOthers = true;
       deadlineMs =
           lastLeaderContactMs
@@ -189,6 +191,11 @@ final class Election {
     }
     if (nowMs >= getExtendedDeadlineMs()) {
       startPreVote(term);
+    } else if (isAwaitingOthers && probe.isDue(nowMs)) {
+      List<Integer> predecessorIds = listPredecessorIds();
+      probe.recordRequests(predecessorIds, nowMs);
+      messenger.sendMessage(
+          predecessorIds, new PreVoteRequest(processNonce, PredecessorProbe.TERM, state.getLogEnd()));
     }
     return getExtendedDeadlineMs();
   }
@@ -202,7 +209,9 @@ final class Election {
   }
 
   private long getExtendedDeadlineMs() {
-    return deadlineMs + (isAwaitingOthers ? 2 * getStallMs() : 0);
+    return isAwaitingOthers
+        ? probe.skipSilentTurns(deadlineMs, RANK_STEP_MS) + 2 * getStallMs()
+        : deadlineMs;
   }
 
   void onPreVoteRequest(int candidateId, PreVoteRequest request) throws IOException {
@@ -211,6 +220,7 @@ final class Election {
             && gate.mayVoteFor(request.term() + 1, request.logEnd())
             && (request.term() > state.getTerm() || !hasLiveLeaderOtherThan(candidateId));
     if (isGranted) {
+      probe.cancel();
       state.raiseTerm(request.term());
       observedTerm = request.term();
       deadlineMs =
@@ -222,6 +232,7 @@ final class Election {
   }
 
   void onPreVoteReply(int voterId, PreVoteReply reply) throws IOException {
+    probe.recordReply(voterId);
     state.raiseTerm(reply.term());
     long term = state.getTerm();
     if (reply.isGranted()
@@ -281,6 +292,7 @@ final class Election {
   private void awaitElection(long term) {
     observedTerm = term;
     preVoterIds.clear();
+    probe.cancel();
     long intervalMs = backoff.startElection();
     isAwaitingOthers = true;
     deadlineMs = clockMs.getAsLong() + intervalMs + random.nextLong(intervalMs);
@@ -294,8 +306,18 @@ final class Election {
   }
 
   private long getRankDelayMs() {
+    return getRank(membership.selfId()) * RANK_STEP_MS;
+  }
+
+  private List<Integer> listPredecessorIds() {
+    return membership.getOtherIds().stream()
+        .filter(id -> id != lastLeaderId && getRank(id) < getRank(membership.selfId()))
+        .toList();
+  }
+
+  private int getRank(int ordererId) {
     List<Integer> ordererIds = membership.ordererIds();
-    int distance = ordererIds.indexOf(membership.selfId()) - ordererIds.indexOf(lastLeaderId);
-    return Math.floorMod(distance, ordererIds.size()) * RANK_STEP_MS;
+    int distance = ordererIds.indexOf(ordererId) - ordererIds.indexOf(lastLeaderId);
+    return Math.floorMod(distance, ordererIds.size());
   }
 }

@@ -271,7 +271,7 @@ final class Replica {
     return state.getDurableCommit();
   }
 
-  private void onTick() throws IOException {
+  void onTick() throws IOException {
     election.recordStall(context.scheduler().getMonotonicTimeMs() - nextTickMs);
     nextTickMs = context.scheduler().getMonotonicTimeMs() + TICK_INTERVAL_MS;
     thread.scheduleTask(TICK_INTERVAL_MS, this::onTick);

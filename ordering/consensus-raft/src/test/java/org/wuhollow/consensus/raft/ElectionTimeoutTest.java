@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.protocol.replication.VoteMarker;
 
@@ -39,6 +42,47 @@ class ElectionTimeoutTest extends SingleReplicaTestBase {
     } finally {
       thread.stopAfter(replica::close).join();
     }
+  }
+
+  /** Orderers 3 and 4 would stand before this one, after 650 and 800 ms. */
+  @ParameterizedTest
+  @CsvSource({"0, 650", "1, 800", "2, 950"})
+  void skipsTheTurnsOfPredecessorsThatDoNotAnswerTheProbe(
+      int runningCount, long expectedTimeMs, @TempDir Path directory) throws IOException {
+    var context = createContext(directory, true, List.of(1, 3, 4, 2, 5));
+    Replica replica = new Replica(context, 16, thread, new DiskAttestor() {}, this);
+    try {
+      runAndWait(replica::start);
+      receiveMessage(replica, createHeartbeat(1));
+      advanceClock(replica, 300);
+      assertThat(countPreVoteRequests(PredecessorProbe.TERM)).isEqualTo(2);
+      var reply = new RaftMessage.PreVoteReply(0, PredecessorProbe.TERM, 1, false);
+      for (int senderId : List.of(3, 4).subList(0, runningCount)) {
+        runAndWait(() -> replica.onMessage(senderId, RaftMessageCodec.encodeMessage(reply)));
+      }
+
+      advanceClock(replica, expectedTimeMs - 50);
+      assertThat(countPreVoteRequests(1)).isZero();
+      advanceClock(replica, expectedTimeMs);
+      assertThat(countPreVoteRequests(1)).isEqualTo(4);
+    } finally {
+      thread.stopAfter(replica::close).join();
+    }
+  }
+
+  /** Each step runs a tick, so that the replica records no stall. */
+  private void advanceClock(Replica replica, long endTimeMs) {
+    while (nowMs < endTimeMs) {
+      nowMs += 50;
+      runAndWait(replica::onTick);
+      runAndWait(replica::advance);
+    }
+  }
+
+  private long countPreVoteRequests(long term) {
+    return sentMessages.stream()
+        .filter(message -> message instanceof RaftMessage.PreVoteRequest request && request.term() == term)
+        .count();
   }
 
   @Test

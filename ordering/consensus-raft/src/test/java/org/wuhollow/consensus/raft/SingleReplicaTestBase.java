@@ -41,10 +41,14 @@ abstract class SingleReplicaTestBase implements Scheduler, Replica.Listener {
   }
 
   ConsensusContext createContext(Path directory, boolean isContinuation) {
+    return createContext(directory, isContinuation, List.of(1, 2, 3));
+  }
+
+  ConsensusContext createContext(Path directory, boolean isContinuation, List<Integer> ordererIds) {
     return new ConsensusContext(
         0,
-        List.of(1, 2, 3),
-        2,
+        ordererIds,
+        ordererIds.size() / 2 + 1,
         2,
         null,
         LocalFileSystem.INSTANCE,
