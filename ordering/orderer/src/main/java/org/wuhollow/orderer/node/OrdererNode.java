@@ -290,7 +290,7 @@ public final class OrdererNode implements AutoCloseable {
   private final class Listener implements OrdererListener {
     @Override
     public void onFinalBlock(long height, Block block) {
-      delivery.notifySubscribers();
+      delivery.notifySubscribers(block.getSerializedSize());
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,10 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   private static final int MAX_SUBSCRIBERS = 128;
   private static final int MAX_SUBSCRIBERS_PER_ORGANIZATION = 16;
   private static final int HISTORY_BYTES_PER_SECOND = 40 << 20;
+
+  /** The usual number of peers that follow one orderer. */
+  private static final int MAX_CREDITED_SUBSCRIBERS = 2;
+
   private static final int MAX_NONCE_BYTES = 64;
   private static final long MAX_WAITING_REPORT_BYTES = 64 << 10;
 
@@ -55,6 +60,7 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   private final LoopInbox reportInbox;
   private final Set<Subscriber> subscribers = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isNotificationPending = new AtomicBoolean();
+  private final AtomicLong unnotifiedBytes = new AtomicLong();
   private final ScheduledExecutorService liveExecutor = createExecutor("orderer-delivery");
   private final ScheduledExecutorService historyExecutor = createExecutor("orderer-history");
 
@@ -95,14 +101,33 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   }
 
   /** Sends the source's new blocks to the subscribers that wait for them. */
-  public void notifySubscribers() {
-    if (!subscribers.isEmpty() && isNotificationPending.compareAndSet(false, true)) {
+  public void notifySubscribers(int newBlockBytes) {
+    if (subscribers.isEmpty()) {
+      return;
+    }
+    unnotifiedBytes.addAndGet(newBlockBytes);
+    if (isNotificationPending.compareAndSet(false, true)) {
       liveExecutor.execute(
           () -> {
             isNotificationPending.set(false);
+            creditLaggingSubscribers(unnotifiedBytes.getAndSet(0));
             subscribers.forEach(Subscriber::sendBlocks);
           });
     }
+  }
+
+  /**
+   * A subscriber that has fallen out of the cache reads from the disk what it would have got live.
+   * Without this credit it could never return once the ledger grows faster than its share of {@link
+   * #HISTORY_BYTES_PER_SECOND}.
+   */
+  private void creditLaggingSubscribers(long newBytes) {
+    long laggingCount =
+        subscribers.stream()
+            .filter(subscriber -> subscriber.isReading && !subscriber.isRange())
+            .limit(MAX_CREDITED_SUBSCRIBERS)
+            .count();
+    historyRate.charge((double) (-newBytes * laggingCount));
   }
 
   @Override
