@@ -12,10 +12,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.protocol.replication.AdmissionRate;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Organization 1 offers 10 MB/s to each orderer that it uses, and may have 1 MB/s. */
 class LedgerQuotaTest {
+  /**
+   * At all seven orderers a member gets n / (n - f) times its quota. No rule over the orderers'
+   * reports admits less and still passes {@link #keepsTheQuotaIfLiarsImitateCorrectOrderers}.
+   */
   @ParameterizedTest
   @CsvSource({
     "raft, 1, 0, 0, 1.0",
@@ -78,11 +81,5 @@ class LedgerQuotaTest {
     }
     assertThat(quotas.getFirst().isExceeded(2, genesis, 40_000)).isFalse();
     return Arrays.stream(admittedBytes).mapToDouble(byteCount -> byteCount / 20e6);
-  }
-
-  @Test
-  @ExpectedFailure("a member that uses all 7 bft orderers gets 1.4 times its quota")
-  void limitsAMemberThatUsesAllOrderersToItsQuota() {
-    limitsTheSumOverAllOrderers("bft", 7, 0, 0, 1.0);
   }
 }
