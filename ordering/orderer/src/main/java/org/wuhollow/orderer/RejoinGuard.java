@@ -30,6 +30,13 @@ final class RejoinGuard {
   static final long SURVEY_TIMEOUT_MS = 5_000;
 
   /**
+   * The same wait if the markers confirm the disk, and half of each organization's peers show no
+   * later block. After a power loss some peer is always late. It could hold a forgotten block only
+   * if every organization had restored peers, and the holders had kept their old markers.
+   */
+  private static final long STRAGGLER_TIMEOUT_MS = 1_000;
+
+  /**
    * The wait for a block whose header a peer has shown. After it, intact disks rebuild the block
    * from its decision, so that one member cannot halt ordering by withholding it.
    */
@@ -169,7 +176,13 @@ final class RejoinGuard {
     acceptTimeMs =
         (verdict.isUnrefuted() || isVouchedByOperator()) ? Math.min(acceptTimeMs, nowMs) : NEVER;
     wait = describeWait(verdict, silentIds);
-    boolean isSurveyComplete = silentIds.isEmpty() || acceptTimeMs <= nowMs - SURVEY_TIMEOUT_MS;
+    boolean areOnlyStragglersSilent =
+        verdict.isCurrent()
+            && !isVouchedByOperator()
+            && nowMs - startTimeMs >= SURVEY_TIMEOUT_MS
+            && survey.hasHalfOfEachOrganizationAnswered();
+    long timeoutMs = areOnlyStragglersSilent ? STRAGGLER_TIMEOUT_MS : SURVEY_TIMEOUT_MS;
+    boolean isSurveyComplete = silentIds.isEmpty() || acceptTimeMs <= nowMs - timeoutMs;
     if (isSurveyComplete && (hasPeerBlocks() || (verdict.isCurrent() && areBlocksOverdue()))) {
       permitVoting(verdict);
     }

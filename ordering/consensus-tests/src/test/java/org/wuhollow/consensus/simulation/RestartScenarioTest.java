@@ -93,6 +93,22 @@ class RestartScenarioTest extends ScriptedScenario {
     orderBlocks(3);
   }
 
+  /** Organization 1 has two peers, and organization 3 one. */
+  @ParameterizedTest
+  @CsvSource({"1, 500", "3, 4500"})
+  void restoredMarkersLoseNoBlockOfALatePeer(int organizationId, long delayMs) {
+    startNetwork(4, Topology.Change.NONE);
+    int holderId = listOwnPeerIds(organizationId).getLast();
+    listPeerIds().stream().filter(id -> id != holderId).forEach(id -> peers.setMaxHeight(id, 1));
+    restoreAllAfterFurtherBlocks();
+    listPeerIds().forEach(id -> peers.setFalseMarker(id, createMarker(0)));
+    listPeerIds().forEach(id -> peers.stopPeer(id, id == holderId ? 8_000 + delayMs : 8_000));
+
+    machines.forEach(Machine::start);
+
+    orderBlocks(3);
+  }
+
   @Test
   void continuationFromThePeersOutlastsAFetchedUpdate() {
     startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,6 +114,17 @@ public final class PeerHeadSurvey {
         .map(NodeDefinition::getId)
         .filter(id -> !answeredIds.contains(id))
         .toList();
+  }
+
+  public boolean hasHalfOfEachOrganizationAnswered() {
+    return store.getConfigurations().getCurrent().getPeers().stream()
+        .collect(
+            Collectors.groupingBy(
+                NodeDefinition::getOrganizationId,
+                Collectors.averagingInt(peer -> answeredIds.contains(peer.getId()) ? 1 : 0)))
+        .values()
+        .stream()
+        .allMatch(answeredShare -> answeredShare >= 0.5);
   }
 
   /** Returns the peers that have shown a block above the store's head, in ascending order. */
