@@ -24,5 +24,9 @@ A suspension and a forward step of the local clock look the same, and need oppos
 follow the last check. Giving a value a new time in a later view or term would fork the chain, since the old leader may have decided and delivered it.
 Such a value's transactions all reached the leader before its time, and no block with a later time precedes it.
 
+**Decision.** The bound stays at the proposal. The last alternative, that orderers refuse to sign the header of a decision that has become
+too old, fails likewise: a quorum may have signed before the pause, and no orderer can know. Having validators ignore such a block would make a verdict depend on
+a local clock. Within the ledger nothing is out of order, and the manual tells readers to judge a deadline by the last block's time.
+
 **Rejections.** A rejection's time bounds came from the intersection of all `requireBlockTime` calls. If the timestamp was outside
 that intersection, the other calls' bounds were lost, and "closed until T" could be recorded after T. Each call now restricts the rejection by itself.

@@ -46,7 +46,7 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 | 38 | Block time steps back | Fixed | [bug-audit-fails-after-time-steps-back](bugs/audit-fails-after-time-steps-back.md), [bug-daily-position-after-step-back](bugs/daily-position-after-step-back.md) |
 | 39 | Unchecked answers; console previews | Fixed. Impossible to fix: the duplicate guard across browsers. | [bug-false-rejection](bugs/false-rejection.md), [bug-console-review-binds-nothing](bugs/console-review-binds-nothing.md), [bug-console-repeat-in-another-unit](bugs/console-repeat-in-another-unit.md) |
 | 40 | Equal operations; a single endorser | The first is fixed. Impossible to fix: under a policy of one member, nobody else executes the call. | `KeyClaimsTest` |
-| 41 | A member exceeds its share | Fixed: large transactions stopped the others. Open: the quota's excess and an own orderer's bypass, which need a new submission protocol; three attempts without one took an honest member's quota. The rest is speed only, by reading. | [bug-large-transactions-evade-the-throttle](bugs/large-transactions-evade-the-throttle.md), [one-member-and-the-others](one-member-and-the-others.md), [bug-quota-exceeded-across-orderers](bugs/quota-exceeded-across-orderers.md), `LedgerQuotaTest` (EF) |
+| 41 | A member exceeds its share | Fixed: large transactions stopped the others. Limits by decision: the quota's excess and an own orderer's bypass, which need a new submission protocol; three attempts without one took an honest member's quota. The rest is speed only, by reading. | [bug-large-transactions-evade-the-throttle](bugs/large-transactions-evade-the-throttle.md), [one-member-and-the-others](one-member-and-the-others.md), [bug-quota-exceeded-across-orderers](bugs/quota-exceeded-across-orderers.md), `LedgerQuotaTest` |
 | 42 | Deleted keys are outside the read budget | Fixed against one member. Three together can still slow blocks with deleted grain keys. | [bug-deleted-keys-slow-blocks](bugs/deleted-keys-slow-blocks.md) |
 | 43 | Snapshot mode replays | Fixed | [bug-snapshot-mode-replays](bugs/snapshot-mode-replays.md) |
 | 44 | Reports refuse some heights | Fixed | [bug-report-heights-across-upgrades](bugs/report-heights-across-upgrades.md), [bug-reports-refuse-large-states](bugs/reports-refuse-large-states.md) |

@@ -1,4 +1,4 @@
-# A member that uses all orderers gets 1.4 times its quota (open)
+# A member that uses all orderers gets 1.4 times its quota (a limit)
 
 **Found** by a developer (a model), with `LedgerQuotaTest`. It loses no data and gives no wrong answer, and does not affect `raft`.
 
@@ -32,4 +32,9 @@ the same: at most T (n - f)/n. That is all the member gets, and it must be the q
 A fix may be possible with such signatures in the batches, if clients also stop using an orderer that orders what it refused. That takes a new submission protocol and
 batch format, a signature for each submission and a verification at each orderer. It was not built. The same lack of attribution lets a member's own faulty orderer bypass the quota.
 
-**Test.** `LedgerQuotaTest.limitsAMemberThatUsesAllOrderersToItsQuota` is expected to fail.
+**Decision.** The rule stays. The quota is a guaranteed rate, and n/(n - f) times it is the ceiling, which the proof above shows to be the lowest
+possible. A strict ceiling is a matter of setting the limit to 5/7 of it. The new protocol would cost a signature and a verification for each submission, to save
+an operator that multiplication.
+
+**Test.** `LedgerQuotaTest.limitsTheSumOverAllOrderers` asserts the ceiling. The test that expected 1.0 is removed, since it contradicts
+`keepsTheQuotaIfLiarsImitateCorrectOrderers`.
