@@ -140,6 +140,16 @@ class OrdererFaultTest extends SimulatedClientTest {
   }
 
   @Test
+  void detectsCensorBeforeTheCommitTimeout() {
+    for (long timeMs = 0; timeMs < 2_000; timeMs += 25) {
+      loop.schedule(timeMs, () -> ledger.height++);
+    }
+    loop.schedule(1_000, () -> network.getOrderer(101).censor());
+    assertAllCommitted(
+        network.runLoad(client, 2_000, 1_000, index -> createIncrement("k" + index)), 600);
+  }
+
+  @Test
   void doesNotMultiplyBacklogDuringStall() {
     loop.schedule(1_000, () -> ledger.setStalled(true));
     loop.schedule(5_000, () -> ledger.setStalled(false));

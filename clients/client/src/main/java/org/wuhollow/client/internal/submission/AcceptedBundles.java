@@ -26,6 +26,16 @@ final class AcceptedBundles {
     bundles.remove(bundle);
   }
 
+  /** Returns whether a bundle sent at {@code timeMs} would overtake one at {@code orderer}. */
+  boolean hasOverdueBundle(Orderer orderer, long timeMs) {
+    return bundles.stream()
+        .anyMatch(bundle -> bundle.getOrderer() == orderer && isOverdue(bundle, timeMs));
+  }
+
+  private static boolean isOverdue(PendingBundle bundle, long timeMs) {
+    return bundle.getSendTimeMs() <= timeMs - MAX_OVERTAKING_MS;
+  }
+
   /** An orderer that has failed may not have sent its last batches. */
   void resubmitBundlesOf(Orderer failedOrderer) {
     bundles.stream()
@@ -38,7 +48,7 @@ final class AcceptedBundles {
   void checkOvertakenBundles(long sendTimeMs, long nowMs) {
     if (nowMs - sendTimeMs <= MAX_UNLOADED_COMMIT_MS) {
       bundles.stream()
-          .filter(bundle -> bundle.getSendTimeMs() <= sendTimeMs - MAX_OVERTAKING_MS)
+          .filter(bundle -> isOverdue(bundle, sendTimeMs))
           .toList()
           .forEach(PendingBundle::checkAfterOvertaking);
     }

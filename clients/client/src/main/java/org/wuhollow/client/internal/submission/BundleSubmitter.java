@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.internal.routing.LatencyEstimator;
 import org.wuhollow.client.internal.routing.Orderer;
+import org.wuhollow.client.internal.routing.OrdererRouter;
 import org.wuhollow.client.internal.routing.Topology;
 
 /** Sends bundles to orderers, and holds what all bundles in flight share. */
@@ -25,6 +26,7 @@ final class BundleSubmitter {
   private long lastCommitMs = -1;
   private long latestCommittedSendTimeMs = -1;
   private long stallProbeTimeMs;
+  private long diversionTimeMs;
   private long resubmittingSinceMs = Long.MAX_VALUE;
 
   /**
@@ -70,6 +72,28 @@ final class BundleSubmitter {
     SaltedProposal proposal = attempt.proposal;
     attempt.operation.notifyListener(
         listener -> listener.onSubmit(proposal.transactionId(), proposal.content().expiryHeight()));
+  }
+
+  /**
+   * While the selected orderer's bundles are overdue and only others' transactions commit, diverts a few new bundles
+   * to another one. Their commit shows a censor or a slow lane before the timeout, without a copy.
+   */
+  Orderer selectOrderer() {
+    OrdererRouter router = topology.getOrdererRouter();
+    Orderer orderer = router.selectOrderer();
+    long nowMs = topology.getLoop().getTimeMs();
+    long dueTimeMs = nowMs - topology.getConfiguration().getLimits().getBlockTimeoutMs();
+    if (topology.getHeightAdvanceTimeMs() < nowMs - STALL_PROBE_INTERVAL_MS) {
+      // The network or the own peer is stalled, and verdicts follow the first blocks after that.
+      diversionTimeMs = nowMs + STALL_PROBE_INTERVAL_MS;
+    }
+    if (nowMs < diversionTimeMs
+        || lastCommitMs > dueTimeMs - STALL_PROBE_INTERVAL_MS
+        || !acceptedBundles.hasOverdueBundle(orderer, dueTimeMs)) {
+      return orderer;
+    }
+    diversionTimeMs = nowMs + STALL_PROBE_INTERVAL_MS;
+    return router.selectAlternative(orderer);
   }
 
   /** Returns the time from a bundle's submission until a second peer watches it. */

@@ -72,7 +72,7 @@ final class PendingBundle {
     this.configurationNumber = configurationNumber;
     this.firstSendTimeMs = loop.getTimeMs();
     this.watchTimeMs = firstSendTimeMs;
-    this.orderer = router.selectOrderer();
+    this.orderer = submitter.selectOrderer();
     for (Attempt attempt : attempts) {
       if (attempt.bundle != null) {
         attempt.bundle.removeAttempt(attempt);
