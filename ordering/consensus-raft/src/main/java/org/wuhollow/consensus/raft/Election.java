@@ -195,7 +195,8 @@ final class Election {
       List<Integer> predecessorIds = listPredecessorIds();
       probe.recordRequests(predecessorIds, nowMs);
       messenger.sendMessage(
-          predecessorIds, new PreVoteRequest(processNonce, PredecessorProbe.TERM, state.getLogEnd()));
+          predecessorIds,
+          new PreVoteRequest(processNonce, PredecessorProbe.TERM, state.getLogEnd()));
     }
     return getExtendedDeadlineMs();
   }

@@ -81,7 +81,9 @@ class ElectionTimeoutTest extends SingleReplicaTestBase {
 
   private long countPreVoteRequests(long term) {
     return sentMessages.stream()
-        .filter(message -> message instanceof RaftMessage.PreVoteRequest request && request.term() == term)
+        .filter(
+            message ->
+                message instanceof RaftMessage.PreVoteRequest request && request.term() == term)
         .count();
   }
 

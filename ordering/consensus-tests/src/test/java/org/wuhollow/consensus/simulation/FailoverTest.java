@@ -69,7 +69,9 @@ class FailoverTest {
     WideAreaCluster cluster = scenario.cluster;
     SplittableRandom random = new SplittableRandom(seed);
     List<Integer> peerIds =
-        cluster.getOrderer(1).getConfiguration().getPeers().stream().map(NodeDefinition::getId).toList();
+        cluster.getOrderer(1).getConfiguration().getPeers().stream()
+            .map(NodeDefinition::getId)
+            .toList();
     peerIds.forEach(id -> cluster.getPeers().stopPeer(id, 6_000 + random.nextInt(4_000)));
     cluster.getPeers().stopPeer(scenario.findRedundantPeerId(), 60_000);
     IntStream.rangeClosed(1, ORDERER_COUNT).forEach(cluster::cutPower);
@@ -84,12 +86,16 @@ class FailoverTest {
     cluster
         .getEvents()
         .runUntil(
-            () -> returningIds.stream().allMatch(id -> cluster.getOrderer(id).getStatus().isCurrent()),
+            () ->
+                returningIds.stream()
+                    .allMatch(id -> cluster.getOrderer(id).getStatus().isCurrent()),
             30_000);
     long currentMs = cluster.getTimeMs() - scenario.faultTimeMs;
     cluster.getEvents().runFor(26_000 - currentMs);
     assertThat(currentMs).isLessThan(14_000);
-    assertThat(scenario.countViewChanges()).as("the last view and the absent orderers' views").isEqualTo(3);
+    assertThat(scenario.countViewChanges())
+        .as("the last view and the absent orderers' views")
+        .isEqualTo(3);
   }
 
   private static final class Scenario {
@@ -119,7 +125,9 @@ class FailoverTest {
     }
 
     void schedulePause(int ordererId, long delayMs, long durationMs) {
-      cluster.getEvents().schedule(delayMs, () -> cluster.getScheduler(ordererId).pause(durationMs));
+      cluster
+          .getEvents()
+          .schedule(delayMs, () -> cluster.getScheduler(ordererId).pause(durationMs));
     }
 
     long countViewChanges() {

@@ -75,8 +75,9 @@ final class BundleSubmitter {
   }
 
   /**
-   * While the selected orderer's bundles are overdue and only others' transactions commit, diverts a few new bundles
-   * to another one. Their commit shows a censor or a slow lane before the timeout, without a copy.
+   * While the selected orderer's bundles are overdue and only others' transactions commit, diverts
+   * a few new bundles to another one. Their commit shows a censor or a slow lane before the
+   * timeout, without a copy.
    */
   Orderer selectOrderer() {
     OrdererRouter router = topology.getOrdererRouter();
