@@ -72,8 +72,8 @@ class ElectionTimeoutTest extends SingleReplicaTestBase {
 
   /** Each step runs a tick, so that the replica records no stall. */
   private void advanceClock(Replica replica, long endTimeMs) {
-    while (nowMs < endTimeMs) {
-      nowMs += 50;
+    for (long timeMs = nowMs + 50; timeMs <= endTimeMs; timeMs += 50) {
+      nowMs = timeMs;
       runAndWait(replica::onTick);
       runAndWait(replica::advance);
     }
