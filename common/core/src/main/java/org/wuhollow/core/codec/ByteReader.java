@@ -75,6 +75,13 @@ public final class ByteReader {
     return input[advance(1)] & 0xff;
   }
 
+  /** Returns the next byte without consuming it. */
+  public int peekByte() {
+    int value = readByte();
+    position--;
+    return value;
+  }
+
   public long readUvarint() {
     long value = readBase128();
     if (value < 0) {

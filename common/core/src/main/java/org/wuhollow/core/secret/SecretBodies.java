@@ -53,7 +53,7 @@ final class SecretBodies {
           ? Optional.empty()
           : Optional.of(DecimalText.formatUnits(units, header.type()));
     }
-    byte[] body = readBody(header, reader).toByteArray();
+    byte[] body = reader.readBytes().toByteArray();
     ByteBuffer padded =
         ByteBuffer.wrap(applyKeystream(deriveBodyKey(valueKey, encodedHeader), body));
     int length = padded.getInt();
@@ -73,19 +73,20 @@ final class SecretBodies {
     return body ^ deriveBodyKey(valueKey, encodedHeader).word0();
   }
 
-  static ByteString readBody(SecretHeader header, ByteReader reader) {
-    if (header.isAmount()) {
-      return reader.readRaw(Long.BYTES);
+  /** Leaves {@code reader} at the body. Throws {@link MalformedDataException}. */
+  static int readBodyLength(boolean isAmount, ByteReader reader) {
+    if (isAmount) {
+      return Long.BYTES;
     }
-    ByteString body = reader.readBytes();
-    if (body.isEmpty() || body.size() % PADDING_UNIT_BYTES != 0) {
+    int length = reader.readInt();
+    if (length == 0 || length % PADDING_UNIT_BYTES != 0) {
       throw new MalformedDataException(
           "the body of a secret byte string has "
-              + body.size()
+              + length
               + " bytes, but must have a positive multiple of "
               + PADDING_UNIT_BYTES);
     }
-    return body;
+    return length;
   }
 
   private static Hash deriveBodyKey(ByteString valueKey, ByteString encodedHeader) {

@@ -47,7 +47,11 @@ public record SecretHeader(int type, List<ReaderKey> readers, int writerIndex) {
   }
 
   int getWrapCount() {
-    return Math.max(1, readers.size() - 1);
+    return computeWrapCount(readers.size());
+  }
+
+  static int computeWrapCount(int readerCount) {
+    return Math.max(1, readerCount - 1);
   }
 
   /** Returns the key that shares the wrap at {@code wrapIndex} with the writer. */
@@ -55,22 +59,34 @@ public record SecretHeader(int type, List<ReaderKey> readers, int writerIndex) {
     return readers.get(wrapIndex < writerIndex || readers.size() == 1 ? wrapIndex : wrapIndex + 1);
   }
 
-  static SecretHeader decode(ByteReader reader) {
+  /** Consumes a header, and returns its reader count. Throws {@link MalformedDataException}. */
+  static int checkHeader(ByteReader reader) {
     int type = reader.readByte();
     if (type > MAX_SCALE && type != BYTE_STRING) {
       throw new MalformedDataException("unknown type " + type + " of a secret value");
     }
-    var readers = new ReaderKey[reader.readInt("reader count", 1, reader.getRemaining())];
+    int readerCount = reader.readInt("reader count", 1, reader.getRemaining());
     int previousId = 0;
-    for (int i = 0; i < readers.length; i++) {
-      readers[i] = new ReaderKey(reader.readInt(), reader.readInt());
-      if (readers[i].organizationId() <= previousId) {
+    for (int i = 0; i < readerCount; i++) {
+      int organizationId = reader.readInt();
+      reader.readInt(); // key_number
+      if (organizationId <= previousId) {
         throw new MalformedDataException("reader " + i + " of a secret value is out of order");
       }
-      previousId = readers[i].organizationId();
+      previousId = organizationId;
     }
-    return new SecretHeader(
-        type, Arrays.asList(readers), reader.readInt("writer_index", 0, readers.length - 1));
+    reader.readInt("writer_index", 0, readerCount - 1);
+    return readerCount;
+  }
+
+  /** Decodes a header that {@link #checkHeader} accepts. */
+  static SecretHeader decode(ByteReader reader) {
+    int type = reader.readByte();
+    var readers = new ReaderKey[reader.readInt()];
+    for (int i = 0; i < readers.length; i++) {
+      readers[i] = new ReaderKey(reader.readInt(), reader.readInt());
+    }
+    return new SecretHeader(type, Arrays.asList(readers), reader.readInt());
   }
 
   void encode(ByteWriter writer) {

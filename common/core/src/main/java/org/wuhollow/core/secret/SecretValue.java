@@ -51,18 +51,24 @@ public record SecretValue(Hash commitment, SecretHeader header, ByteString envel
 
   /** Throws {@link MalformedDataException}. */
   public static SecretValue fromEnvelope(Hash commitment, ByteString envelope) {
-    var reader = new ByteReader(envelope);
-    SecretHeader header = SecretHeader.decode(reader);
-    SecretBodies.readBody(header, reader);
-    if (reader.getRemaining() != (long) header.getWrapCount() * Opening.VALUE_KEY_BYTES) {
+    checkEnvelope(new ByteReader(envelope));
+    return new SecretValue(commitment, SecretHeader.decode(new ByteReader(envelope)), envelope);
+  }
+
+  /** Throws {@link MalformedDataException} unless all of {@code reader} is an envelope. */
+  public static void checkEnvelope(ByteReader reader) {
+    boolean isAmount = isAmountEnvelope(reader);
+    int wrapCount = SecretHeader.computeWrapCount(SecretHeader.checkHeader(reader));
+    reader.skipRaw(SecretBodies.readBodyLength(isAmount, reader));
+    if (reader.getRemaining() != (long) wrapCount * Opening.VALUE_KEY_BYTES) {
       throw new MalformedDataException(
-          "a secret value has "
-              + reader.getRemaining()
-              + " bytes for "
-              + header.getWrapCount()
-              + " wraps");
+          "a secret value has " + reader.getRemaining() + " bytes for " + wrapCount + " wraps");
     }
-    return new SecretValue(commitment, header, envelope);
+  }
+
+  /** Returns whether the envelope at {@code reader} holds an amount. Consumes nothing. */
+  public static boolean isAmountEnvelope(ByteReader reader) {
+    return reader.peekByte() != SecretHeader.BYTE_STRING;
   }
 
   /** Returns the form that records store. It starts with the value's secret argument. */

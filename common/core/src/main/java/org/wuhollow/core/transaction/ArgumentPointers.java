@@ -66,17 +66,18 @@ final class ArgumentPointers {
       throw new MalformedDataException("argument " + index + " is too short or already used");
     }
     usedArguments |= 1L << index;
-    return new ByteWriter()
-        .writeRaw(prefix)
-        .writeRaw(argument)
-        .writeRaw(reader.readBytes())
-        .toByteArray();
+    ByteString suffix = reader.readBytes();
+    byte[] value = new byte[prefix.size() + argument.size() + suffix.size()];
+    prefix.copyTo(value, 0);
+    argument.copyTo(value, prefix.size());
+    suffix.copyTo(value, prefix.size() + argument.size());
+    return value;
   }
 
   private List<Optional<ByteString>> getArguments() {
     if (arguments == null) {
       List<Optional<ByteString>> all = argumentSource.get();
-      arguments = all.subList(0, Math.min(all.size(), Long.SIZE));
+      arguments = all.size() > Long.SIZE ? all.subList(0, Long.SIZE) : all;
     }
     return arguments;
   }

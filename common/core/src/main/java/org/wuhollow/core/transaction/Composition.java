@@ -103,7 +103,7 @@ public record Composition(List<Part> parts, List<ExecutedCall> calls) {
         || composition.sumCounts(Part::keyCount) != result.keyCount()
         || composition.sumCounts(Part::rangeCount) != result.ranges().size()
         || composition.sumCounts(Part::eventCount) != eventCount
-        || paymentCount != result.secrets().payments().size()
+        || paymentCount != result.payments().size()
         || composition.parts.stream()
             .anyMatch(part -> part.eventCount != composition.countCallEvents(part.contractId))
         || !composition.hasCallForEachChange(result)

@@ -26,9 +26,9 @@ public record Payment(int valueIndex, long publicUnits, List<Leg> legs) {
     return valueIndex == PUBLIC;
   }
 
-  static Payment decode(ByteReader reader, List<ResultSecrets.Value> values, ResultView result) {
-    int valueIndex = reader.readInt("value_index + 1", 0, values.size()) - 1;
-    if (valueIndex != PUBLIC && !values.get(valueIndex).secret().header().isAmount()) {
+  static Payment decode(ByteReader reader, SecretsView secrets, ResultView result) {
+    int valueIndex = reader.readInt("value_index + 1", 0, secrets.getValueCount()) - 1;
+    if (valueIndex != PUBLIC && !secrets.isAmount(valueIndex)) {
       throw new MalformedDataException("value " + valueIndex + " of a payment is no amount");
     }
     long publicUnits = valueIndex == PUBLIC ? reader.readUvarint() : 0;

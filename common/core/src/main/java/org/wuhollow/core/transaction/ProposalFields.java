@@ -14,6 +14,11 @@ public interface ProposalFields {
 
   List<Optional<ByteString>> arguments();
 
+  /** Returns a list equal to {@link #arguments}, for a caller that reads few of them. */
+  default List<Optional<ByteString>> viewArguments() {
+    return arguments();
+  }
+
   boolean hasReference();
 
   /**

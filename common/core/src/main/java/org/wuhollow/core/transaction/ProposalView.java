@@ -52,7 +52,7 @@ public record ProposalView(
     int argumentsOffset = reader.getArrayOffset();
     int maxArgumentCount = AtomicCalls.getMaxArgumentCount(contractId, functionId);
     for (int i = reader.readInt("argument count", 0, maxArgumentCount); i > 0; i--) {
-      reader.skipRaw(Math.max(0, reader.readInt() - 1));
+      skipArgument(reader);
     }
     int referenceCode = reader.readInt("reference length", 0, Proposal.PACKED_REFERENCE);
     boolean isPacked = referenceCode == Proposal.PACKED_REFERENCE;
@@ -128,6 +128,11 @@ public record ProposalView(
         .readList(ProposalView::readArgument);
   }
 
+  @Override
+  public List<Optional<ByteString>> viewArguments() {
+    return new EncodedArguments(new ByteReader(bytes, argumentsOffset, referenceOffset));
+  }
+
   public ByteString decodeReference() {
     return isReferencePacked
         ? ReferenceCodec.unpackUuid(getEncodedReference())
@@ -190,6 +195,10 @@ public record ProposalView(
         : hasCheckedHeight() && ReferenceCodec.packUuid(getEncodedReference()) != null) {
       throw new MalformedDataException("a UUID is packed exactly if a checked_distance follows");
     }
+  }
+
+  static void skipArgument(ByteReader reader) {
+    reader.skipRaw(Math.max(0, reader.readInt() - 1));
   }
 
   static Optional<ByteString> readArgument(ByteReader reader) {

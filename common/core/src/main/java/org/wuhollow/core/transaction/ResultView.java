@@ -11,6 +11,7 @@ import static org.wuhollow.core.transaction.TransactionResult.REJECTION_TRAILER;
 import static org.wuhollow.core.transaction.TransactionResult.SECRETS_BIT;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.config.RulesFeature;
+import org.wuhollow.core.secret.SecretValue;
 
 /**
  * A well-formed result as offsets into {@code bytes}, which it keeps reachable. This is the only
@@ -44,8 +46,12 @@ public final class ResultView {
 
   private ResultKind kind = ResultKind.EXECUTION;
   private TimeBounds timeBounds = TimeBounds.UNBOUNDED;
-  private ResultSecrets secrets = ResultSecrets.NONE;
   private Composition composition = Composition.NONE;
+
+  /** Null until a result has secrets. It belongs to the current one only if {@code hasSecrets}. */
+  private @Nullable SecretsView secretsView;
+
+  private boolean hasSecrets;
 
   /** Null under rules version 1, which has no pointers. */
   private @Nullable ProposalFields argumentSource;
@@ -60,9 +66,10 @@ public final class ResultView {
 
   /** Decodes only the start of a well-formed result. */
   public static OrganizationSet readRequiredOrganizations(ByteString encoded) {
-    var view = new ResultView();
-    view.readPrefix(new ByteReader(encoded));
-    return view.requiredOrganizations;
+    var reader = new ByteReader(encoded);
+    reader.readInt(); // contract_version
+    reader.readUvarint(); // identity_version
+    return OrganizationSet.decode(reader);
   }
 
   static ResultView parseFields(ProposalFields proposal, ByteString encoded, int rulesVersion) {
@@ -112,8 +119,23 @@ public final class ResultView {
     return timeBounds;
   }
 
+  /** Decodes all secret values on each call. */
   public ResultSecrets secrets() {
-    return secrets;
+    return hasSecrets ? getSecretsView().toSecrets() : ResultSecrets.NONE;
+  }
+
+  public List<Payment> payments() {
+    return hasSecrets ? getSecretsView().getPayments() : List.of();
+  }
+
+  /** Returns {@link ResultSecrets#requestTag}. */
+  public ByteString requestTag() {
+    return hasSecrets ? getSecretsView().getRequestTag() : ByteString.EMPTY;
+  }
+
+  /** Returns the encrypted amount of one of the {@link #payments} that is not public. */
+  public SecretValue decodeAmount(Payment payment) {
+    return getSecretsView().decodeValue(payment.valueIndex());
   }
 
   public Composition composition() {
@@ -128,6 +150,14 @@ public final class ResultView {
     return keys.get(index);
   }
 
+  /** Returns a copy of a key with its contract ID. */
+  public ByteString createStateKey(int index) {
+    KeyView key = getKey(index);
+    return StateKeys.create(
+        key.getContractId(),
+        UnsafeByteOperations.unsafeWrap(bytes, key.getKeyOffset(), key.getKeyLength()));
+  }
+
   public List<KeyView> keys() {
     return keys.subList(0, keyCount);
   }
@@ -135,16 +165,25 @@ public final class ResultView {
   ArgumentPointers getArgumentPointers() {
     if (argumentPointers == null) {
       argumentPointers =
-          new ArgumentPointers(argumentSource == null ? List::of : argumentSource::arguments);
+          new ArgumentPointers(argumentSource == null ? List::of : argumentSource::viewArguments);
     }
     return argumentPointers;
+  }
+
+  private SecretsView getSecretsView() {
+    if (secretsView == null) {
+      secretsView = new SecretsView();
+    }
+    return secretsView;
   }
 
   private void readFields(ProposalFields proposal, ByteReader reader, int rulesVersion) {
     bytes = reader.getArray();
     argumentSource = rulesVersion == 1 ? null : proposal;
     argumentPointers = null;
-    readPrefix(reader);
+    contractVersion = reader.readInt();
+    identityVersion = reader.readUvarint();
+    requiredOrganizations = OrganizationSet.decode(reader);
     readKeys(reader, rulesVersion);
     ranges = reader.readList(RangeRead::decode);
     eventsOffset = reader.getArrayOffset();
@@ -168,10 +207,10 @@ public final class ResultView {
         (trailer & MEMBERS_VERSION_BIT) == 0
             ? 0
             : reader.readInt("members_version", 1, Integer.MAX_VALUE);
-    secrets =
-        (trailer & SECRETS_BIT) == 0
-            ? ResultSecrets.NONE
-            : ResultSecrets.decode(reader, proposal, this);
+    hasSecrets = (trailer & SECRETS_BIT) != 0;
+    if (hasSecrets) {
+      getSecretsView().readSection(reader, proposal.viewArguments(), this);
+    }
     overridableOrganizations =
         (trailer & OVERRIDABLE_BIT) == 0
             ? OrganizationSet.EMPTY
@@ -184,7 +223,7 @@ public final class ResultView {
     assignContracts(proposal.contractId());
     if (kind != ResultKind.EXECUTION
         && (eventCount > 0
-            || !secrets.payments().isEmpty()
+            || !payments().isEmpty()
             || !isRecordWellFormed(proposal, rulesVersion))) {
       throw new MalformedDataException(
           "a result of kind " + kind + " has effects or does not fit its proposal");
@@ -193,17 +232,11 @@ public final class ResultView {
 
   private OrganizationSet readOverridableOrganizations(ByteReader reader) {
     OrganizationSet organizations = OrganizationSet.decode(reader);
-    if (organizations.isEmpty() || kind != ResultKind.EXECUTION || !secrets.isEmpty()) {
+    if (organizations.isEmpty() || kind != ResultKind.EXECUTION || hasSecrets) {
       throw new MalformedDataException(
           "overridable_organizations is empty, or is in a record or a result with secrets");
     }
     return organizations;
-  }
-
-  private void readPrefix(ByteReader reader) {
-    contractVersion = reader.readInt();
-    identityVersion = reader.readUvarint();
-    requiredOrganizations = OrganizationSet.decode(reader);
   }
 
   private boolean isRecordWellFormed(ProposalFields proposal, int rulesVersion) {
@@ -235,7 +268,7 @@ public final class ResultView {
         kind,
         timeBounds,
         membersVersion,
-        secrets,
+        secrets(),
         overridableOrganizations,
         composition);
   }

@@ -13,7 +13,7 @@ import org.wuhollow.core.transaction.ResultView;
 record BundleReservations(NetworkConfiguration configuration, List<Endorsement> endorsements) {
   /** Gives the debit keys of {@code candidate}, which {@code slice} holds, their tables. */
   void markDebits(int entryIndex, ResultView result, Candidate candidate, Slice slice) {
-    for (Payment payment : result.secrets().payments()) {
+    for (Payment payment : result.payments()) {
       for (Payment.Leg leg : payment.legs()) {
         int keyIndex = candidate.firstKeyIndex + leg.keyIndex();
         if (leg.isDebit() && !slice.getOperations().isDebit(keyIndex)) {

@@ -189,7 +189,7 @@ final class StatelessValidator {
     }
     Candidate candidate = slice.addCandidate(id, proposal);
     slice.setResult(candidate, result, resultOffset, resultLength);
-    if (!result.secrets().payments().isEmpty()) {
+    if (!result.payments().isEmpty()) {
       new BundleReservations(configuration, bundle.getEndorsements())
           .markDebits(entryIndex, result, candidate, slice);
     }

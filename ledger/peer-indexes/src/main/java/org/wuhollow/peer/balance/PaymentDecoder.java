@@ -5,7 +5,6 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.wuhollow.core.block.StoredTransaction;
 import org.wuhollow.core.codec.ByteReader;
-import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.secret.Keyring;
@@ -13,10 +12,8 @@ import org.wuhollow.core.secret.MissingKeyException;
 import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.BundleEntry;
-import org.wuhollow.core.transaction.KeyView;
 import org.wuhollow.core.transaction.Payment;
 import org.wuhollow.core.transaction.ProposalView;
-import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.ResultView;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.CommittedBlock;
@@ -81,17 +78,12 @@ final class PaymentDecoder {
       ResultView result,
       EntryTable<AccountSum> sums) {
     result.readResult(proposal, new ByteReader(encodedResult), NetworkConfiguration.RULES_VERSION);
-    for (Payment payment : result.secrets().payments()) {
+    for (Payment payment : result.payments()) {
       Amount amount = null;
       for (Payment.Leg leg : payment.legs()) {
-        KeyView key = result.getKey(leg.keyIndex());
-        ByteString stateKey =
-            new ByteWriter(1 + key.getKeyLength())
-                .writeByte(key.getContractId())
-                .writeRaw(result.bytes(), key.getKeyOffset(), key.getKeyLength())
-                .toByteString();
+        ByteString stateKey = result.createStateKey(leg.keyIndex());
         if (isGuardOf(stateKey)) {
-          amount = amount == null ? decryptAmount(payment, result.secrets()) : amount;
+          amount = amount == null ? decryptAmount(payment, result) : amount;
           sums.addEntry(
               AccountSum.createZero(AccountKeys.getAccountKey(stateKey))
                   .withUnits(leg.isDebit() ? -amount.units : amount.units, amount.missingInputs));
@@ -115,11 +107,11 @@ final class PaymentDecoder {
     return guards != null && guards.contains(keyring.getOrganizationId());
   }
 
-  private Amount decryptAmount(Payment payment, ResultSecrets secrets) {
+  private Amount decryptAmount(Payment payment, ResultView result) {
     if (payment.isPublic()) {
       return new Amount(payment.publicUnits(), 0);
     }
-    SecretValue value = secrets.values().get(payment.valueIndex()).secret();
+    SecretValue value = result.decodeAmount(payment);
     try {
       OptionalLong units = keyring.openAmount(latestConfiguration.get(), value);
       return new Amount(units.orElse(0), units.isPresent() ? 0 : AccountSum.INVALID_BIT);

@@ -63,9 +63,7 @@ public record Holder(
     ByteString tag =
         result == null || result.isEmpty()
             ? ByteString.EMPTY
-            : ResultView.parse(proposal, result, NetworkConfiguration.RULES_VERSION)
-                .secrets()
-                .requestTag();
+            : ResultView.parse(proposal, result, NetworkConfiguration.RULES_VERSION).requestTag();
     return tag.isEmpty() ? proposal.computeRequestHash().word0() : convertTag(tag);
   }
 
