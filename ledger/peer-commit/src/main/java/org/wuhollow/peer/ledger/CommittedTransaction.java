@@ -17,6 +17,7 @@ import org.wuhollow.protocol.ValidityFlag;
  *
  * @param subject 0 if the flag has none
  * @param encodedResult null for a cancellation
+ * @param hasPayments whether the result has any, which spares a listener from decoding the others
  */
 public record CommittedTransaction(
     Hash id,
@@ -24,7 +25,8 @@ public record CommittedTransaction(
     ValidityFlag flag,
     int subject,
     ProposalView proposalView,
-    @Nullable ByteString encodedResult) {
+    @Nullable ByteString encodedResult,
+    boolean hasPayments) {
   public int organizationId() {
     return proposalView.organizationId();
   }
@@ -37,10 +39,14 @@ public record CommittedTransaction(
   /** An atomic proposal names the identity contract too, but a composition never has its keys. */
   public boolean mayChangeIdentities() {
     return proposalView.contractId() == StateKeys.IDENTITY_CONTRACT_ID
-        && (encodedResult == null
-            || ResultView.parse(proposalView, encodedResult, NetworkConfiguration.RULES_VERSION)
-                .composition()
-                .isEmpty());
+        && (encodedResult == null || parseResult(encodedResult).composition().isEmpty());
+  }
+
+  /** Returns the state key that a {@code READ_CONFLICT} names, or null for another flag. */
+  public @Nullable ByteString findConflictingKey() {
+    return flag == ValidityFlag.READ_CONFLICT && encodedResult != null
+        ? parseResult(encodedResult).createStateKey(subject)
+        : null;
   }
 
   /** Decodes the proposal on each call. */
@@ -50,9 +56,10 @@ public record CommittedTransaction(
 
   /** Decodes the result on each call. Returns null for a cancellation. */
   public @Nullable TransactionResult result() {
-    return encodedResult == null
-        ? null
-        : ResultView.parse(proposalView, encodedResult, NetworkConfiguration.RULES_VERSION)
-            .toResult();
+    return encodedResult == null ? null : parseResult(encodedResult).toResult();
+  }
+
+  private ResultView parseResult(ByteString result) {
+    return ResultView.parse(proposalView, result, NetworkConfiguration.RULES_VERSION);
   }
 }

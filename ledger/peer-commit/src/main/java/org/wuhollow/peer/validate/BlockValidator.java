@@ -96,7 +96,8 @@ final class BlockValidator {
                 verdict.flag(),
                 verdict.subject(),
                 transaction.proposalView(),
-                transaction.encodedResult()));
+                transaction.encodedResult(),
+                transaction.hasPayments()));
         decisions.reviseDecision(transaction.id(), verdict);
         recordVerdict(transaction.index(), verdict, flags, subjectsByIndex);
       }
@@ -173,7 +174,8 @@ final class BlockValidator {
               : UnsafeByteOperations.unsafeWrap(
                   proposal.bytes(), candidate.resultOffset, candidate.resultLength);
       transactions.add(
-          new CommittedTransaction(id, index, flag, verdict.subject(), proposal, result));
+          new CommittedTransaction(
+              id, index, flag, verdict.subject(), proposal, result, candidate.hasPayments));
     }
     return verdict;
   }

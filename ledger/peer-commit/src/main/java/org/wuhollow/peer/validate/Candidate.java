@@ -35,6 +35,7 @@ final class Candidate {
   /** Whether the reference is a state key, as under rules version 1. */
   boolean hasReferenceKey;
 
+  boolean hasPayments;
   long identityVersion;
 
   /** The number of the flag that the result's kind and time bounds give, or of {@code VALID}. */

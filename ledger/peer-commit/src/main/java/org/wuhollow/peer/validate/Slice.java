@@ -115,6 +115,7 @@ final class Slice {
     candidate.checkedHeight = proposal.checkedHeight();
     candidate.hasReferenceKey = proposal.hasReference() && !proposal.hasCheckedHeight();
     candidate.resultLength = 0;
+    candidate.hasPayments = false;
     candidate.referenceScope = 0;
     ReferenceId reference = ReferenceId.of(proposal);
     if (reference != null) {
@@ -130,6 +131,7 @@ final class Slice {
     ProposalView proposal = getProposal(candidate);
     candidate.resultOffset = offset;
     candidate.resultLength = length;
+    candidate.hasPayments = !result.payments().isEmpty();
     candidate.identityVersion = result.identityVersion();
     candidate.firstKeyIndex = keys.size();
     candidate.keyCount = result.keyCount();

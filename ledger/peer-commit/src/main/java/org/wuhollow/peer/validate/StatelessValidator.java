@@ -189,7 +189,7 @@ final class StatelessValidator {
     }
     Candidate candidate = slice.addCandidate(id, proposal);
     slice.setResult(candidate, result, resultOffset, resultLength);
-    if (!result.payments().isEmpty()) {
+    if (candidate.hasPayments) {
       new BundleReservations(configuration, bundle.getEndorsements())
           .markDebits(entryIndex, result, candidate, slice);
     }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.CommittedTransaction;
-import org.wuhollow.protocol.ValidityFlag;
 
 /**
  * The keys that conflict most, in bounded memory (the Space-Saving algorithm). It holds every key
@@ -57,8 +56,9 @@ public final class ConflictSketch {
 
   public void recordBlock(CommittedBlock block) {
     for (CommittedTransaction transaction : block.transactions()) {
-      if (transaction.flag() == ValidityFlag.READ_CONFLICT && transaction.result() != null) {
-        recordInvalid(transaction.result().keys().get(transaction.subject()).stateKey());
+      ByteString stateKey = transaction.findConflictingKey();
+      if (stateKey != null) {
+        recordInvalid(stateKey);
       }
     }
   }

@@ -67,9 +67,7 @@ final class LoadMeter {
     bundlingAdvisor.recordBundles(BundlingAdvisor.countBundles(block), nowNanos);
     lastBlockNanos = nowNanos;
     countsByOrganization.values().forEach(count -> count.value *= decay);
-    for (CommittedTransaction transaction : block.transactions()) {
-      getCount(transaction.organizationId()).value++;
-    }
+    countTransactions(block);
 
     double totalCount = 0;
     for (DecayingCount count : countsByOrganization.values()) {
@@ -91,6 +89,19 @@ final class LoadMeter {
                     RootWindows.computeMaxWindowMs(block.configuration())))
             .build();
     updateCollectorAdvice(sessionCount, block.configuration());
+  }
+
+  /** A bundle's transactions are consecutive, and nearly always of one organization. */
+  private void countTransactions(CommittedBlock block) {
+    int lastId = 0;
+    DecayingCount count = null;
+    for (CommittedTransaction transaction : block.transactions()) {
+      if (count == null || transaction.organizationId() != lastId) {
+        lastId = transaction.organizationId();
+        count = getCount(lastId);
+      }
+      count.value++;
+    }
   }
 
   private static double toRate(double decayingCount) {

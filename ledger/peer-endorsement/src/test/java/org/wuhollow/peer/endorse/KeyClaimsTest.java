@@ -375,7 +375,8 @@ class KeyClaimsTest {
                     ValidityFlag.VALID,
                     0,
                     ProposalView.parse(createProposal("any").encode()),
-                    null)),
+                    null,
+                    /* hasPayments= */ false)),
             StoredBlock.getDefaultInstance(),
             new int[0]));
   }

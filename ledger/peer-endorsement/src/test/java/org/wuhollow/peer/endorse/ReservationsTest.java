@@ -189,7 +189,8 @@ class ReservationsTest {
   }
 
   private static CommittedTransaction createVerdict(int number, ValidityFlag flag) {
-    return new CommittedTransaction(new Hash(number, 0, 0, 0), 0, flag, 0, null, null);
+    return new CommittedTransaction(
+        new Hash(number, 0, 0, 0), 0, flag, 0, null, null, /* hasPayments= */ false);
   }
 
   private static final class Client implements Requester {

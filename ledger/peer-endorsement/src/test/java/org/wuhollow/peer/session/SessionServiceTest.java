@@ -308,7 +308,14 @@ class SessionServiceTest {
     var revocation = ProposalView.parse(createProposal(1, "admin", REVOKE, 0, "clerk"));
     ledger.announceBlock(
         2,
-        new CommittedTransaction(new Hash(1, 0, 0, 0), 0, ValidityFlag.VALID, 0, revocation, null));
+        new CommittedTransaction(
+            new Hash(1, 0, 0, 0),
+            0,
+            ValidityFlag.VALID,
+            0,
+            revocation,
+            null,
+            /* hasPayments= */ false));
     ledger.commitBlock();
     assertThat(getRefusal("clerk", delegation, SESSION_KEY)).contains("revoked");
   }
@@ -650,7 +657,8 @@ class SessionServiceTest {
             0,
             ProposalView.parse(
                 new Proposal(1, "clerk", 1, 0, List.of(), ByteString.EMPTY, 0, 1).encode()),
-            null));
+            null,
+            /* hasPayments= */ false));
     assertThat(responses.take().getStatus().getStatusesList())
         .extracting(
             TransactionStatus::getTransactionId,

@@ -55,7 +55,10 @@ final class PaymentDecoder {
     var view = new ResultView();
     for (CommittedTransaction transaction : block.transactions()) {
       ByteString result = transaction.encodedResult();
-      if (transaction.flag() == ValidityFlag.VALID && result != null && mayChangeOwnKey(result)) {
+      if (transaction.flag() == ValidityFlag.VALID
+          && transaction.hasPayments()
+          && result != null
+          && mayChangeOwnKey(result)) {
         sumPayments(transaction.proposalView(), result, view, sums);
       }
     }
