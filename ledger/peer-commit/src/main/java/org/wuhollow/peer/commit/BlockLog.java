@@ -1,6 +1,8 @@
 package org.wuhollow.peer.commit;
 
+import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -24,12 +26,18 @@ public final class BlockLog implements AutoCloseable {
   /** Subscribers that lag read these segments. The state has better use for the others' memory. */
   private static final int CACHED_SEGMENT_COUNT = 4;
 
+  /** A larger block is encoded in the heap. */
+  private static final int MAX_APPEND_BUFFER_BYTES = 4 << 20;
+
   private final ExecutorService evictionExecutor = Threads.createPool("block-log-evict", 1);
   private final Path blockDirectory;
   private final long segmentBytes;
   private final SegmentedLog tail;
   private final SegmentFiles files;
   private final SegmentStore store;
+
+  /** Reused by the appending thread. The JDK would copy a heap buffer to a direct one. */
+  private ByteBuffer appendBuffer = ByteBuffer.allocate(0);
 
   public BlockLog(LedgerEnvironment environment) throws IOException {
     this(
@@ -144,7 +152,7 @@ public final class BlockLog implements AutoCloseable {
       throw new IllegalStateException("height is " + height + ", not " + tail.getNextIndex());
     }
     long segmentFirstHeight = tail.getActiveSegmentFirstIndex();
-    tail.append(block.toByteArray());
+    tail.append(encodeBlock(block));
     if (tail.getActiveSegmentFirstIndex() != segmentFirstHeight) {
       evictionExecutor.execute(this::evictOldSegment);
     }
@@ -162,6 +170,24 @@ public final class BlockLog implements AutoCloseable {
   public void close() {
     evictionExecutor.close();
     tail.close();
+  }
+
+  private ByteBuffer encodeBlock(StoredBlock block) {
+    int length = block.getSerializedSize();
+    if (length > MAX_APPEND_BUFFER_BYTES) {
+      return ByteBuffer.wrap(block.toByteArray());
+    }
+    if (length > appendBuffer.capacity()) {
+      appendBuffer = ByteBuffer.allocateDirect(Math.min(2 * length, MAX_APPEND_BUFFER_BYTES));
+    }
+    CodedOutputStream output = CodedOutputStream.newInstance(appendBuffer.clear());
+    try {
+      block.writeTo(output);
+      output.flush();
+    } catch (IOException e) {
+      throw new IllegalStateException("a block exceeds its serialized size of " + length, e);
+    }
+    return appendBuffer.flip();
   }
 
   private StoredBlock readServedBlock(long height) {
