@@ -20,27 +20,8 @@ import org.wuhollow.storage.FileHandle;
 final class BackgroundWriter implements AutoCloseable {
   private static final int MAX_FROZEN_MEMTABLES = 2;
 
-  /** From this many runs on, compaction no longer pauses. */
-  private static final int URGENT_RUN_COUNT = 28;
-
   /** From this many runs on, commits wait for compaction. */
   private static final int MAX_RUN_COUNT = 48;
-
-  private static final boolean HAS_ONE_CORE = Runtime.getRuntime().availableProcessors() == 1;
-
-  /** From this many runs on, compaction takes a third of a core, unless that is the only one. */
-  private static final int OVERDUE_RUN_COUNT = 22;
-
-  /** A pause's ratio to the work before it. Longer bursts would saturate a busy peer. */
-  private static final int COMPACTION_PAUSE_FACTOR = HAS_ONE_CORE ? 9 : 7;
-
-  private static final int OVERDUE_PAUSE_FACTOR = HAS_ONE_CORE ? 9 : 2;
-
-  /** Applies while no other memtable waits. See journal/scaling.md. */
-  private static final int FLUSH_PAUSE_FACTOR = HAS_ONE_CORE ? 5 : 4;
-
-  /** A quarter of an ordinary cloud disk. A merge may have to read as much as it writes. */
-  private static final long COMPACTION_BYTES_PER_SECOND = 32 << 20;
 
   private static final long MAX_COUNTED_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -49,6 +30,7 @@ final class BackgroundWriter implements AutoCloseable {
     void run() throws IOException;
   }
 
+  private final WritePacing pacing = new WritePacing(Runtime.getRuntime().availableProcessors());
   private final RunCatalog catalog;
   private final VersionCacheManager cacheManager;
   private final Compactor compactor;
@@ -156,27 +138,25 @@ final class BackgroundWriter implements AutoCloseable {
   }
 
   private void paceCompaction(FileHandle file, int byteCount) throws IOException {
-    int pauseFactor =
-        catalog.getRuns().size() < OVERDUE_RUN_COUNT
-            ? COMPACTION_PAUSE_FACTOR
-            : OVERDUE_PAUSE_FACTOR;
+    int runCount = catalog.getRuns().size();
     long resumeNanos =
         Math.max(
-            computeResumeNanos(compactionResumeNanos, pauseFactor),
+            computeResumeNanos(compactionResumeNanos, pacing.getCompactionPauseFactor(runCount)),
             compactionResumeNanos
-                + TimeUnit.SECONDS.toNanos(byteCount) / COMPACTION_BYTES_PER_SECOND);
+                + TimeUnit.SECONDS.toNanos(byteCount)
+                    / pacing.getCompactionBytesPerSecond(runCount));
     file.sync();
     if (isClosing) {
       throw new CancellationException();
     }
-    if (catalog.getRuns().size() < URGENT_RUN_COUNT) {
+    if (catalog.getRuns().size() < WritePacing.URGENT_RUN_COUNT) {
       LockSupport.parkNanos(resumeNanos - System.nanoTime());
     }
     compactionResumeNanos = System.nanoTime();
   }
 
   private void paceFlush(FileHandle file) throws IOException {
-    long resumeNanos = computeResumeNanos(flushResumeNanos, FLUSH_PAUSE_FACTOR);
+    long resumeNanos = computeResumeNanos(flushResumeNanos, pacing.getFlushPauseFactor());
     // Small fsyncs keep the block log's fsync from queueing behind a whole table.
     file.sync();
     if (!isClosing && listFrozenMemTables().size() == 1) {
@@ -185,9 +165,10 @@ final class BackgroundWriter implements AutoCloseable {
     flushResumeNanos = System.nanoTime();
   }
 
-  private static long computeResumeNanos(long workStartNanos, int pauseFactor) {
+  private static long computeResumeNanos(long workStartNanos, double pauseFactor) {
     long nowNanos = System.nanoTime();
-    return nowNanos + pauseFactor * Math.min(nowNanos - workStartNanos, MAX_COUNTED_WORK_NANOS);
+    return nowNanos
+        + (long) (pauseFactor * Math.min(nowNanos - workStartNanos, MAX_COUNTED_WORK_NANOS));
   }
 
   /** After a reboot, random reads would take minutes to bring in what this does in seconds. */
