@@ -103,6 +103,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 
 - [A peer's JVM options](peer-jvm.md)
 - [The CPU cost of endorsement and stage 1](peer-cpu.md)
+- [A peer's CPU time with confidential amounts](peer-cpu-with-secrets.md)
 - [Warm-up](warm-up.md)
 - [Library review, disk errors and fuzzing](library-review.md)
 
