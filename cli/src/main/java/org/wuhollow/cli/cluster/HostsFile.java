@@ -3,7 +3,13 @@ package org.wuhollow.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.node.generator.SitePlacement;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +34,35 @@ public final class HostsFile {
    */
   public static Map<String, NodeAddress> assignAddresses(
       Path file, List<String> nodeNames, int defaultPort) throws IOException {
-    List<MatchResult> lines = parseLines(file);
+    return assignLines(file, nodeNames, parseLines(file), defaultPort);
+  }
+
+  /** Gives each node the next line of the site that {@link SitePlacement} selects for it. */
+  public static Map<String, NodeAddress> assignAddressesBySite(
+      Path file, NetworkSpecification specification, int defaultPort) throws IOException {
+    Map<String, Deque<MatchResult>> linesBySite = new HashMap<>();
+    SequencedMap<String, Integer> hostCountsBySite = new LinkedHashMap<>();
+    for (MatchResult line : parseLines(file)) {
+      String site = line.group(3);
+      if (site == null) {
+        throw new IOException(
+            "%s: '%s' has no SITE, which a placement by site needs".formatted(file, line.group()));
+      }
+      linesBySite.computeIfAbsent(site, _ -> new ArrayDeque<>()).add(line);
+      hostCountsBySite.merge(site, 1, Integer::sum);
+    }
+    List<MatchResult> nodeLines = new ArrayList<>();
+    for (String site : SitePlacement.assignSites(specification, hostCountsBySite)) {
+      Deque<MatchResult> siteLines = Objects.requireNonNull(linesBySite.get(site));
+      nodeLines.add(siteLines.remove());
+      siteLines.add(nodeLines.getLast());
+    }
+    return assignLines(file, specification.getNodeNames(), nodeLines, defaultPort);
+  }
+
+  private static Map<String, NodeAddress> assignLines(
+      Path file, List<String> nodeNames, List<MatchResult> lines, int defaultPort)
+      throws IOException {
     Map<String, Integer> nodeCountsByAddress = new HashMap<>();
     Map<String, String> nodesByEndpoint = new HashMap<>();
     Map<String, NodeAddress> addresses = new LinkedHashMap<>();

@@ -5,6 +5,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.wuhollow.cli.doctor.Finding;
+import org.wuhollow.cli.doctor.PlacementDoctor;
+import org.wuhollow.core.config.NetworkConfiguration;
 import java.util.concurrent.Callable;
 import org.wuhollow.cli.cluster.HostsFile;
 import org.wuhollow.node.ClusterDirectory;
@@ -37,29 +41,44 @@ final class ClusterInitCommand implements Callable<Integer> {
               + " peers. With fewer lines than nodes, the list repeats.")
   private Path hostsFile;
 
-  private record Placement(String name, String host, int port, String directory) {}
+  @Option(
+      names = "--place-by-site",
+      description =
+          "Ignore the order of the lines, and spread the orderers and each organization's peers over"
+              + " the sites, so that the network survives the loss of one.")
+  private boolean placesBySite;
+
+  private record Placement(String name, String host, int port, String site, String directory) {}
 
   @Override
   public Integer call() throws IOException {
     NetworkSpecification specification = networkOptions.createSpecification(output::printProgress);
+    int basePort = networkOptions.getBasePort(DEFAULT_PORT);
     Map<String, NodeAddress> addresses =
-        HostsFile.assignAddresses(
-            hostsFile, specification.getNodeNames(), networkOptions.getBasePort(DEFAULT_PORT));
+        placesBySite
+            ? UsageException.callWithArguments(
+                () -> HostsFile.assignAddressesBySite(hostsFile, specification, basePort))
+            : HostsFile.assignAddresses(hostsFile, specification.getNodeNames(), basePort);
     ClusterDirectory directory =
         UsageException.callWithArguments(
             () ->
                 NetworkGenerator.generate(
                     clusterOption.getDirectory().path(), specification.setAddresses(addresses)));
+    NetworkConfiguration genesis = directory.loadGenesisConfiguration();
     List<Placement> placements = new ArrayList<>();
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NAME", "ADDRESS", "DIRECTORY"));
+    rows.add(List.of("NAME", "ADDRESS", "SITE", "DIRECTORY"));
     addresses.forEach(
         (name, address) -> {
           String path = directory.getNode(name).path().toString();
-          placements.add(new Placement(name, address.host(), address.port(), path));
-          rows.add(List.of(name, address.host() + ":" + address.port(), path));
+          String site = Objects.requireNonNull(genesis.findNode(name)).getSite();
+          placements.add(new Placement(name, address.host(), address.port(), site, path));
+          rows.add(List.of(name, address.host() + ":" + address.port(), site, path));
         });
     output.printResult(Map.of("nodes", placements), Output.formatTable(rows));
+    PlacementDoctor.checkPlacement(genesis).stream()
+        .filter(finding -> finding.severity() != Finding.Severity.OK)
+        .forEach(finding -> output.printProgress(finding.formatLine()));
     output.printProgress(
         "Copy each directory to its host, and run 'wuhollow orderer --dir N' or 'wuhollow peer --dir N' there.");
     return ExitCodes.SUCCESS;

@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "doctor", description = "Checks ports, genesis, clocks, disks and certificates.")
+@Command(name = "doctor", description = "Checks ports, genesis, clocks, disks, certificates and placement.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class DoctorCommand implements Callable<Integer> {
   @Mixin private Output output;
@@ -58,11 +58,7 @@ final class DoctorCommand implements Callable<Integer> {
     List<String> lines = new ArrayList<>();
     findings.stream()
         .filter(finding -> finding.severity() != Severity.OK)
-        .map(
-            finding ->
-                "%s: %s: %s: %s"
-                    .formatted(
-                        finding.severity(), finding.subject(), finding.check(), finding.message()))
+        .map(Finding::formatLine)
         .forEach(lines::add);
     long errorCount = countFindings(Severity.ERROR);
     lines.add(

@@ -16,4 +16,8 @@ public record Finding(Severity severity, String subject, String check, String me
       return name().toLowerCase(Locale.ROOT);
     }
   }
+
+  public String formatLine() {
+    return "%s: %s: %s: %s".formatted(severity, subject, check, message);
+  }
 }

@@ -7,6 +7,12 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.wuhollow.cli.doctor.Finding;
+import org.wuhollow.cli.doctor.PlacementDoctor;
+import org.wuhollow.protocol.NodeDefinition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +41,60 @@ class ClusterInitCommandTest {
     assertThat(configuration.findContract("grain")).isNotNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({"bft, 14, 4, 7, 4", "raft, 14, 4, 7, 4", "bft, 4, 2, 4, 4", "raft, 6, 3, 3, 3"})
+  void placementBySiteSurvivesEachSite(
+      String plugin, int organizationCount, int peerCount, int ordererCount, int siteCount)
+      throws IOException {
+    int hostsPerSite = Math.ceilDiv(organizationCount * peerCount + ordererCount, siteCount) + 2;
+    String hosts =
+        IntStream.range(0, hostsPerSite * siteCount)
+            .mapToObj(index -> "host" + index + " dc" + index / hostsPerSite)
+            .collect(Collectors.joining("\n"));
+
+    assertThat(
+            runInit(
+                hosts,
+                "--place-by-site",
+                "--ordering=" + plugin,
+                "--orgs=" + organizationCount,
+                "--peers-per-org=" + peerCount,
+                "--orderers=" + ordererCount))
+        .isZero();
+
+    NetworkConfiguration genesis =
+        new ClusterDirectory(directory.resolve("cluster")).loadGenesisConfiguration();
+    assertThat(PlacementDoctor.checkPlacement(genesis))
+        .hasSize(siteCount)
+        .allMatch(finding -> finding.severity() == Finding.Severity.OK);
+    assertThat(genesis.listAllNodes()).map(NodeDefinition::getHost).doesNotHaveDuplicates();
+    assertThat(error.toString()).doesNotContain("warning");
+  }
+
+  @Test
+  void eachDependencyOnASiteIsNamed() throws IOException {
+    // Four orderers, and then two peers of trader1, warehouse1, bank1 and shipper1.
+    String hosts =
+        Stream.of("a", "a", "b", "c", "a", "b", "b", "b", "b", "c", "c", "a")
+            .map(site -> site + ".example " + site)
+            .collect(Collectors.joining("\n"));
+
+    assertThat(runInit(hosts, "--peers-per-org=2")).isZero();
+
+    assertThat(error.toString().lines().filter(line -> line.startsWith("warning")))
+        .satisfiesExactly(
+            line -> assertThat(line).contains("site a", "2 of 4 orderers", "a quorum is 3"),
+            line -> assertThat(line).contains("site b", "needs warehouse1;"),
+            line -> assertThat(line).contains("site b", "markers of orderer2,"));
+  }
+
+  @Test
+  void networkOnOneHostGetsNoPlacementWarning() throws IOException {
+    assertThat(runInit("a.example", "--orgs=4")).isZero();
+
+    assertThat(error.toString()).doesNotContain("placement");
+  }
+
   @Test
   void threeOrganizationsGetOneBftOrdererAndANotice() throws IOException {
     assertThat(runInit("a.example", "--orgs=3")).isZero();
@@ -49,6 +109,8 @@ class ClusterInitCommandTest {
     "a b c, --orgs=4, hosts:1: expected HOST, 1",
     "a:65535, --orgs=4, port 65535, 1",
     "'a:7000\nA:7001', --orgs=4, both need a:7001, 1",
+    "'a east\nb', --place-by-site, has no SITE, 1",
+    "'a east\nb east', --place-by-site, at least 2 sites, 2",
     "a, --orgs=2, --orgs is 2, 2",
     "a, --orderers=0, --orderers is 0, 2",
     "a, --ordering=paxos, paxos, 2",
@@ -64,15 +126,14 @@ class ClusterInitCommandTest {
     assertThat(directory.resolve("cluster/nodes")).doesNotExist();
   }
 
-  private int runInit(String hosts, String option) throws IOException {
+  private int runInit(String hosts, String... options) throws IOException {
     Path hostsFile = Files.writeString(directory.resolve("hosts"), hosts);
     return WuhollowCommand.execute(
         new PrintWriter(new StringWriter()),
         new PrintWriter(error, true),
-        "cluster",
+        Stream.concat(Stream.of("cluster",
         "init",
         "--dir=" + directory.resolve("cluster"),
-        "--hosts=" + hostsFile,
-        option);
+        "--hosts=" + hostsFile), Stream.of(options)).toArray(String[]::new));
   }
 }

@@ -37,7 +37,10 @@ final class DepositLoad implements AutoCloseable {
     this.organizationPath = organizationPath;
     this.clientPath = clientPath;
     for (String name : CLIENT_FILES) {
-      copyFile(name);
+      // A network without updates has no updates.bin.
+      if (Files.exists(organizationPath.resolve(name))) {
+        copyFile(name);
+      }
     }
     var identity =
         new ClientIdentity(

@@ -65,8 +65,8 @@ public final class History implements AutoCloseable {
 
   /**
    * Returns whether a peer is one of the two that keep its member's history by default. The lowest
-   * peer endorses most, so they are the highest, and the highest of the middle ones in another
-   * site.
+   * peer endorses most, so they are the highest, and the highest in another site, so that the
+   * history survives a site.
    */
   public static boolean isDefaultKeeper(List<NodeDefinition> memberPeers, int peerId) {
     List<NodeDefinition> peers =
@@ -77,7 +77,7 @@ public final class History implements AutoCloseable {
       return true;
     }
     NodeDefinition second =
-        peers.subList(1, peers.size() - 1).stream()
+        peers.stream()
             .filter(peer -> !peer.getSite().equals(peers.getFirst().getSite()))
             .findFirst()
             .orElse(peers.get(1));

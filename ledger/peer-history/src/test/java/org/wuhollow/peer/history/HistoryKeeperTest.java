@@ -10,8 +10,8 @@ import org.wuhollow.protocol.NodeDefinition;
 
 class HistoryKeeperTest {
   @ParameterizedTest
-  @CsvSource({"a, 1", "aa, 1 2", "aaaa, 3 4", "aabb, 2 4", "abab, 3 4", "abbb, 3 4"})
-  void twoPeersKeepTheHistoryInTwoSitesUnlessThatTakesTheFirst(String sites, String expectedIds) {
+  @CsvSource({"a, 1", "aa, 1 2", "aaaa, 3 4", "aabb, 2 4", "abab, 3 4", "abbb, 1 4", "abb, 1 3"})
+  void twoPeersKeepTheHistoryInTwoSitesIfTheMemberHasThem(String sites, String expectedIds) {
     List<NodeDefinition> peers =
         IntStream.range(0, sites.length())
             .mapToObj(

@@ -1,6 +1,8 @@
 package org.wuhollow.peer.sync;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
 import org.wuhollow.peer.sync.SimulatedLoad.Sample;
@@ -13,6 +15,8 @@ import org.wuhollow.peer.sync.SourceSelector.Reason;
  */
 final class DeliveryForecast {
   private static final int LOAD_DURATION_S = 130;
+  private static final long MAX_EXTRA_LOAD_MS = 90_000;
+  private static final long FLUSH_INTERVAL_BYTES = 192 << 20;
 
   private DeliveryForecast() {}
 
@@ -26,7 +30,8 @@ final class DeliveryForecast {
     network.runIdleStart();
     network.events.runFor(10_000);
     network.events.schedule(50_000, () -> victims.forEach(peer -> peer.stop(false)));
-    network.events.schedule(60_000, network::restartStoppedPeers);
+    List<Long> readyTimesS = new ArrayList<>();
+    network.events.schedule(60_000, () -> restartCold(network, victims, readyTimesS));
     List<Sample> samples = network.load.samples;
     samples.clear();
     System.out.println(network.measureFor(120_000));
@@ -50,6 +55,32 @@ final class DeliveryForecast {
                 .filter(Reason.LAGGING::equals)
                 .count()
             / LOAD_DURATION_S);
+    network.events.runUntil(() -> readyTimesS.size() == victims.size(), MAX_EXTRA_LOAD_MS);
+    System.out.println("restarted=" + victims.size() + " ready_s=" + readyTimesS);
+  }
+
+  /** Charges the JVM's start and the replay since a flush, and adds to {@code readyTimesS}. */
+  private static void restartCold(
+      DeliverySimulation network, List<SimulatedPeer> victims, List<Long> readyTimesS) {
+    network.restartStoppedPeers();
+    var flushes = new Random(victims.size());
+    for (SimulatedPeer victim : victims) {
+      SimulatedNode node = victim.node;
+      long replayedBlockCount = flushes.nextLong(FLUSH_INTERVAL_BYTES / network.getBlockBytes());
+      node.unchargedWorkMs +=
+          network.getValue(ModelParameter.COLD_START_MS)
+              + replayedBlockCount * network.getValidationMs(node.committedHeight);
+      pollReadiness(network, node, 0, readyTimesS);
+    }
+  }
+
+  private static void pollReadiness(
+      DeliverySimulation network, SimulatedNode node, long elapsedS, List<Long> readyTimesS) {
+    if (node.isReady) {
+      readyTimesS.add(elapsedS);
+    } else {
+      network.events.schedule(1_000, () -> pollReadiness(network, node, elapsedS + 1, readyTimesS));
+    }
   }
 
   private static void applyOption(DeliverySimulation network, String option) {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.IntBinaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -31,6 +33,8 @@ final class DeliverySimulation {
   private static final long BLOCK_TRANSACTION_COUNT =
       BLOCK_INTERVAL_MS * SimulatedLoad.OPERATIONS_PER_MS;
   private static final double TRANSACTION_MS = 0.01;
+  private static final double CONFIDENTIAL_MS = 0.003;
+  private static final long CONFIDENTIAL_BYTES = 100;
   private static final double STORAGE_MS_PER_BYTE = 3e-6;
   private static final double ROOT_MS = 0.055;
   private static final double ENDORSEMENT_MS = 0.0022;
@@ -61,7 +65,6 @@ final class DeliverySimulation {
   final List<SimulatedNode> orderers = new ArrayList<>();
   final List<SimulatedPeer> peers = new ArrayList<>();
   final Map<Reporter, Long> lastReportMs = new HashMap<>();
-  final long blockBytes;
 
   final SimulatedLoad load;
   final Map<ModelParameter, Double> parameters = new EnumMap<>(ModelParameter.class);
@@ -74,10 +77,26 @@ final class DeliverySimulation {
   private long orderedEndorsementCount;
   private long orderingStallEndMs;
 
+  /** Numbers the sites of an organization's orderer and peers. */
+  record Placement(IntUnaryOperator ordererSite, IntBinaryOperator peerSite) {
+    static final Placement ONE_SITE_PER_ORGANIZATION =
+        new Placement(id -> id % 4, (id, _) -> id % 4);
+
+    /** Each organization has two peers in each of two sites. The first sites have the orderers. */
+    static Placement spreadOver(int siteCount, int ordererSiteCount) {
+      return new Placement(
+          id -> id % ordererSiteCount,
+          (id, index) -> (index < 2 ? id : id + 1 + id / siteCount % (siteCount - 1)) % siteCount);
+    }
+  }
+
   DeliverySimulation(int organizationCount, long seed) {
+    this(organizationCount, seed, Placement.ONE_SITE_PER_ORGANIZATION);
+  }
+
+  DeliverySimulation(int organizationCount, long seed, Placement placement) {
     random = new Random(seed);
-    configuration = createConfiguration(organizationCount);
-    blockBytes = BLOCK_TRANSACTION_COUNT * (organizationCount > 100 ? 710L : 500L);
+    configuration = createConfiguration(organizationCount, placement);
     configuration.getOrderers().forEach(orderer -> orderers.add(addNode(orderer)));
     orderers.forEach(orderer -> orderer.isReady = true);
     List<SimulatedNode> nodes = configuration.getPeers().stream().map(this::addNode).toList();
@@ -98,6 +117,12 @@ final class DeliverySimulation {
   Sources getSources(SimulatedPeer peer) {
     return Sources.forPeer(
         peer.node.getId(), configuration.getOrderers(), configuration.getPeers());
+  }
+
+  long getBlockBytes() {
+    return BLOCK_TRANSACTION_COUNT
+        * ((load.members.size() > 100 ? 710L : 500L)
+            + (isEnabled(ModelParameter.CONFIDENTIAL) ? CONFIDENTIAL_BYTES : 0));
   }
 
   double getValidationMs(long height) {
@@ -170,6 +195,29 @@ final class DeliverySimulation {
     isIdle = false;
   }
 
+  /** Stops the site's nodes without closing their connections. */
+  void cutPower(String site) {
+    for (SimulatedNode orderer : orderers) {
+      if (orderer.definition.getSite().equals(site)) {
+        orderer.isDown = true;
+        orderer.isSilent = true;
+      }
+    }
+    peers.stream()
+        .filter(peer -> peer.node.definition.getSite().equals(site))
+        .forEach(peer -> peer.stop(true));
+  }
+
+  void restorePower() {
+    for (SimulatedNode orderer : orderers) {
+      if (orderer.isDown) {
+        orderer.isDown = false;
+        orderer.subscribers.clear();
+      }
+    }
+    restartStoppedPeers();
+  }
+
   void restartStoppedPeers() {
     peers.replaceAll(peer -> peer.node.isDown ? new SimulatedPeer(peer.node, this) : peer);
   }
@@ -220,8 +268,8 @@ final class DeliverySimulation {
     if (!isIdle) {
       blockTimesMs.add(events.getTimeMs());
       validationTimesMs.add(
-          BLOCK_TRANSACTION_COUNT * TRANSACTION_MS
-              + blockBytes * STORAGE_MS_PER_BYTE
+          BLOCK_TRANSACTION_COUNT * (TRANSACTION_MS + getValue(ModelParameter.CONFIDENTIAL) * CONFIDENTIAL_MS)
+              + getBlockBytes() * STORAGE_MS_PER_BYTE
               + (load.endorsementCount - orderedEndorsementCount) * ENDORSEMENT_MS
               + (load.rootCount - orderedRootCount)
                   * ROOT_MS
@@ -245,7 +293,7 @@ final class DeliverySimulation {
     events.schedule(STEP_MS, this::validateBlocks);
   }
 
-  private static NetworkConfiguration createConfiguration(int organizationCount) {
+  private static NetworkConfiguration createConfiguration(int organizationCount, Placement placement) {
     Genesis.Builder genesis = TestChain.createGenesis();
     Configuration.Builder builder =
         genesis.getConfigurationBuilder().clearOrganizations().clearPeers().clearOrderers();
@@ -257,19 +305,19 @@ final class DeliverySimulation {
               .setName("member" + id)
               .addAdminKeys(TestChain.getKey(-id).getVerifyingKey().getBytes()));
       if (id <= ORDERER_COUNT) {
-        builder.addOrderers(createNode(nodeId++, id));
+        builder.addOrderers(createNode(nodeId++, id, placement.ordererSite().applyAsInt(id)));
       }
       for (int index = 0; index < PEERS_PER_ORGANIZATION; index++) {
-        builder.addPeers(createNode(nodeId++, id));
+        builder.addPeers(createNode(nodeId++, id, placement.peerSite().applyAsInt(id, index)));
       }
     }
     builder.setNextOrganizationId(organizationCount + 1).setNextNodeId(nodeId);
     return NetworkConfiguration.fromGenesis(genesis.build().toByteString());
   }
 
-  private static NodeDefinition createNode(int id, int organizationId) {
+  private static NodeDefinition createNode(int id, int organizationId, int siteNumber) {
     return TestChain.createNode(id, organizationId).toBuilder()
-        .setSite("site" + organizationId % 4)
+        .setSite("site" + siteNumber)
         .build();
   }
 }

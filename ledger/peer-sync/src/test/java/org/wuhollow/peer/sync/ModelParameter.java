@@ -21,6 +21,10 @@ enum ModelParameter {
   BUNDLING_WINDOW_MS(81, 120),
   MIN_STRAGGLER_WAIT_MS(100, 100),
   MAX_STRAGGLER_WAIT_MS(500, 500),
+  /** Adds the CPU time and the bytes of journal/cost-of-confidentiality.md. */
+  CONFIDENTIAL(0, 0),
+  /** What a restart in a {@link DeliveryForecast} costs beyond warm validation. */
+  COLD_START_MS(11_500, 14_000),
   /** Enables the first feedback loop: each further endorser adds roots. */
   ROOT_LOOP(0, 0),
   /** Enables the second feedback loop: a peer takes its own lag for that of its source. */

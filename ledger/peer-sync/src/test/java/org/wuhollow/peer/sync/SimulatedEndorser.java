@@ -13,6 +13,7 @@ final class SimulatedEndorser {
   static final double MESSAGE_MS = 0.2;
   private static final double REQUEST_MS = 0.3;
   private static final double PROPOSAL_MS = 0.05;
+  private static final double CONFIDENTIAL_PROPOSAL_MS = 0.08;
   private static final double PREEMPTION_PROBABILITY = 0.025;
   private static final double MEAN_PREEMPTION_MS = 10;
   private static final long UTILIZATION_INTERVAL_MS = 250;
@@ -94,7 +95,7 @@ final class SimulatedEndorser {
 
   /** Returns the elapsed milliseconds. */
   private long executeProposals(int proposalCount) {
-    double workMs = REQUEST_MS + proposalCount * PROPOSAL_MS;
+    double workMs = REQUEST_MS + proposalCount * (network.isEnabled(ModelParameter.CONFIDENTIAL) ? CONFIDENTIAL_PROPOSAL_MS : PROPOSAL_MS);
     node.unchargedWorkMs += workMs;
     double elapsedMs = workMs / node.speed;
     if (network.random.nextDouble() < PREEMPTION_PROBABILITY / node.speed) {

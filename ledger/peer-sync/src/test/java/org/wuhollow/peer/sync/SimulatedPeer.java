@@ -107,7 +107,7 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
 
   private boolean isBacklogFull() {
     boolean isNearHead = knownHeight - node.receivedHeight <= SourceSelector.MAX_LIVE_GAP_BLOCKS;
-    return (node.receivedHeight - node.committedHeight) * network.blockBytes
+    return (node.receivedHeight - node.committedHeight) * network.getBlockBytes()
         >= PIPELINE_BYTES + (isNearHead && node.isReady ? MAX_BACKLOG_BYTES : 0);
   }
 
@@ -284,11 +284,11 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
             source.isSilent ? SILENCE_TIMEOUT_MS : 1,
             () -> onFailure.accept(Reason.UNAVAILABLE, "the node is down"));
       }
-      double transferMs = network.blockBytes * TRANSFER_MS_PER_BYTE;
+      double transferMs = network.getBlockBytes() * TRANSFER_MS_PER_BYTE;
       while (isOpen
           && !source.isWithholding
           && sentHeight < source.receivedHeight
-          && (sentHeight - node.receivedHeight) * network.blockBytes < STREAM_WINDOW_BYTES) {
+          && (sentHeight - node.receivedHeight) * network.getBlockBytes() < STREAM_WINDOW_BYTES) {
         sentHeight++;
         schedule(
             source.addNetworkWork(transferMs) + connect(source, true),
