@@ -42,6 +42,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 
 - [Delivery tree and failover](delivery-tree.md)
 - [Delivery along chains, and one score for sources](delivery-chains.md)
+- [The loss of a site](site-loss.md)
 - [Relays with one core](one-core-peers.md)
 - [Who is at the other end, and is it still there](connections.md)
 - [Snapshots on demand](snapshots.md)
@@ -105,6 +106,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [The CPU cost of endorsement and stage 1](peer-cpu.md)
 - [A peer's CPU time with confidential amounts](peer-cpu-with-secrets.md)
 - [Warm-up](warm-up.md)
+- [A peer's start after a crash](peer-start.md)
 - [Library review, disk errors and fuzzing](library-review.md)
 
 ## Audit and testing

@@ -6,19 +6,19 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Objects;
-import java.util.SequencedMap;
-import org.wuhollow.node.generator.NetworkSpecification;
-import org.wuhollow.node.generator.SitePlacement;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.node.generator.NodeAddress;
+import org.wuhollow.node.generator.SitePlacement;
 
 /** Assigns nodes to the hosts in a text file with lines of the form {@code HOST[:PORT] [SITE]}. */
 public final class HostsFile {

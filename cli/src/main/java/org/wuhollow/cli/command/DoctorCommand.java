@@ -20,7 +20,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "doctor", description = "Checks ports, genesis, clocks, disks, certificates and placement.")
+@Command(
+    name = "doctor",
+    description = "Checks ports, genesis, clocks, disks, certificates and placement.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class DoctorCommand implements Callable<Integer> {
   @Mixin private Output output;

@@ -69,7 +69,10 @@ public final class NetworkDoctor {
           Stream.concat(configuration.getOrderers().stream(), configuration.getPeers().stream())
               .map(node -> CompletableFuture.supplyAsync(() -> doctor.checkNode(node), executor))
               .toList();
-      return Stream.concat(futures.stream().flatMap(future -> future.join().stream()), PlacementDoctor.checkPlacement(configuration).stream()).toList();
+      return Stream.concat(
+              futures.stream().flatMap(future -> future.join().stream()),
+              PlacementDoctor.checkPlacement(configuration).stream())
+          .toList();
     }
   }
 

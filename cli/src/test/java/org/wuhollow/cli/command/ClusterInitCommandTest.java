@@ -10,16 +10,16 @@ import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.wuhollow.cli.doctor.Finding;
-import org.wuhollow.cli.doctor.PlacementDoctor;
-import org.wuhollow.protocol.NodeDefinition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.cli.doctor.Finding;
+import org.wuhollow.cli.doctor.PlacementDoctor;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeSettings;
+import org.wuhollow.protocol.NodeDefinition;
 
 class ClusterInitCommandTest {
   @TempDir Path directory;
@@ -131,9 +131,13 @@ class ClusterInitCommandTest {
     return WuhollowCommand.execute(
         new PrintWriter(new StringWriter()),
         new PrintWriter(error, true),
-        Stream.concat(Stream.of("cluster",
-        "init",
-        "--dir=" + directory.resolve("cluster"),
-        "--hosts=" + hostsFile), Stream.of(options)).toArray(String[]::new));
+        Stream.concat(
+                Stream.of(
+                    "cluster",
+                    "init",
+                    "--dir=" + directory.resolve("cluster"),
+                    "--hosts=" + hostsFile),
+                Stream.of(options))
+            .toArray(String[]::new));
   }
 }

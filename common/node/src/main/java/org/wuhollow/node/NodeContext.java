@@ -265,11 +265,23 @@ public final class NodeContext implements AutoCloseable {
 
   /** Opens the node's gRPC port. */
   public RpcServer startServer(List<? extends BindableService> services) throws IOException {
-    var readiness = new ReadinessInterceptor(this::isServing, () -> isWarmingUp);
     return transport.startServer(
-        settings.listenHost(),
-        settings.listenPort(),
-        services.stream().map(readiness::interceptService).toList());
+        settings.listenHost(), settings.listenPort(), addReadiness(services));
+  }
+
+  /** Opens the node's gRPC port for the services that precede {@link #completeServer}. */
+  public RpcServer startPartialServer(List<? extends BindableService> services) throws IOException {
+    return transport.startPartialServer(
+        settings.listenHost(), settings.listenPort(), addReadiness(services));
+  }
+
+  public void completeServer(RpcServer server, List<? extends BindableService> services) {
+    server.completeServices(addReadiness(services));
+  }
+
+  private List<BindableService> addReadiness(List<? extends BindableService> services) {
+    var readiness = new ReadinessInterceptor(this::isServing, () -> isWarmingUp);
+    return services.stream().map(readiness::interceptService).toList();
   }
 
   public NodeStatus getStatus() {

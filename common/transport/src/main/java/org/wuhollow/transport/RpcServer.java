@@ -5,27 +5,31 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.BindableService;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.Server;
-import io.grpc.ServerMethodDefinition;
-import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 
 /** A listening gRPC port. Handlers run on the event loops and must not block. */
 public final class RpcServer implements AutoCloseable {
+  /** The answer of a partial server to a call that it cannot serve yet. */
+  public static final Status STARTING = Status.UNAVAILABLE.withDescription("the node is starting");
+
   private static final int TIMEOUT_SECONDS = 10;
 
   private final Server server;
   private final ConnectionAcceptor acceptor;
+  private final BindableService diagnostics;
+  private final ServiceRegistry registry = new ServiceRegistry();
 
   RpcServer(
       InetSocketAddress address,
@@ -33,9 +37,13 @@ public final class RpcServer implements AutoCloseable {
       CertificateVerifier verifier,
       TrafficTracing tracing,
       ConnectionAcceptor acceptor,
-      List<? extends BindableService> services)
+      BindableService diagnostics,
+      List<? extends BindableService> services,
+      boolean isComplete)
       throws IOException {
     this.acceptor = acceptor;
+    this.diagnostics = diagnostics;
+    setServices(services, isComplete);
     var authentication = new AuthenticationInterceptor(verifier, acceptor);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address)
@@ -66,8 +74,7 @@ public final class RpcServer implements AutoCloseable {
             .addTransportFilter(authentication)
             .intercept(authentication);
     tracing.instrumentServer(builder);
-    services.forEach(service -> builder.addService(boundRequests(service.bindService())));
-    server = builder.build();
+    server = builder.fallbackHandlerRegistry(registry).build();
     try {
       server.start();
     } catch (IOException e) {
@@ -88,21 +95,15 @@ public final class RpcServer implements AutoCloseable {
     return listener;
   }
 
-  private static ServerServiceDefinition boundRequests(ServerServiceDefinition service) {
-    var bounded = ServerServiceDefinition.builder(service.getServiceDescriptor().getName());
-    service.getMethods().forEach(method -> bounded.addMethod(boundRequests(method)));
-    return bounded.build();
+  /** Replaces the services of a partial server. Connections and open calls continue. */
+  public void completeServices(List<? extends BindableService> services) {
+    setServices(services, true);
   }
 
-  private static <I, O> ServerMethodDefinition<I, O> boundRequests(
-      ServerMethodDefinition<I, O> method) {
-    MethodDescriptor<I, O> descriptor = method.getMethodDescriptor();
-    return ServerMethodDefinition.create(
-        descriptor.toBuilder(
-                BoundedMarshaller.wrap(descriptor.getRequestMarshaller()),
-                descriptor.getResponseMarshaller())
-            .build(),
-        method.getServerCallHandler());
+  private void setServices(List<? extends BindableService> services, boolean isComplete) {
+    List<BindableService> allServices = new ArrayList<>(services);
+    allServices.add(diagnostics);
+    registry.setServices(allServices, isComplete);
   }
 
   /** Returns the bytes that are charged to all connections. */

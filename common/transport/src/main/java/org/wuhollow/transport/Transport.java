@@ -80,13 +80,27 @@ public final class Transport implements AutoCloseable {
     return startServer(new InetSocketAddress(host, port), services, ServerLimits.forProcess());
   }
 
-  synchronized RpcServer startServer(
+  /** Other methods are {@code UNAVAILABLE} until {@link RpcServer#completeServices}. */
+  public RpcServer startPartialServer(
+      String host, int port, List<? extends BindableService> services) throws IOException {
+    return startServer(
+        new InetSocketAddress(host, port), services, false, ServerLimits.forProcess());
+  }
+
+  RpcServer startServer(
       InetSocketAddress address, List<? extends BindableService> services, ServerLimits limits)
+      throws IOException {
+    return startServer(address, services, true, limits);
+  }
+
+  private synchronized RpcServer startServer(
+      InetSocketAddress address,
+      List<? extends BindableService> services,
+      boolean isComplete,
+      ServerLimits limits)
       throws IOException {
     SslContext sslContext =
         buildSslContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), 0);
-    List<BindableService> allServices = new ArrayList<>(services);
-    allServices.add(new DiagnosticService(verifier, keyManager, clock));
     var server =
         new RpcServer(
             address,
@@ -94,7 +108,9 @@ public final class Transport implements AutoCloseable {
             verifier,
             tracing,
             new ConnectionAcceptor(limits, counters),
-            allServices);
+            new DiagnosticService(verifier, keyManager, clock),
+            services,
+            isComplete);
     servers.add(server);
     return server;
   }

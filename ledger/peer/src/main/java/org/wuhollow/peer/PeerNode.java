@@ -39,7 +39,6 @@ import org.wuhollow.peer.contract.InstalledCodeRegistry;
 import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.history.History;
 import org.wuhollow.peer.ledger.BlockSource;
-import org.wuhollow.peer.marker.MarkerService;
 import org.wuhollow.peer.recovery.BlockHashBackfill;
 import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.reference.OrganizationReferences;
@@ -67,7 +66,7 @@ public final class PeerNode implements AutoCloseable {
   private final NodeContext context;
   private final LedgerEnvironment environment;
   private final Recovery recovery;
-  private final UnaryOperator<BindableService> serviceDecorator;
+  private final PeerServer server;
   private final Thread recoveryThread;
 
   /** Closed in reverse order of creation, and created again after a snapshot is installed. */
@@ -84,7 +83,7 @@ public final class PeerNode implements AutoCloseable {
   private PeerNode(NodeContext context, UnaryOperator<BindableService> serviceDecorator)
       throws IOException, InterruptedException {
     this.context = context;
-    this.serviceDecorator = serviceDecorator;
+    server = new PeerServer(context, serviceDecorator);
     environment = createEnvironment(context);
     recovery = new Recovery(context, environment);
     recoveryThread =
@@ -138,6 +137,11 @@ public final class PeerNode implements AutoCloseable {
   @Override
   public synchronized void close() {
     Threads.stopLoop(recoveryThread);
+    closeResources();
+  }
+
+  private void closeResources() {
+    server.close();
     resources.close();
   }
 
@@ -148,9 +152,15 @@ public final class PeerNode implements AutoCloseable {
         () -> new NodeStatus(false, height, commitHash, false, recovery.getProgress().describe()));
     resources.push(new MeterScope(context.getMeterRegistry()));
     Synchronizer previous = lastSynchronizer;
-    Ledger opened = recovery.openLedger(previous == null ? null : previous.getForkDetector());
-    resources.push(opened);
-    return opened;
+    try {
+      Ledger opened =
+          recovery.openLedger(previous == null ? null : previous.getForkDetector(), server);
+      resources.push(opened);
+      return opened;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
   }
 
   private void maintainLedger() throws InterruptedException {
@@ -163,7 +173,7 @@ public final class PeerNode implements AutoCloseable {
                   .map(OrganizationIndexes::findLowestNeededHeight)
                   .orElse(OptionalLong.empty())
                   .orElse(Long.MAX_VALUE));
-      resources.close();
+      closeResources();
       isServing = false;
       try {
         ledger = openLedger(ledger.getHeight(), ledger.getHead().commitHash().toHex());
@@ -259,8 +269,6 @@ public final class PeerNode implements AutoCloseable {
             () -> openedIndexes.findLowestNeededHeight().isEmpty(),
             () -> sumFileBytes(StateStores.getStateDirectory(context.getDirectory())));
     resources.push(recoveryService);
-    var markers = new MarkerService(context, self.getOrganizationId());
-    resources.push(markers);
     var secrets =
         new SecretService(
             context.getKeyring(self.getOrganizationId()),
@@ -270,7 +278,6 @@ public final class PeerNode implements AutoCloseable {
     resources.push(secrets);
     List<BindableService> services =
         List.of(
-            markers,
             synchronizer.getDeliveryService(),
             sessions,
             inspection,
@@ -281,9 +288,8 @@ public final class PeerNode implements AutoCloseable {
             openedIndexes.getService());
     var policy = new AccessPolicy(self.getOrganizationId(), ledger);
     try {
-      resources.push(
-          context.startServer(
-              services.stream().map(serviceDecorator).map(policy::restrictService).toList()));
+      server.serveAll(self, services, policy::restrictService);
+      resources.push(server);
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }

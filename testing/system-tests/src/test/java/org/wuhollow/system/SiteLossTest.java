@@ -12,7 +12,9 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.generator.FreePorts;
 import org.wuhollow.protocol.NodeDefinition;
 
-/** Three sites lose power in turn, so one loss includes the leader and one the bank's first peer. */
+/**
+ * Three sites lose power in turn, so one loss includes the leader and one the bank's first peer.
+ */
 class SiteLossTest {
   private static final List<String> SITES = List.of("east", "north", "west");
   private static final int NODE_COUNT = 9;
@@ -22,7 +24,8 @@ class SiteLossTest {
   void depositsCommitExactlyOnceWhileEachSiteIsSilentAndReturnsCold(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws Exception {
     Path hosts =
-        Files.write(root.resolve("hosts"), SITES.stream().map(site -> "127.0.0.1 " + site).toList());
+        Files.write(
+            root.resolve("hosts"), SITES.stream().map(site -> "127.0.0.1 " + site).toList());
     try (var cluster = new TestCluster(root.resolve("cluster"))) {
       cluster
           .runCommand(

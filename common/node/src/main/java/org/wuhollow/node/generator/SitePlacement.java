@@ -60,7 +60,8 @@ public final class SitePlacement {
         .filter(site -> !site.equals(excludedSite))
         .min(
             comparingDouble(
-                site -> (double) usedSites.count(site) / requireNonNull(hostCountsBySite.get(site))))
+                site ->
+                    (double) usedSites.count(site) / requireNonNull(hostCountsBySite.get(site))))
         .orElseThrow();
   }
 

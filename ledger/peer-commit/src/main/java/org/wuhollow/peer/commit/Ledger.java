@@ -105,7 +105,7 @@ public final class Ledger implements LedgerView, AutoCloseable {
   /** Replaces any state by one that is built from the genesis and the block log. */
   public static Ledger rebuild(LedgerEnvironment environment) throws IOException {
     try {
-      return recover(environment, true);
+      return recover(environment, true, ReplayListener.NONE);
     } catch (StateDamagedException e) {
       throw new StateDamagedException(
           "The state cannot be rebuilt: %s. Move %s away to fetch the ledger again."
@@ -119,8 +119,13 @@ public final class Ledger implements LedgerView, AutoCloseable {
    * the log. Only a damaged state is discarded.
    */
   public static Optional<Ledger> openExisting(LedgerEnvironment environment) throws IOException {
+    return openExisting(environment, ReplayListener.NONE);
+  }
+
+  public static Optional<Ledger> openExisting(
+      LedgerEnvironment environment, ReplayListener listener) throws IOException {
     try {
-      return Optional.of(recover(environment, false));
+      return Optional.of(recover(environment, false, listener));
     } catch (MissingStateException e) {
       return Optional.empty();
     } catch (StateDamagedException e) {
@@ -137,11 +142,12 @@ public final class Ledger implements LedgerView, AutoCloseable {
     }
   }
 
-  private static Ledger recover(LedgerEnvironment environment, boolean shouldCreateState)
+  private static Ledger recover(
+      LedgerEnvironment environment, boolean shouldCreateState, ReplayListener listener)
       throws IOException {
     MeterScope meterScope = new MeterScope(environment.meters());
     try {
-      return openAndReplay(environment, shouldCreateState);
+      return openAndReplay(environment, shouldCreateState, listener);
     } catch (DamagedFileException e) {
       meterScope.close();
       throw new IOException(
@@ -154,15 +160,20 @@ public final class Ledger implements LedgerView, AutoCloseable {
     }
   }
 
-  private static Ledger openAndReplay(LedgerEnvironment environment, boolean shouldCreateState)
+  private static Ledger openAndReplay(
+      LedgerEnvironment environment, boolean shouldCreateState, ReplayListener listener)
       throws IOException {
     Ledger ledger = new Ledger(environment, shouldCreateState);
     try {
+      if (ledger.getBlockLog().getLastHeight() > ledger.getHeight()) {
+        listener.onReplayStart(ledger);
+      }
       ledger.storage.stateStore().awaitVerificationIfSmall();
       ledger.replayLog();
       ledger.storage.stateStore().addVerificationListener(ledger::stopWithError);
       return ledger;
     } catch (IOException | RuntimeException e) {
+      listener.onReplayFailure();
       LedgerStorage.closeAfterFailure(ledger, e);
       throw e;
     }

@@ -13,6 +13,7 @@ import org.wuhollow.peer.commit.IncompleteLogException;
 import org.wuhollow.peer.commit.InitialStateException;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.peer.commit.ReplayListener;
 import org.wuhollow.peer.commit.SegmentStore;
 import org.wuhollow.storage.DamagedLogException;
 
@@ -31,12 +32,18 @@ final class LedgerOpener {
   private final RecoveryProgress progress;
   private final SnapshotCatchUp snapshots;
   private final Runnable onStateBuild;
+  private final ReplayListener replayListener;
 
   /** When the start began to wait for other peers. */
   private long waitStartNanos;
 
   /** {@code onStateBuild} runs before each attempt to build a state or to install a snapshot. */
-  LedgerOpener(RecoveryContext context, SnapshotCatchUp snapshots, Runnable onStateBuild) {
+  LedgerOpener(
+      RecoveryContext context,
+      SnapshotCatchUp snapshots,
+      Runnable onStateBuild,
+      ReplayListener replayListener) {
+    this.replayListener = replayListener;
     this.context = context;
     environment = context.environment();
     sources = context.sources();
@@ -76,7 +83,7 @@ final class LedgerOpener {
     for (int attempt = 0; ; attempt++) {
       snapshots.installStagedSnapshot(onStateBuild, null);
       progress.setPhase(RecoveryProgress.Phase.OPENING_LEDGER);
-      Optional<Ledger> ledger = Ledger.openExisting(environment);
+      Optional<Ledger> ledger = Ledger.openExisting(environment, replayListener);
       if (ledger.isPresent()) {
         return ledger.get();
       }

@@ -8,6 +8,7 @@ import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
+import org.wuhollow.peer.commit.ReplayListener;
 import org.wuhollow.peer.run.OrganizationPeers;
 import org.wuhollow.peer.sync.ForkDetector;
 import org.wuhollow.peer.sync.HistorySource;
@@ -63,12 +64,13 @@ public final class Recovery {
    *
    * @param forkDetector has the heads that this process has seen, or is null at its start
    */
-  public Ledger openLedger(@Nullable ForkDetector forkDetector)
+  public Ledger openLedger(@Nullable ForkDetector forkDetector, ReplayListener replayListener)
       throws IOException, InterruptedException {
     this.forkDetector = forkDetector;
     PeerBackup.requireNoUnfinishedRestore(context.environment());
     try (var references = new ReferencePrefetcher(node)) {
-      Ledger ledger = new LedgerOpener(context, snapshots, references::startOnce).openLedger();
+      Ledger ledger =
+          new LedgerOpener(context, snapshots, references::startOnce, replayListener).openLedger();
       try {
         references.awaitCompletion(progress);
       } catch (InterruptedException e) {

@@ -58,7 +58,7 @@ final class BlockPublisher<T extends MessageLite> {
     this.admission = new StreamAdmission(peerId);
     this.ledger = ledger;
     this.history = history;
-    this.recentBlocks = new RecentBlocks<>(ledger.getHeight(), maxRecentBytes);
+    this.recentBlocks = new RecentBlocks<>(ledger.getBlockLog().getLastHeight(), maxRecentBytes);
     this.fromStoredBlock = fromStoredBlock;
   }
 

@@ -12,6 +12,7 @@ import org.wuhollow.node.CatchUpMode;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.commit.LedgerEnvironment;
 import org.wuhollow.peer.commit.LedgerSettings;
+import org.wuhollow.peer.commit.ReplayListener;
 import org.wuhollow.peer.fixture.InMemoryStateStoreFactory;
 import org.wuhollow.peer.validate.ChainVerifier;
 
@@ -119,7 +120,7 @@ final class SimulatedPeerProcess implements RecoveryClock {
 
   private void openLedger() throws IOException, InterruptedException {
     startDeadlineNanos = nowNanos + START_TIMEOUT.toNanos();
-    ledger = new LedgerOpener(context, snapshots, () -> {}).openLedger();
+    ledger = new LedgerOpener(context, snapshots, () -> {}, ReplayListener.NONE).openLedger();
     loop = new MaintenanceLoop(context, ledger, snapshots, () -> false);
   }
 }

@@ -2,8 +2,8 @@ package org.wuhollow.peer.sync;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.Locale;
+import java.util.Random;
 import java.util.function.ToLongFunction;
 import org.wuhollow.peer.sync.SimulatedLoad.Sample;
 import org.wuhollow.peer.sync.SourceSelector.Reason;

@@ -268,7 +268,8 @@ final class DeliverySimulation {
     if (!isIdle) {
       blockTimesMs.add(events.getTimeMs());
       validationTimesMs.add(
-          BLOCK_TRANSACTION_COUNT * (TRANSACTION_MS + getValue(ModelParameter.CONFIDENTIAL) * CONFIDENTIAL_MS)
+          BLOCK_TRANSACTION_COUNT
+                  * (TRANSACTION_MS + getValue(ModelParameter.CONFIDENTIAL) * CONFIDENTIAL_MS)
               + getBlockBytes() * STORAGE_MS_PER_BYTE
               + (load.endorsementCount - orderedEndorsementCount) * ENDORSEMENT_MS
               + (load.rootCount - orderedRootCount)
@@ -293,7 +294,8 @@ final class DeliverySimulation {
     events.schedule(STEP_MS, this::validateBlocks);
   }
 
-  private static NetworkConfiguration createConfiguration(int organizationCount, Placement placement) {
+  private static NetworkConfiguration createConfiguration(
+      int organizationCount, Placement placement) {
     Genesis.Builder genesis = TestChain.createGenesis();
     Configuration.Builder builder =
         genesis.getConfigurationBuilder().clearOrganizations().clearPeers().clearOrderers();

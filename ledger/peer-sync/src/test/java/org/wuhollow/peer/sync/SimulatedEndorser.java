@@ -95,7 +95,12 @@ final class SimulatedEndorser {
 
   /** Returns the elapsed milliseconds. */
   private long executeProposals(int proposalCount) {
-    double workMs = REQUEST_MS + proposalCount * (network.isEnabled(ModelParameter.CONFIDENTIAL) ? CONFIDENTIAL_PROPOSAL_MS : PROPOSAL_MS);
+    double workMs =
+        REQUEST_MS
+            + proposalCount
+                * (network.isEnabled(ModelParameter.CONFIDENTIAL)
+                    ? CONFIDENTIAL_PROPOSAL_MS
+                    : PROPOSAL_MS);
     node.unchargedWorkMs += workMs;
     double elapsedMs = workMs / node.speed;
     if (network.random.nextDouble() < PREEMPTION_PROBABILITY / node.speed) {

@@ -10,7 +10,13 @@ import org.wuhollow.peer.sync.DeliverySimulation.Placement;
 /** Ordering continues in this model, so each delay is that of delivery alone. */
 class SiteLossSimulationTest {
   @ParameterizedTest
-  @CsvSource({"14, 4, 0, 100", "14, 6, 1, 500", "14, 12, 3, 500", "60, 4, 2, 100", "60, 24, 2, 500"})
+  @CsvSource({
+    "14, 4, 0, 100",
+    "14, 6, 1, 500",
+    "14, 12, 3, 500",
+    "60, 4, 2, 100",
+    "60, 24, 2, 500"
+  })
   void otherSitesKeepTheirBlocksWhileOneIsLostAndReturns(
       int organizationCount, int siteCount, int lostSite, long maxDelayMs) {
     var network =
