@@ -54,6 +54,25 @@ CPU time is the only figure that repeats.
 Both required figures fit in two cores. Both goals are missed: a hundred streams, and 8,000 narrow ones, would each need over three. A narrow stream got
 one event in 3,300, not in 1,000. No run had two cores to itself.
 
+### Against a running cluster
+
+`cli/benchmark/run-live-feeds`, on f6f0a670 with [shared segments](small-block-catch-up.md): 4 members, one orderer, 12,000 tx/s offered, 15 s for each step, and a profiler in the gateway. The gateway had 2 cores,
+and the cluster, load, consumers, replica and database 6, all shared with other work at a load of 86 to 114 on 32. The lag includes ordering and validation.
+This one run was starved, so it neither confirms nor refutes the targets.
+
+| Consumers | Events/s each | Lag p50, p99 | Cores |
+|---|---|---|---|
+| 20, cold; the cluster itself committed about half | 6,983 | 263 ms, 2.0 s | 1.02 |
+| 20 | 12,193 | 976 ms, 2.6 s | 1.34 |
+| 1,000 narrow, with one event in 9,000 | 1.3 | 91 ms, 508 ms | 1.11 |
+| 100 | 6,492 | 9.8 s, 13.2 s, growing | 1.32 |
+| The replica | At most 9,300 | Up to 49 s, growing | |
+
+The script now gives a narrow stream one event in 1,000, which was checked only at 1,000 tx/s. There the warm replica stayed within 0.41 s.
+
+In the profile, the shared decoding had 24% of the samples, the revealed secrets 10%, the encoding 9%, and the writes 23%. Heap buffers, as `Exchange.joinChunks` makes for each write, were 49% of all
+allocation, and collections paused the gateway for 12 s of about 200. Copying the chunks straight into a pooled direct buffer is the next thing to try.
+
 ## Wrong guesses
 
 - Sharing alone was not enough. Twenty streams fell behind while using under one core. Thread dumps showed 39 of 60 in `awaitWrites`:
