@@ -43,6 +43,10 @@ Jib needs a base image, and so a registry. The script unpacks Debian's packages 
 an empty status file, and `umoci` adds three tar files with fixed times and owners. It copies the whole JDK: a smaller
 runtime from `jlink` could make an installed contract fail on one member's peers only.
 
+Two clones of one commit gave the same release archive once the POM had a fixed `outputTimestamp`. Root and an unprivileged user got the same image digest. The layout has 262 MiB.
+The test turns the warm-up off. One run with it, at commit 65df5cd4, also created the AOT caches in the containers.
+It showed `member.lock` in a gateway's volume, which the list of written files had lacked.
+
 ## The chart
 
 One StatefulSet for all peers would roll by itself, but it ties a key to an ordinal: removing a node in the middle

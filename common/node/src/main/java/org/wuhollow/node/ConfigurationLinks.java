@@ -20,7 +20,14 @@ public final class ConfigurationLinks {
 
   /** What a running program writes. */
   private static final Set<String> STATE_NAMES =
-      Set.of(DATA_NAME, "logs", "warm-up", "aot-cache", "node.pid", UpdatesFile.FILE_NAME);
+      Set.of(
+          DATA_NAME,
+          "logs",
+          "warm-up",
+          "aot-cache",
+          "node.pid",
+          "member.lock",
+          UpdatesFile.FILE_NAME);
 
   private ConfigurationLinks() {}
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.storage.LocalFileSystem;
@@ -43,6 +44,16 @@ class ReadOnlyConfigurationTest {
     }
 
     assertThat(LocalFileSystem.INSTANCE.listNames(configuration)).isEqualTo(names);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node.pid", "member.lock", "logs", "aot-cache"})
+  void entryThatProgramsWriteIsNotLinked(String name) throws IOException {
+    Files.createFile(configuration.resolve(name));
+
+    ConfigurationLinks.linkEntries(configuration, state);
+
+    assertThat(state.resolve(name)).doesNotExist();
   }
 
   @Test

@@ -99,6 +99,12 @@ class ChartTest {
   }
 
   @Test
+  void defaultImageIsThatOfThisRelease() throws IOException {
+    assertThat(Files.readAllLines(CHART.resolve("Chart.yaml")))
+        .contains("appVersion: " + System.getProperty("wuhollow.version"));
+  }
+
+  @Test
   void gatewayNeedsTlsOrATrustedProxy() {
     assertThatThrownBy(
             () ->

@@ -47,7 +47,7 @@ final class Commands {
   /** Returns the standard output, joined with the standard error. */
   static String runProgram(List<String> command) throws IOException, InterruptedException {
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
-    // The user's own clusters are none of a test's business.
+    // No command may fall back to the user's own Kubernetes configuration.
     builder.environment().keySet().removeIf(name -> name.matches("(HELM_|KUBE).*"));
     builder
         .environment()
