@@ -49,7 +49,7 @@ class ReadOnlyConfigurationTest {
   @ParameterizedTest
   @ValueSource(strings = {"node.pid", "member.lock", "logs", "aot-cache"})
   void entryThatProgramsWriteIsNotLinked(String name) throws IOException {
-    Files.createFile(configuration.resolve(name));
+    Files.createDirectories(configuration.resolve(name));
 
     ConfigurationLinks.linkEntries(configuration, state);
 
