@@ -29,3 +29,9 @@ The reference setup agreed, at 14fc5bac: with the leader's site silent for a min
 | Should `cluster init` spread nodes by default? | No. A hosts file with a line for each node states where each one runs. It warns instead, and `--place-by-site` assigns the hosts. |
 | Should marker peers be chosen by site? | No. A change of holders needs a new rules version, and two of four peers beside their orderer already release its votes. `doctor` reports other layouts. |
 | History peers | The second one may now be the member's first peer, if only that is in another site. Otherwise one peer in one site and three in another kept both histories in one. |
+
+## Two losses in a row
+
+`SiteLossTest` cuts the next site as soon as the previous one is ready, and one deposit then took 5.9 s. The SDK probed a failed peer only along with
+new requests, and all four callers were waiting at the silent one. A call that finds no peer to hedge to now probes the failed ones.
+In `PeerFaultTest` that takes the operation from 10.1 s to under 1.2 s.

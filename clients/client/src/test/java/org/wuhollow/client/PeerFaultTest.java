@@ -107,6 +107,17 @@ class PeerFaultTest extends SimulatedClientTest {
     assertThat(network.getPeer(11).proposalCount).isGreaterThan(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {11, 21})
+  void leavesASilentPeerForOneThatHasReturnedUnnoticed(int firstPeerId) {
+    network.getPeer(firstPeerId).kill();
+    runExpecting(Outcome.Committed.class, createIncrement("a", "guard", "2"));
+    network.getPeer(firstPeerId).restart();
+    network.getPeer(firstPeerId + 1).isPaused = true;
+
+    assertAllCommitted(List.of(network.run(client, createIncrement("b", "guard", "2"))), 1_200);
+  }
+
   @Test
   void returnsGraduallyToPeerAfterLongOutage() {
     FakePeer peer = network.getPeer(11);

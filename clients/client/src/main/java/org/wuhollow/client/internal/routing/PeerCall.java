@@ -180,9 +180,23 @@ public final class PeerCall {
     Peer nextPeer = route.group().selectHedge(awaitedPeers, (nowMs - startTimeMs) / 2);
     if (nextPeer != null) {
       continueAt(nextPeer, addPeerName(slowPeer, createUnavailable("no response yet")));
+    } else {
+      probeFailedPeers();
     }
     if (!isDone && (nextPeer == null || askedPeers.size() > 2 || route.group().isOverloaded())) {
       listener.onSlow();
+    }
+  }
+
+  /**
+   * Probes otherwise accompany new requests. A caller that waits for this one sends none, and would
+   * learn that a peer has returned only once the silent peer's connection times out.
+   */
+  private void probeFailedPeers() {
+    for (Peer peer : route.group().getPeers()) {
+      if (peer.breaker.isOpen() && peer.tryStartProbe()) {
+        peer.sendProbe(request.getMinHeight(), Long.MAX_VALUE);
+      }
     }
   }
 
