@@ -123,3 +123,25 @@ The whole test, with `-Ddelivery.seedCount=20`, met the delay on all seeds. **Se
 
 The shorter blocks also exposed a flaw under withholding neighbors. A peer that had just reached a good source returned to an ancestor 30 ms later, since
 any node seems level to a peer that is far behind. It now stays for 1 s.
+
+## With confidential amounts
+
+`CONFIDENTIAL=1` adds [their measured cost](cost-of-confidentiality.md): 3 µs and 100 bytes per transaction, and 60% per proposal. Simulated, at f539168c.
+
+| p99, ms | Speed 0.88, seeds 1; 2; 3 | Speed 0.8, seed 1 |
+|---|---|---|
+| 60 organizations | 630; 663; 669 | 727 |
+| 240 organizations | 867; **2,457**; 891 | **1,328** |
+
+In seed 2, the third busiest trader has four machines at about 0.65 of the reference speed, and a warehouse loses three of its four peers. All peers of both lag by seconds. So 967 machines have no CPU margin.
+
+| 240 organizations, seed 1 | p50; p99, ms |
+|---|---|
+| As built | 505; 867 |
+| Root windows 25% shorter | 479; 895 |
+| Root windows 50% longer | 545; 911 |
+| A straggler wait of always 100 ms | 502; 866 |
+
+**A shorter window while CPU is free was rejected.** With 14 organizations, half the window lowers the mean wait for a root from 17 to 7 ms. On the model's
+one-core peers the verifications take that back: p50 324 to 321 ms, p99 577 to 605. Two cores would keep the 10 ms. But the signatures stay in the ledger: 10 million
+transactions at 12,000 tx/s would have 830,000 more, or 46 s of CPU time in a catch-up that now takes 53 s on two cores.

@@ -24,3 +24,31 @@ head depend on the replay.
 
 Two traps showed only on reading the callers. An orderer asks once for the update behind a head that is a configuration block, so the port stays
 closed if the replay includes an update. And stopping the early block reader interrupts it, which closes the log's file channel, so it lives as long as the ledger.
+
+## One core
+
+A killed one-core peer should be ready within 45 s at 12,000 tx/s. `DeliveryForecast` now charges a restart with the replay since a random
+flush, and with the CPU time that [a cold start](warm-up.md#aot-cache) took beyond warm validation: 14 s, or 11.5 s with the AOT cache. Nothing was fitted to the ready times.
+
+| Ready after, s; old design, seed 1 | Measured | Model |
+|---|---|---|
+| 247 machines | 29 to 76 | 25 to 81 |
+| 967 machines | 35 to 151, and 2 of 50 later | 23 to 127, and 4 of 61 later |
+
+These are simulated, at f539168c: 240 organizations, speed 0.88, seed 1, `CONFIDENTIAL=1`. Each row changes one thing.
+
+| Design | Median, s | Of 61, ready within 45 s | Operations' p99, ms |
+|---|---|---|---|
+| As built | 57 | 17 | 867 |
+| Root windows 50% longer | 49 | 22 | 911 |
+| A root costs half as much to verify | 47 | 25 | 823 |
+| A cold start of 6 s | 41 | 37 | 867 |
+| A cold start that costs nothing | 25 | 48 | 868 |
+
+**The target is missed, and no faster start reaches it.** A peer validates its backlog with the share of its core that live blocks leave, so
+each CPU second costs about 2.8 s at the median, and far more on the slowest machines. Those would have to take their organization's results instead of validating,
+or have a second core. None of these rows was built: the first trades latency, the second needs another Ed25519 implementation on the path that decides validity,
+and the last two need cached machine code, which JDK 25 lacks. Method profiles in the cache had already gained nothing.
+
+The warm-up starts only after a peer has caught up, and the history already pauses above 70% of the cores. The check of the state's files takes 7 to 9% of a core
+on 40 million keys; deferring it was not tried, since those peers had half a core idle.
