@@ -61,7 +61,11 @@ final class StorageFaultTest {
 
     ChaosReport report =
         new ChaosRun(
-                network.directory(), network.workloadFile(), TestCluster.TIMEOUT, progress::add)
+                network.directory(),
+                network.workloadFile(),
+                /* sdkInstanceCount= */ 1,
+                TestCluster.TIMEOUT,
+                progress::add)
             .runSchedule(new Schedule(rounds));
 
     assertThat(report.violations()).as("%s", progress).isEmpty();

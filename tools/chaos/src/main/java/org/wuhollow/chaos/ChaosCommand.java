@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.bench.load.BenchOptions;
 import org.wuhollow.cli.command.ExitCodes;
 import org.wuhollow.cli.command.ExtensionCommand;
 import org.wuhollow.cli.command.NetworkOptions;
@@ -59,6 +60,9 @@ public final class ChaosCommand implements ExtensionCommand {
   @Option(names = "--rate", paramLabel = "N", description = "Writes, and reads, per second.")
   private int rate = 100;
 
+  @Option(names = "--sdk-instances", paramLabel = "N", description = "SDK instances of the load.")
+  private int sdkInstanceCount = 1;
+
   @Option(names = "--base-port", paramLabel = "P", description = "First port; 0 finds free ones.")
   private int basePort;
 
@@ -81,7 +85,12 @@ public final class ChaosCommand implements ExtensionCommand {
     output.printProgress("Seed " + seed + ", in " + directory + "\n" + schedule.formatText());
     Duration timeout = Duration.ofSeconds(timeoutSeconds);
     ChaosReport report =
-        new ChaosRun(network.directory(), network.workloadFile(), timeout, output::printProgress)
+        new ChaosRun(
+                network.directory(),
+                network.workloadFile(),
+                sdkInstanceCount,
+                timeout,
+                output::printProgress)
             .runSchedule(schedule);
     output.printResult(report, report.formatText());
     if (!report.isPassed()) {
@@ -112,6 +121,8 @@ public final class ChaosCommand implements ExtensionCommand {
         "--peers-per-org", peersPerOrganization, 0, 1, maxPeerCount / organizationCount);
     NetworkOptions.checkCount("--rounds", roundCount, 0, 1, 2_000);
     NetworkOptions.checkCount("--rate", rate, 0, 1, 100_000);
+    NetworkOptions.checkCount(
+        "--sdk-instances", sdkInstanceCount, 0, 1, BenchOptions.MAX_SDK_INSTANCES);
     NetworkOptions.checkCount("--timeout-s", timeoutSeconds, 0, 1, 3_600);
     return new NetworkSpecification()
         .setOrderingPlugin(plugin)

@@ -25,7 +25,11 @@ final class ChaosLoad implements AutoCloseable {
   private final Benchmark benchmark;
   private final FutureTask<Report> run;
 
-  ChaosLoad(ClusterDirectory directory, Path workloadFile, Map<String, LocalGateways> gateways)
+  ChaosLoad(
+      ClusterDirectory directory,
+      Path workloadFile,
+      int sdkInstanceCount,
+      Map<String, LocalGateways> gateways)
       throws IOException {
     List<Path> organizations =
         directory.listOrganizationNames().stream().map(directory::getOrganizationPath).toList();
@@ -35,7 +39,7 @@ final class ChaosLoad implements AutoCloseable {
             workloadFile,
             1,
             1,
-            1,
+            sdkInstanceCount,
             null,
             OPERATION_TIMEOUT,
             getHistoryFile(directory),

@@ -34,6 +34,7 @@ import org.wuhollow.transport.Transport;
 public final class ChaosRun {
   private final ClusterDirectory directory;
   private final Path workloadFile;
+  private final int sdkInstanceCount;
   private final Duration timeout;
   private final Consumer<String> progress;
   private final Violations violations;
@@ -46,9 +47,14 @@ public final class ChaosRun {
 
   /** {@code timeout} limits each wait for the nodes to be ready, and for a commit. */
   public ChaosRun(
-      ClusterDirectory directory, Path workloadFile, Duration timeout, Consumer<String> progress) {
+      ClusterDirectory directory,
+      Path workloadFile,
+      int sdkInstanceCount,
+      Duration timeout,
+      Consumer<String> progress) {
     this.directory = directory;
     this.workloadFile = workloadFile;
+    this.sdkInstanceCount = sdkInstanceCount;
     this.timeout = timeout;
     this.progress = progress;
     violations = new Violations(progress);
@@ -102,7 +108,8 @@ public final class ChaosRun {
       Schedule schedule, ChaosCluster cluster, FaultInjector injector, MarkerWriter writer)
       throws IOException, InterruptedException {
     try (var gateways = new ChaosGateways(directory, schedule.gateways(), violations);
-        var load = new ChaosLoad(directory, workloadFile, gateways.startGateways());
+        var load =
+            new ChaosLoad(directory, workloadFile, sdkInstanceCount, gateways.startGateways());
         var debits = new DebitLoad(directory)) {
       load.start();
       debits.start(timeout);
