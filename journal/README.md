@@ -143,3 +143,4 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Checks of the fixes after 0.2.0 on real processes](checks-after-0.2.md)
 - [Reports, events and replicas under faults and a rolling upgrade](read-fault-tests.md)
 - [Tests of customers, atomic transactions and permits](deal-tests.md)
+- [Tests of limits, sign-in and device keys](control-tests.md)

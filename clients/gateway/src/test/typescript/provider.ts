@@ -9,6 +9,7 @@ const GROUPS_BY_USER: Record<string, string[]> = {
   clerk: ["staff", "traders"],
   admin: ["traders"],
   unenrolled: ["traders"],
+  faulty: ["traders"],
   reader: ["auditors"],
   outsider: ["staff"],
 };

@@ -101,7 +101,8 @@ test("the rules give a shared read-only identity, or nothing", async () => {
   for (const [user, cause] of [
     ["outsider", /no rule/i],
     ["admin", /identity: admin/],
-    ["unenrolled", /cannot load a key/],
+    ["unenrolled", /has no key/],
+    ["faulty", /log names the cause/],
   ] as const) {
     assert.match(await (await signInAs(user)).locator(".alert").innerText(), cause);
   }

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.AttemptListener;
@@ -23,6 +22,7 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
+import org.wuhollow.gateway.oidc.BearerListener;
 
 /**
  * Maps a token to a caller. Once {@link TokenStore#revokeToken} has returned, the token is refused.
@@ -49,7 +49,7 @@ public final class Authenticator {
   private final IdentityLoader identityLoader;
   private final InstantSource clock;
   private final Revocations revocations;
-  private final @Nullable Function<String, Caller> providerTokens;
+  private final @Nullable ProviderTokens providerTokens;
 
   /** Holds only tokens that were in the store, so callers cannot make it grow. */
   private final Map<String, Lease> leasesByTokenId = new ConcurrentHashMap<>();
@@ -69,7 +69,7 @@ public final class Authenticator {
       IdentityLoader identityLoader,
       InstantSource clock,
       Revocations revocations,
-      @Nullable Function<String, Caller> providerTokens) {
+      @Nullable ProviderTokens providerTokens) {
     this.revocations = revocations;
     this.providerTokens = providerTokens;
     this.store = store;
@@ -90,17 +90,18 @@ public final class Authenticator {
   /**
    * Returns the bearer of a genuine token, which must then pass {@link #checkToken}.
    *
-   * @param refusalListener gets the ID of a refused token that has the form of a stored one
+   * @param refusalListener gets a refused token that the provider has signed, or that has the form
+   *     of a stored one
    */
-  public Caller identifyCaller(String text, Consumer<String> refusalListener) {
+  public Caller identifyCaller(String text, BearerListener refusalListener) {
     if (providerTokens != null && !TokenStore.hasPrefix(text)) {
-      return providerTokens.apply(text);
+      return providerTokens.identifyCaller(text, refusalListener);
     }
     try {
       Lease lease = findLease(text);
       return lease == null ? renewLease(text, loadCaller(text)) : refreshCaller(lease);
     } catch (Problem e) {
-      TokenStore.findId(text).ifPresent(refusalListener);
+      TokenStore.findId(text).ifPresent(id -> refusalListener.recordBearer(id, null));
       throw e;
     }
   }

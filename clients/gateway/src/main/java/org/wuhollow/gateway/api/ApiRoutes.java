@@ -73,7 +73,9 @@ public final class ApiRoutes {
             identityLoader,
             clock,
             new Revocations(client::findOutcome),
-            provider == null ? null : new ProviderTokens(provider, identityLoader));
+            provider == null
+                ? null
+                : new ProviderTokens(provider, identityLoader, organization::hasIdentityKey));
     tokenRouter = new TokenRouter(router, authenticator, log);
     enrollments = new EnrollmentChecker(client);
   }
@@ -183,7 +185,7 @@ public final class ApiRoutes {
     for (String path : List.of("/readyz", "/health/ready")) {
       router.addRoute("GET", path, _ -> Endpoint.Admission.ofResponse(describeReadiness()));
     }
-    SignInRoutes.addRoutes(router, provider);
+    SignInRoutes.addRoutes(router, provider, tokenRouter.log());
     ConsoleFiles.addRoutes(router);
   }
 

@@ -92,7 +92,7 @@ final class BatchRoute {
           Caller caller =
               item.token() == null
                   ? batchCaller
-                  : authenticator.identifyCaller(item.token(), entry::setTokenId);
+                  : authenticator.identifyCaller(item.token(), entry);
           entry.setCaller(caller);
           authenticator.checkToken(caller);
           var call =

@@ -13,6 +13,8 @@ import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Response;
 import org.wuhollow.gateway.http.Router;
+import org.wuhollow.gateway.log.AccessEntry;
+import org.wuhollow.gateway.log.AccessLog;
 import org.wuhollow.gateway.oidc.OpenIdProvider;
 
 /**
@@ -31,14 +33,16 @@ final class SignInRoutes {
           List.of("refresh_token"));
 
   private final OpenIdProvider provider;
+  private final AccessLog log;
   private final ConcurrencyLimit limit =
       new ConcurrencyLimit("sign-ins", 16, Duration.ofSeconds(5));
 
-  private SignInRoutes(OpenIdProvider provider) {
+  private SignInRoutes(OpenIdProvider provider, AccessLog log) {
+    this.log = log;
     this.provider = provider;
   }
 
-  static void addRoutes(Router router, @Nullable OpenIdProvider provider) {
+  static void addRoutes(Router router, @Nullable OpenIdProvider provider, AccessLog log) {
     router.addRoute(
         "GET",
         "/sign-in",
@@ -46,12 +50,13 @@ final class SignInRoutes {
             Endpoint.Admission.ofResponse(
                 Response.ofJson(provider == null ? Map.of() : provider.describeSignIn())));
     if (provider != null) {
-      router.addRoute("POST", "/sign-in/token", new SignInRoutes(provider)::admitGrant);
+      router.addRoute("POST", "/sign-in/token", new SignInRoutes(provider, log)::admitGrant);
     }
   }
 
   /** The grant is in a header, because the server buffers no body for a caller without a token. */
   private Endpoint.Admission admitGrant(Request request) {
+    AccessEntry entry = log.trackRequest(request);
     String header = Objects.requireNonNullElse(request.findHeader("authorization"), "");
     Parameters fields =
         Parameters.parseAll(header.startsWith(SCHEME) ? header.substring(SCHEME.length()) : null);
@@ -68,7 +73,7 @@ final class SignInRoutes {
                     responder ->
                         responder.sendResponse(
                             Response.ofJson(
-                                limit.callWithPermit(() -> provider.redeemGrant(grant)))),
+                                limit.callWithPermit(() -> provider.redeemGrant(grant, entry)))),
                     exchange))
         .asPublic();
   }

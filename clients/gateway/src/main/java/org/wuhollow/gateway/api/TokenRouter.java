@@ -28,11 +28,10 @@ record TokenRouter(Router router, Authenticator authenticator, AccessLog log) {
 
   private Endpoint.Admission admitRequest(
       Request request, BiFunction<Request, Caller, Endpoint.Admission> route, boolean needsPeer) {
-    AccessEntry entry = AccessEntry.ofRequest(request);
-    request.setResponseListener(response -> log.addEntry(entry, response));
+    AccessEntry entry = log.trackRequest(request);
     Caller caller =
         authenticator.identifyCaller(
-            Authenticator.parseToken(request.findHeader("authorization")), entry::setTokenId);
+            Authenticator.parseToken(request.findHeader("authorization")), entry);
     entry.setCaller(caller);
     authenticator.checkToken(caller);
     Endpoint.Admission admission = route.apply(request, caller);

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The networks of the reverse proxies that end TLS for a gateway, and name its clients. */
 public final class TrustedProxies {
@@ -15,6 +16,9 @@ public final class TrustedProxies {
   /** An orchestrator probes from addresses of its own. These paths take no token. */
   private static final Set<String> MONITORING_PATHS =
       Set.of("/healthz", "/readyz", "/health/live", "/health/ready", "/metrics");
+
+  /** Some load balancers append the client's port. */
+  private static final Pattern HOP_WITH_PORT = Pattern.compile("^(?:([0-9.]+)|\\[(.+)]):[0-9]+$");
 
   private final List<IpSubnetFilterRule> networks;
 
@@ -54,10 +58,11 @@ public final class TrustedProxies {
   private InetAddress findClient(InetAddress source, List<String> headers) {
     InetAddress client = source;
     for (String hop : List.of(String.join(",", headers).split(",", -1)).reversed()) {
-      if (!isTrusted(client) || !InetAddresses.isInetAddress(hop.strip())) {
+      String address = HOP_WITH_PORT.matcher(hop.strip()).replaceFirst("$1$2");
+      if (!isTrusted(client) || !InetAddresses.isInetAddress(address)) {
         break;
       }
-      client = InetAddress.ofLiteral(hop.strip().replaceFirst("%.*", ""));
+      client = InetAddress.ofLiteral(address.replaceFirst("%.*", ""));
     }
     return client;
   }

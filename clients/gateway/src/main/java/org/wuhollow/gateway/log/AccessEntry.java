@@ -8,12 +8,13 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Response;
+import org.wuhollow.gateway.oidc.BearerListener;
 
 /**
  * One request, or one item of a batch. It holds no query, argument or message, since those can
  * state confidential amounts. Its setters precede the response, after which only the log reads it.
  */
-public final class AccessEntry {
+public final class AccessEntry implements BearerListener {
   private static final int MAX_TEXT_LENGTH = 256;
 
   private final long startTimeMs = System.currentTimeMillis();
@@ -22,6 +23,7 @@ public final class AccessEntry {
   private final String path;
   private final int itemIndex;
   private @Nullable String tokenId;
+  private @Nullable String user;
   private @Nullable Caller caller;
 
   private AccessEntry(String client, String method, String path, int itemIndex) {
@@ -45,14 +47,15 @@ public final class AccessEntry {
         itemIndex);
   }
 
-  /** For a token that can be refused before it has a caller. */
-  public void setTokenId(String tokenId) {
+  @Override
+  public void recordBearer(String tokenId, @Nullable String user) {
     this.tokenId = tokenId;
+    this.user = user;
   }
 
   public void setCaller(Caller caller) {
     this.caller = caller;
-    tokenId = caller.tokenId();
+    recordBearer(caller.tokenId(), caller.user());
   }
 
   boolean hasCaller() {
@@ -64,8 +67,8 @@ public final class AccessEntry {
     json.writeStartObject();
     json.writeStringField("time", Instant.ofEpochMilli(endTimeMs).toString());
     writeText(json, "client", client);
+    writeText(json, "user", user);
     if (caller != null) {
-      writeText(json, "user", caller.user());
       writeText(json, "identity", caller.identity().name());
     }
     writeText(json, "token_id", tokenId);

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Response;
 
 /** Writes entries as JSON lines on a thread of its own, so no request waits for the disk. */
@@ -50,6 +51,13 @@ public final class AccessLog implements AutoCloseable {
   public AccessLog(Consumer<String> output) {
     this.output = output;
     writer.start();
+  }
+
+  /** Returns the entry that is added once {@code request} has its response. */
+  public AccessEntry trackRequest(Request request) {
+    AccessEntry entry = AccessEntry.ofRequest(request);
+    request.setResponseListener(response -> addEntry(entry, response));
+    return entry;
   }
 
   public void addEntry(AccessEntry entry, Response response) {

@@ -1,10 +1,14 @@
 package org.wuhollow.gateway.oidc;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.base.Enums;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.core.transaction.Proposal;
 
 /**
  * What the users get whose {@code claim} is or contains {@code value}.
@@ -16,12 +20,26 @@ public record AccessRule(String claim, String value, @Nullable String identity, 
   public enum Access {
     READ_ONLY,
     TRANSACT,
-    GOVERNANCE
+    GOVERNANCE;
+
+    /** Jackson's own parser would also accept an ordinal. */
+    @JsonCreator
+    static Access parseName(String name) {
+      return Enums.getIfPresent(Access.class, name.toUpperCase(Locale.ROOT))
+          .toJavaUtil()
+          .orElseThrow(
+              () ->
+                  new IllegalArgumentException(
+                      "access is '" + name + "', but must be read_only, transact or governance"));
+    }
   }
 
   public AccessRule {
     OidcSettings.requireSetting(claim, "a rule's claim");
     OidcSettings.requireSetting(value, "a rule's value");
+    if (identity != null && !Proposal.isIdentityName(identity)) {
+      throw new IllegalArgumentException("'" + identity + "' cannot be the name of an identity");
+    }
     access = Objects.requireNonNullElse(access, Access.READ_ONLY);
     if (access == Access.GOVERNANCE && !ClientIdentity.ADMIN_NAME.equals(identity)) {
       throw new IllegalArgumentException("access: governance requires identity: admin");

@@ -2,7 +2,6 @@ package org.wuhollow.gateway.oidc;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -33,7 +32,6 @@ public record OidcSettings(
   private static final YAMLMapper YAML =
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .build();
 
@@ -41,6 +39,9 @@ public record OidcSettings(
     requireSetting(issuer, "issuer");
     requireSetting(clientId, "client_id");
     requireSetting(rules, "rules");
+    if (rules.stream().anyMatch(Objects::isNull)) {
+      throw new IllegalArgumentException("rules has an empty entry");
+    }
     checkEndpoint("issuer", URI.create(issuer));
     scope = Objects.requireNonNullElse(scope, "openid profile email");
     userClaim = Objects.requireNonNullElse(userClaim, "sub");
@@ -49,7 +50,12 @@ public record OidcSettings(
 
   public static OidcSettings load(Path file) throws IOException {
     try {
-      OidcSettings read = YAML.readValue(Files.readAllBytes(file), OidcSettings.class);
+      byte[] content = Files.readAllBytes(file);
+      if (YAML.readTree(content).isEmpty()) {
+        throw new IOException(file + " has no settings");
+      }
+      // The tree has lost the text of numbers, such as the leading zeros of a rule's value.
+      OidcSettings read = YAML.readValue(content, OidcSettings.class);
       return new OidcSettings(
           read.issuer,
           read.clientId,
@@ -77,7 +83,7 @@ public record OidcSettings(
   }
 
   static void requireSetting(@Nullable Object value, String name) {
-    if (value == null || value.equals("")) {
+    if (value == null || value.equals("") || value.equals(List.of())) {
       throw new IllegalArgumentException(name + " is required");
     }
   }

@@ -71,7 +71,7 @@ public final class OpenIdProvider implements AutoCloseable {
   }
 
   /** Throws {@link Problem}. It never blocks. */
-  public User verifyToken(String token) {
+  public User verifyToken(String token, BearerListener listener) {
     try {
       SignedJWT jwt = SignedJWT.parse(token);
       JWTClaimsSet claims = createProcessor(jwt).process(jwt, null);
@@ -84,7 +84,8 @@ public final class OpenIdProvider implements AutoCloseable {
       return applyRules(
           tokenId,
           claims.getExpirationTime().toInstant(),
-          Json.MAPPER.valueToTree(claims.toJSONObject()));
+          Json.MAPPER.valueToTree(claims.toJSONObject()),
+          listener);
     } catch (ParseException e) {
       throw new Problem(ProblemCode.UNAUTHENTICATED, "the token is unknown, and is no signed JWT");
     } catch (BadJOSEException | JOSEException e) {
@@ -106,7 +107,7 @@ public final class OpenIdProvider implements AutoCloseable {
   }
 
   /** Blocks. Returns the ID token and any refresh token for a code or a refresh token. */
-  public ObjectNode redeemGrant(Map<String, String> grant) {
+  public ObjectNode redeemGrant(Map<String, String> grant, BearerListener listener) {
     try {
       JsonNode answer = client.redeemGrant(getMetadata().tokenEndpoint(), grant);
       if (!answer.path("id_token").isTextual()) {
@@ -120,7 +121,7 @@ public final class OpenIdProvider implements AutoCloseable {
       if (!hasKey(SignedJWT.parse(token))) {
         metadata = client.fetchMetadata();
       }
-      Duration lifetime = Duration.between(Instant.now(), verifyToken(token).expiry());
+      Duration lifetime = Duration.between(Instant.now(), verifyToken(token, listener).expiry());
       return Json.createObject()
           .put("token", token)
           .put("expires_in", lifetime.toSeconds())
@@ -170,8 +171,10 @@ public final class OpenIdProvider implements AutoCloseable {
     return keyId == null || getMetadata().keys().getKeyByKeyId(keyId) != null;
   }
 
-  private User applyRules(String tokenId, Instant expiry, JsonNode claims) {
+  private User applyRules(
+      String tokenId, Instant expiry, JsonNode claims, BearerListener listener) {
     String name = AccessRule.findClaim(claims, settings.userClaim()).textValue();
+    listener.recordBearer(tokenId, name);
     if (name == null) {
       throw new Problem(
           ProblemCode.FORBIDDEN,

@@ -1,5 +1,6 @@
 package org.wuhollow.gateway.oidc;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.text.ParseException;
 import java.time.Duration;
@@ -52,7 +54,7 @@ final class ProviderClient implements AutoCloseable {
     clientSecret =
         settings.clientSecretFile() == null
             ? null
-            : Files.readString(Path.of(settings.clientSecretFile())).strip();
+            : readSecret(Path.of(settings.clientSecretFile()));
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (settings.certificateFile() != null) {
       builder.sslContext(createTlsContext(Path.of(settings.certificateFile())));
@@ -146,6 +148,16 @@ final class ProviderClient implements AutoCloseable {
     return URLEncoder.encode(value, UTF_8);
   }
 
+  /** RFC 6749 allows no other characters. */
+  private static String readSecret(Path file) throws IOException {
+    String secret = Files.readString(file, ISO_8859_1).strip();
+    if (!secret.matches("[ -~]+")) {
+      throw new IOException(
+          file + " must hold one line of printable ASCII, without a byte order mark");
+    }
+    return secret;
+  }
+
   private static SSLContext createTlsContext(Path certificateFile) throws IOException {
     try (InputStream input = Files.newInputStream(certificateFile)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
@@ -153,6 +165,9 @@ final class ProviderClient implements AutoCloseable {
       for (Certificate certificate :
           CertificateFactory.getInstance("X.509").generateCertificates(input)) {
         store.setCertificateEntry(Integer.toString(store.size()), certificate);
+      }
+      if (store.size() == 0) {
+        throw new CertificateException("it is empty");
       }
       var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(store);

@@ -153,7 +153,8 @@ class AuthenticatorTest {
   }
 
   private static Caller authenticateCaller(Authenticator authenticator, String authorization) {
-    Caller caller = authenticator.identifyCaller(Authenticator.parseToken(authorization), _ -> {});
+    Caller caller =
+        authenticator.identifyCaller(Authenticator.parseToken(authorization), (_, _) -> {});
     authenticator.checkToken(caller);
     return caller;
   }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.gateway.http.Json;
 
 @SuppressWarnings("NullAway.Init") // JUnit injects the directory.
@@ -52,13 +53,39 @@ final class OidcSettingsTest {
         "client_id: c | client_id: c, client_id: d | Duplicate field",
         ", value: desk | , identity: x | a rule's value is required",
         "value: desk | value: desk, access: governance | requires identity: admin",
-        "value: desk | value: desk, access: all | READ_ONLY"
+        "value: desk | value: desk, access: all | must be read_only, transact or governance",
+        "value: desk | value: desk, access: 1 | access is '1'",
+        "value: desk | value: desk, identity: a b | 'a b' cannot be the name of an identity",
+        "rules: [ | rules: [null, | rules has an empty entry",
+        "{claim: /realm/roles, value: desk} | '' | rules is required"
       })
   void namesTheCauseOfAnInvalidFile(String original, String replacement, String expectedMessage) {
     assertThatThrownBy(() -> loadSettings(VALID.replace(original, replacement)))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("oidc.yaml")
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "---\n# Only a comment\n"})
+  void refusesAFileWithoutSettings(String text) {
+    assertThatThrownBy(() -> loadSettings(text)).hasMessageEndingWith("oidc.yaml has no settings");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "certificate_file, '', does not hold PEM certificates",
+    "client_secret_file, '', must hold one line of printable ASCII",
+    "client_secret_file, \ufeffsecret, without a byte order mark"
+  })
+  void refusesAnUnusableCredentialFile(String setting, String content, String expectedMessage)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("credential"), content);
+    OidcSettings settings =
+        loadSettings(VALID.replace("client_id: c", "client_id: c, " + setting + ": credential"));
+
+    assertThatThrownBy(() -> new ProviderClient(settings).close())
+        .hasMessageContainingAll(file.toString(), expectedMessage);
   }
 
   private OidcSettings loadSettings(String text) throws IOException {

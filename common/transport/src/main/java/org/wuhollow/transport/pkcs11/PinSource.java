@@ -26,6 +26,10 @@ final class PinSource {
       throw new IOException(
           "it needs a PIN; set " + VARIABLE + ", or name a file that holds it with pin-source");
     }
+    // The token would count it as a wrong PIN, and locks after a few of those.
+    if (pin.startsWith("\ufeff")) {
+      throw new IOException("the PIN starts with a byte order mark; save its file without one");
+    }
     return pin;
   }
 }

@@ -63,6 +63,9 @@ class SignInTest {
       JsonNode token =
           cluster.runCommand("token create clerk --json --as bank1").assertSuccess().parseJson();
       String text = token.path("token").asText();
+      Files.writeString(
+          cluster.getDirectory().getOrganizationPath("bank1").resolve("identities/faulty.key"),
+          "pkcs11:token=absent?module-path=" + directory.resolve("absent.so"));
       GatewayProcess first = startGateway(copyMember(cluster, "first"));
       GatewayProcess second = startGateway(copyMember(cluster, "second"));
 
@@ -83,7 +86,7 @@ class SignInTest {
               restartedUrl + QUERY + "by-clerk")
           .assertProblem(401, "unauthenticated", "revoked");
 
-      assertAccessLog(first, token);
+      assertAccessLog(first, second, token);
       cluster.assertConsistent();
     }
   }
@@ -159,8 +162,11 @@ class SignInTest {
     assertThat(gateway.process().waitFor(TestCluster.TIMEOUT)).isTrue();
   }
 
-  private static void assertAccessLog(GatewayProcess gateway, JsonNode token) throws IOException {
-    String log = Files.readString(gateway.directory().resolve("logs/access-0.log.0"));
+  private static void assertAccessLog(GatewayProcess first, GatewayProcess second, JsonNode token)
+      throws IOException {
+    String log =
+        Files.readString(first.directory().resolve("logs/access-0.log.0"))
+            + Files.readString(second.directory().resolve("logs/access-0.log.0"));
     List<String> entries =
         log.lines()
             .map(TestGateway::parseJson)
@@ -178,6 +184,9 @@ class SignInTest {
             "127.0.0.1 reader clerk /v1/contracts/grain/transactions/open_account 403 forbidden",
             "127.0.0.1 - clerk /v1/contracts/grain/transactions/deposit_cash 200 -",
             "127.0.0.1 - clerk /v1/contracts/grain/queries/no\nsuch 400 invalid_request",
+            "192.0.2.7 clerk - /sign-in/token 200 -",
+            "192.0.2.7 outsider - /sign-in/token 403 forbidden",
+            "192.0.2.7 unenrolled - /v1/session 403 forbidden",
             "127.0.0.1 - - /v1/session 401 unauthenticated")
         .anyMatch(entry -> entry.startsWith("192.0.2.7 clerk clerk "));
     assertThat(log)
