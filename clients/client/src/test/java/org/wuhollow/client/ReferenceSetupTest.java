@@ -42,6 +42,25 @@ class ReferenceSetupTest {
   }
 
   @Test
+  void watchesTheHeadOfTheChainUnlessTheFirstPeerHasABacklog() {
+    IntStream.rangeClosed(11, 14).forEach(id -> timed.getPeer(id).lagMs += 3L * (14 - id));
+    timed.runLoad(300, 15);
+    double headLatencyMs = measureMeanLatencyMs();
+    timed.getPeer(11).backlogAgeMs = 30;
+    timed.runLoad(300, 2);
+    int requestCount = timed.getPeer(14).requestCount;
+    double endLatencyMs = measureMeanLatencyMs();
+
+    
+    assertThat(headLatencyMs).isLessThan(endLatencyMs - 4);
+    assertThat(timed.getPeer(14).requestCount).isEqualTo(requestCount);
+  }
+
+  private double measureMeanLatencyMs() {
+    return timed.runLoad(900, 10).stream().mapToLong(Completion::latencyMs).average().orElseThrow();
+  }
+
+  @Test
   void refusesNothingDuringALeaderChange() {
     network.ledger.blockCapacity = (int) (2 * PEAK_RATE * FakeLedger.BLOCK_INTERVAL_MS / 1_000);
     timed.loop.schedule(4_000, () -> network.ledger.setStalled(true));
@@ -72,6 +91,10 @@ class ReferenceSetupTest {
     "11, pauses",
     "11, lags",
     "11, queues",
+"14, dies",
+"14, pauses",
+"14, lags",
+"14, queues",
     "41, dies",
     "41, pauses",
     "41, lags",

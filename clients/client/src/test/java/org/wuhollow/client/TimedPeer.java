@@ -24,6 +24,7 @@ final class TimedPeer extends FakePeer {
 
   long queueDelayMs;
   int utilizationPercent;
+ int backlogAgeMs;
   int sessionCount = 1;
 
   private final FakeLedger ledger;
@@ -81,7 +82,7 @@ final class TimedPeer extends FakePeer {
   @Override
   void sendResponse(SessionResponse.Builder response, Session session) {
     long nowMs = loop.getTimeMs();
-    response.setUtilizationPercent(utilizationPercent);
+    response.setUtilizationPercent(utilizationPercent).setBacklogAgeMs(backlogAgeMs);
     response.getLoadBuilder().setSessionCount(sessionCount);
     // Other clients keep the root window running.
     long windowMs = RootWindows.computeMaxWindowMs(ledger.configuration);

@@ -17,6 +17,8 @@ import org.wuhollow.peer.session.CollectorEndpoint;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.transport.Transport;
+import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.peer.concurrent.ThreadPriorities;
 
 /** A peer's collector. It starts with its first client, so other peers load none of the SDK. */
 public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
@@ -49,9 +51,10 @@ public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
     if (collector == null) {
       NetworkConfiguration configuration = configurationSupplier.get();
       String name = configuration.getOrganizationName(organizationId);
-      collector =
-          new Collector(
-              SharedEventLoop.selectNext(),
+      EventLoop loop = SharedEventLoop.selectNext();
+      // Clients leave a collector that answers their pings late.
+      loop.execute(ThreadPriorities::raiseCurrentThread);
+      collector = new Collector(loop,
               new PeerConnector(transport, name),
               configuration,
               name,

@@ -262,6 +262,15 @@ public final class PeerGroup {
     return others.size();
   }
 
+  /** Returns the peers at the first peer's site, in the group's order. */
+  public List<Peer> listPeersAtSite() {
+    return peers.stream().filter(peer -> peer.getDefinition().getSite().equals(getSite())).toList();
+  }
+
+  public void probePeer(Peer peer) {
+    prober.accept(peer);
+  }
+
   public int getPeerCount() {
     return peers.size();
   }

@@ -128,8 +128,8 @@ final class CollectorConnection {
   void handleFailure(String reason) {
     suspensionEndMs = loop.getTimeMs() + SUSPENSION_MS;
     warmTimeMs = NEVER;
-    if (!peer.isConnected() || silentCheckCount == 0) {
-      // No answer to an earlier ping will come.
+    if (!peer.isConnected() || silentCheckCount <= PING_CHECK_COUNT) {
+      // Only a collector that is merely silent can still answer the last ping.
       pingTimeMs = NEVER;
       silentCheckCount = 0;
     }

@@ -109,14 +109,12 @@ final class CollectorRouter implements Peer.Listener {
    */
   private List<CollectorConnection> listCandidates() {
     PeerGroup group = topology.getOwnGroup();
-    List<Peer> peers = new ArrayList<>(group.getPeers().reversed());
-    if (peers.isEmpty()) {
+    List<Peer> nearPeers = group.listPeersAtSite();
+    if (nearPeers.isEmpty()) {
       return List.of();
     }
+    List<Peer> peers = new ArrayList<>(nearPeers.reversed());
     Peer firstPeer = peers.removeLast();
-    Predicate<Peer> isFar = peer -> !peer.getDefinition().getSite().equals(group.getSite());
-    List<Peer> farPeers = peers.stream().filter(isFar).toList();
-    peers.removeIf(isFar);
     if (rank < 0) {
       rank = random.nextDouble();
     }
@@ -124,7 +122,7 @@ final class CollectorRouter implements Peer.Listener {
     Collections.rotate(peers, -(int) (rank * collectorCount));
     peers.add(firstPeer);
 
-    peers.addAll(farPeers);
+    group.getPeers().reversed().stream().filter(peer -> !nearPeers.contains(peer)).forEach(peers::add);
     return peers.stream().map(this::getConnection).toList();
   }
 
@@ -161,6 +159,10 @@ final class CollectorRouter implements Peer.Listener {
     CollectorConnection connection = connections.get(peer);
     if (connection != null) {
       connection.handleFailure("the connection was lost");
+    }
+    if (!topology.getOwnGroup().getPeers().contains(peer)) {
+      connections.remove(peer);
+      advisingPeers.remove(peer);
     }
   }
 }

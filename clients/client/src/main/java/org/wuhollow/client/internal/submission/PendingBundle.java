@@ -215,10 +215,11 @@ final class PendingBundle {
   private void checkStatus() {
     int sendNumber = sendCount;
     isCheckingStatus = true;
+ checkCount++;
     watchTimeMs = loop.getTimeMs();
     submitter.tracker.watch(
         List.copyOf(attempts),
-        ++checkCount,
+        submitter.tracker.getWatchingPeerIndex() + checkCount,
         peer -> {
           isCheckingStatus = false;
           if (sendNumber == sendCount && !attempts.isEmpty()) {

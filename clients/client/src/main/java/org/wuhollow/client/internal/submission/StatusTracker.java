@@ -31,6 +31,7 @@ final class StatusTracker implements Peer.Listener {
 
   private final Topology topology;
   private final ConfigurationFollower follower;
+ private final WatchRouter router;
   private final BiConsumer<Attempt, TransactionStatus> finalStatusConsumer;
   private final Map<Hash, Attempt> pendingAttempts = new LinkedHashMap<>();
   private final Set<Peer> watchingPeers = new HashSet<>();
@@ -41,6 +42,7 @@ final class StatusTracker implements Peer.Listener {
       BiConsumer<Attempt, TransactionStatus> finalStatusConsumer) {
     this.topology = topology;
     this.follower = follower;
+ this.router = new WatchRouter(topology);
     this.finalStatusConsumer = finalStatusConsumer;
   }
 
@@ -50,7 +52,12 @@ final class StatusTracker implements Peer.Listener {
 
   void track(List<Attempt> attempts, Consumer<Peer> callback) {
     attempts.forEach(this::addAttempt);
-    watch(attempts, 0, callback);
+    watch(attempts, router.selectPeerIndex(), callback);
+  }
+
+  /** Returns the index of the own peer that watches new bundles. */
+  int getWatchingPeerIndex() {
+    return router.getPeerIndex();
   }
 
   /** Accepts the attempt's final status from any own peer, without asking for it. */
@@ -122,6 +129,7 @@ final class StatusTracker implements Peer.Listener {
 
   @Override
   public void onMessage(Peer peer, SessionResponse response) {
+ router.onMessage(peer, response);
     for (TransactionStatus status : response.getStatus().getStatusesList()) {
       if (status.getTransactionId().size() == Hash.BYTES) {
         Attempt attempt = pendingAttempts.get(Hash.fromBytes(status.getTransactionId()));
