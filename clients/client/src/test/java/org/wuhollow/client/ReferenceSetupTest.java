@@ -51,7 +51,6 @@ class ReferenceSetupTest {
     int requestCount = timed.getPeer(14).requestCount;
     double endLatencyMs = measureMeanLatencyMs();
 
-    
     assertThat(headLatencyMs).isLessThan(endLatencyMs - 4);
     assertThat(timed.getPeer(14).requestCount).isEqualTo(requestCount);
   }
@@ -91,10 +90,10 @@ class ReferenceSetupTest {
     "11, pauses",
     "11, lags",
     "11, queues",
-"14, dies",
-"14, pauses",
-"14, lags",
-"14, queues",
+    "14, dies",
+    "14, pauses",
+    "14, lags",
+    "14, queues",
     "41, dies",
     "41, pauses",
     "41, lags",

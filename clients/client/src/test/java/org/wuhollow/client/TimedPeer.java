@@ -24,7 +24,7 @@ final class TimedPeer extends FakePeer {
 
   long queueDelayMs;
   int utilizationPercent;
- int backlogAgeMs;
+  int backlogAgeMs;
   int sessionCount = 1;
 
   private final FakeLedger ledger;

@@ -8,17 +8,17 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.grpc.PeerConnector;
+import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.runtime.SharedEventLoop;
 import org.wuhollow.client.internal.submission.Collector;
 import org.wuhollow.client.internal.submission.CollectorSession;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.concurrent.ThreadPriorities;
 import org.wuhollow.peer.session.CollectorEndpoint;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.transport.Transport;
-import org.wuhollow.client.internal.runtime.EventLoop;
-import org.wuhollow.peer.concurrent.ThreadPriorities;
 
 /** A peer's collector. It starts with its first client, so other peers load none of the SDK. */
 public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
@@ -54,7 +54,9 @@ public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
       EventLoop loop = SharedEventLoop.selectNext();
       // Clients leave a collector that answers their pings late.
       loop.execute(ThreadPriorities::raiseCurrentThread);
-      collector = new Collector(loop,
+      collector =
+          new Collector(
+              loop,
               new PeerConnector(transport, name),
               configuration,
               name,

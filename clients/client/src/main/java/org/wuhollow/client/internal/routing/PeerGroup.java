@@ -91,6 +91,17 @@ public final class PeerGroup {
     return throttle.tryAcquire(loop.getTimeMs());
   }
 
+  /**
+   * Makes a client refuse by itself what its collector would refuse for this organization's load.
+   */
+  public void recordCollectedRound(boolean isRefused) {
+    if (isRefused) {
+      throttle.recordRefusal(loop.getTimeMs());
+    } else {
+      throttle.recordAcceptance(loop.getTimeMs());
+    }
+  }
+
   public boolean isOverloaded() {
     return throttle.isOverloaded(loop.getTimeMs());
   }

@@ -18,6 +18,7 @@ final class CollectedRound {
   private final SignedRound round;
   private final RoundContent content;
   private final long sendTimeMs;
+  private boolean isAnswered;
 
   CollectedRound(RoundContext context, SignedRound round, RoundContent content) {
     this.context = context;
@@ -72,6 +73,13 @@ final class CollectedRound {
    */
   List<Attempt> handleEvents(SessionResponse response, Map<Integer, CollectorEvent> events) {
     List<OpenOperation> operations = events.keySet().stream().map(this::getOperation).toList();
+    if (!isAnswered) {
+      isAnswered = true;
+      context
+          .topology()
+          .getOwnGroup()
+          .recordCollectedRound(events.values().stream().allMatch(this::isOwnOverload));
+    }
     if (round.tryRestart(operations, response)) {
       return List.of();
     }
@@ -103,6 +111,13 @@ final class CollectedRound {
         });
     regroupedByPeerIndex.forEach((peerIndex, group) -> listener.regroup(group, peerIndex));
     return attempts;
+  }
+
+  private boolean isOwnOverload(CollectorEvent event) {
+    CollectorEvent.Cause cause = event.getRetry();
+    return cause.getOrganizationId() == context.topology().getOrganizationId()
+        && (cause.getKind() == CollectorEvent.Cause.Kind.OVERLOADED
+            || cause.getKind() == CollectorEvent.Cause.Kind.LIMIT_REACHED);
   }
 
   private Optional<Attempt> acceptResult(int index, ProposalOutcome outcome) {

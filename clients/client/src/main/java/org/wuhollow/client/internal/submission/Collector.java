@@ -146,10 +146,10 @@ public final class Collector implements AutoCloseable {
   }
 
   private void admitRound(CollectorSession session, CollectRequest request, long minHeight) {
+    load.recordRequest();
     if (!load.admitsRequest(session)) {
-      String message =
-          "not settled: the network is overloaded, and the collector's limit is reached";
-      refuseRequest(session, request, event -> event.setRefusal(createOverloadFailure(message)));
+      CollectorEvent.Cause cause = createLimitCause().toMessage();
+      refuseRequest(session, request, event -> event.setRetry(cause));
       return;
     }
     RemoteRound round;
@@ -206,15 +206,9 @@ public final class Collector implements AutoCloseable {
   private void startRound(List<RemoteRound> rounds, NetworkConfiguration configuration) {
     List<RemoteOperation> operations =
         rounds.stream().flatMap(round -> round.operations().stream()).toList();
-    PeerGroup ownGroup = topology.getOwnGroup();
-    if (!ownGroup.tryStartEndorsement()) {
-      operations.forEach(
-          operation ->
-              refuseAsOverloaded(
-                  operation,
-                  "not settled: organization "
-                      + ownGroup.getName()
-                      + " is overloaded, and the collector's limit is reached"));
+    if (!topology.getOwnGroup().tryStartEndorsement()) {
+      RetryCause cause = createLimitCause();
+      operations.forEach(operation -> context.listener().retry(operation, cause));
       return;
     }
     EndorseRequest.Builder request = EndorseRequest.newBuilder().setAcceptsEarlyResults(true);
@@ -296,9 +290,12 @@ public final class Collector implements AutoCloseable {
     }
   }
 
-  private void refuseAsOverloaded(RemoteOperation operation, String message) {
-    overloadEndMs = loop.getTimeMs() + SWEEP_INTERVAL_MS;
-    endOperation(operation, operation.createEvent().setRefusal(createOverloadFailure(message)));
+  private RetryCause createLimitCause() {
+    String message =
+        "organization "
+            + topology.getOwnGroup().getName()
+            + " is overloaded (its collector's limit is reached)";
+    return new RetryCause(RetryCause.Kind.LIMIT_REACHED, message, topology.getOrganizationId());
   }
 
   private void endOperation(RemoteOperation operation, CollectorEvent.Builder event) {
@@ -329,10 +326,6 @@ public final class Collector implements AutoCloseable {
         }
       }
     }
-  }
-
-  private static Failure createOverloadFailure(String message) {
-    return Failure.newBuilder().setCode(Failure.Code.OVERLOADED).setMessage(message).build();
   }
 
   private final class RoundOwner implements ExecutionRound.Owner {
@@ -376,14 +369,14 @@ public final class Collector implements AutoCloseable {
       if (!operation.isDone()) {
         load.changeState(operation, OperationState.ENDORSING, false);
         load.setRetainedBytes(operation, attempt.estimateRetainedBytes());
-        refuseIfOverdue(operation, topology.getOwnGroup());
+        refuseIfOverdue(operation, topology.getOrganizationId());
       }
     }
 
     @Override
     public void onDelay(RoundOperation delayed, RetryCause cause) {
       var operation = (RemoteOperation) delayed;
-      refuseIfOverdue(operation, topology.getGroup(cause.organizationId()));
+      refuseIfOverdue(operation, cause.organizationId());
       if (!operation.isDone() && !operation.isDelayReported) {
         operation.isDelayReported = true;
         operation.session.sendEvent(operation.createEvent().setDelay(cause.toMessage()));
@@ -437,9 +430,13 @@ public final class Collector implements AutoCloseable {
       endOperation(operation, operation.createEvent().setRefusal(failure));
     }
 
-    private void refuseIfOverdue(RemoteOperation operation, PeerGroup awaitedGroup) {
-      if (OverloadDeadline.isExceeded(loop.getTimeMs() - operation.startTimeMs, awaitedGroup)) {
-        refuseAsOverloaded(operation, OverloadDeadline.formatRefusal(awaitedGroup));
+    private void refuseIfOverdue(RemoteOperation operation, int awaitedId) {
+      PeerGroup group = topology.getGroup(awaitedId);
+      if (OverloadDeadline.isExceeded(loop.getTimeMs() - operation.startTimeMs, group)) {
+        retry(
+            operation,
+            new RetryCause(
+                RetryCause.Kind.LIMIT_REACHED, OverloadDeadline.describeCause(group), awaitedId));
       }
     }
   }

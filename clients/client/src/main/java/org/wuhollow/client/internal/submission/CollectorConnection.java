@@ -28,6 +28,7 @@ final class CollectorConnection {
   private static final long MIN_PING_TIMEOUT_MS = 150;
   // One long pause must not slow the detection of the next.
   private static final long MAX_PING_SAMPLE_MS = 500;
+  private static final long MAX_USUAL_WAIT_MS = 1_000;
   private static final long SUSPENSION_MS = 2_000;
   // From its first ping, a collector opens its connections to the other organizations.
   private static final long WARM_UP_MS = 500;
@@ -50,6 +51,8 @@ final class CollectorConnection {
   private final Map<Hash, AwaitedProposal> awaitedProposals = new LinkedHashMap<>();
   private final Map<ByteString, DisclosedAttempt> disclosedAttempts = new LinkedHashMap<>();
   private final LatencyEstimator pingLatency = new LatencyEstimator();
+  private final LatencyEstimator endorsementLatency = new LatencyEstimator();
+  private final LatencyEstimator verdictLatency = new LatencyEstimator();
   private boolean isCheckScheduled;
   private long silenceStartMs;
   private long pingTimeMs = NEVER;
@@ -119,7 +122,10 @@ final class CollectorConnection {
     pingTimeMs = NEVER;
     silentCheckCount = 0;
     for (TransactionStatus status : response.getStatus().getStatusesList()) {
-      disclosedAttempts.remove(status.getTransactionId());
+      DisclosedAttempt disclosed = disclosedAttempts.remove(status.getTransactionId());
+      if (disclosed != null) {
+        verdictLatency.recordSample(nowMs - disclosed.timeMs());
+      }
     }
     handleEvents(response);
   }
@@ -163,6 +169,7 @@ final class CollectorConnection {
     }
     eventsByRound.forEach(
         (round, events) -> {
+          endorsementLatency.recordSample(loop.getTimeMs() - round.getSendTimeMs());
           for (Attempt attempt : round.handleEvents(response, events)) {
             ByteString id = attempt.proposal.transactionId().toByteString();
             saltsById.put(id, attempt.proposal.salt());
@@ -211,9 +218,10 @@ final class CollectorConnection {
     if (isCheckScheduled || (awaitedProposals.isEmpty() && disclosedAttempts.isEmpty())) {
       return;
     }
-    long silenceMs = nowMs - silenceStartMs;
-    if (silenceMs < MAX_SILENCE_BEFORE_PING_MS) {
-      scheduleCheck(MAX_SILENCE_BEFORE_PING_MS - silenceMs);
+    long pingDelayMs =
+        Math.max(silenceStartMs + MAX_SILENCE_BEFORE_PING_MS, computeOverdueTimeMs()) - nowMs;
+    if (pingDelayMs > 0) {
+      scheduleCheck(Math.min(pingDelayMs, MAX_SILENCE_BEFORE_PING_MS));
     } else if (++silentCheckCount <= PING_CHECK_COUNT) {
       if (pingTimeMs == NEVER) {
         sendPing();
@@ -226,6 +234,28 @@ final class CollectorConnection {
       peer.recordFailure();
       handleFailure("no response to a ping");
     }
+  }
+
+  /** Pings during every usual wait would double the collector's messages. */
+  private long computeOverdueTimeMs() {
+    long timeMs = NEVER;
+    if (!awaitedProposals.isEmpty()) {
+      timeMs =
+          awaitedProposals.values().iterator().next().round().getSendTimeMs()
+              + computeUsualWaitMs(endorsementLatency);
+    }
+    if (!disclosedAttempts.isEmpty()) {
+      timeMs =
+          Math.min(
+              timeMs,
+              disclosedAttempts.values().iterator().next().timeMs()
+                  + computeUsualWaitMs(verdictLatency));
+    }
+    return timeMs;
+  }
+
+  private static long computeUsualWaitMs(LatencyEstimator latency) {
+    return Math.min(MAX_USUAL_WAIT_MS, latency.getSmoothedMs() * 3 / 2);
   }
 
   private void sweepProposals(long nowMs) {

@@ -5,6 +5,7 @@ import org.wuhollow.client.internal.admission.CreditController;
 import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.rate.DecayingRate;
 
 /** Counts what a collector holds, and derives its clients' credit and window from that. */
 final class CollectorLoad {
@@ -14,7 +15,11 @@ final class CollectorLoad {
   // Credits keep the clients near the limit. This stops those that have none yet, or ignore it.
   private static final int MAX_LIMIT_FACTOR = 2;
   private static final int MAX_CLIENT_WINDOW_MS = 200;
-  // Bounds a collector's requests to about 330 a second, whatever the number of its clients.
+  // Each request takes four messages. Above this rate, the window grows.
+  private static final int FREE_REQUESTS_PER_SECOND = 300;
+  private static final int EXCESS_REQUESTS_PER_WINDOW_MS = 3;
+  private static final double REQUEST_RATE_TIME_CONSTANT_MS = 1_000;
+  // At this window, even clients that always have operations make only 330 requests a second.
   private static final int WINDOW_MS_PER_CLIENT = 3;
   // A busy network needs fewer signatures, and each request costs its endorsers one.
   private static final int NETWORK_RATE_PER_WINDOW_MS = 300;
@@ -24,6 +29,7 @@ final class CollectorLoad {
   private final Collection<CollectorSession> sessions;
   private final GradientLimit limit = new GradientLimit();
   private final CreditController credits = new CreditController();
+  private final DecayingRate requestRate = new DecayingRate(REQUEST_RATE_TIME_CONSTANT_MS);
   private int operationCount;
   private long retainedBytes;
   private long creditTimeMs;
@@ -61,6 +67,10 @@ final class CollectorLoad {
     operation.retainedBytes = byteCount;
   }
 
+  void recordRequest() {
+    requestRate.add(1, loop.getTimeMs());
+  }
+
   boolean admitsRequest(CollectorSession session) {
     return operationCount < MAX_OPERATION_COUNT
         && retainedBytes < MAX_RETAINED_BYTES
@@ -92,8 +102,13 @@ final class CollectorLoad {
 
   int computeClientWindowMs(boolean isOverloaded) {
     int maxWindowMs = Math.min(MAX_CLIENT_WINDOW_MS, WINDOW_MS_PER_CLIENT * sessions.size());
+    int excessRate = (int) requestRate.getPerSecond(loop.getTimeMs()) - FREE_REQUESTS_PER_SECOND;
+    int windowMs =
+        Math.max(
+            excessRate / EXCESS_REQUESTS_PER_WINDOW_MS,
+            advice.getNetworkRate() / NETWORK_RATE_PER_WINDOW_MS);
     return isOverloaded || credits.isShedding(loop.getTimeMs())
         ? maxWindowMs
-        : Math.min(maxWindowMs, advice.getNetworkRate() / NETWORK_RATE_PER_WINDOW_MS);
+        : Math.min(maxWindowMs, windowMs);
   }
 }

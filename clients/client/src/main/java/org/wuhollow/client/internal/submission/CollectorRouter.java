@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +121,9 @@ final class CollectorRouter implements Peer.Listener {
     Collections.rotate(peers, -(int) (rank * collectorCount));
     peers.add(firstPeer);
 
-    group.getPeers().reversed().stream().filter(peer -> !nearPeers.contains(peer)).forEach(peers::add);
+    group.getPeers().reversed().stream()
+        .filter(peer -> !nearPeers.contains(peer))
+        .forEach(peers::add);
     return peers.stream().map(this::getConnection).toList();
   }
 

@@ -213,7 +213,7 @@ public final class OperationCoordinator {
     long ageMs = loop.getTimeMs() - operation.request.startTimeMs();
     if (OverloadDeadline.isExceeded(ageMs, awaitedGroup)
         && operation.state.findSuccessor(Event.REPORT) != null) {
-      String message = OverloadDeadline.formatRefusal(awaitedGroup);
+      String message = "not settled: " + OverloadDeadline.describeCause(awaitedGroup);
       reportOutcome(
           operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
     }
@@ -241,7 +241,7 @@ public final class OperationCoordinator {
         ContractCall.groupByRuntime(open, OpenOperation::getCall, configuration)) {
       for (List<OpenOperation> group :
           ContractCall.groupByBundle(runtimeGroup, OpenOperation::getCall, configuration)) {
-        if (collector != null || topology.getOwnGroup().tryStartEndorsement()) {
+        if (topology.getOwnGroup().tryStartEndorsement()) {
           new SignedRound(context, roundListener, delegations, group, peerIndex).start(collector);
         } else {
           group.forEach(operation -> refuseOperation((MutableOperation) operation));

@@ -13,8 +13,8 @@ final class OverloadDeadline {
     return ageMs > DEADLINE_MS && awaitedGroup.isOverloaded();
   }
 
-  static String formatRefusal(PeerGroup awaitedGroup) {
-    return "not settled: organization "
+  static String describeCause(PeerGroup awaitedGroup) {
+    return "organization "
         + awaitedGroup.getName()
         + " is overloaded (no endorsement within "
         + DEADLINE_MS

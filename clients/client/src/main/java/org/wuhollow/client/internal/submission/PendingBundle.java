@@ -215,7 +215,7 @@ final class PendingBundle {
   private void checkStatus() {
     int sendNumber = sendCount;
     isCheckingStatus = true;
- checkCount++;
+    checkCount++;
     watchTimeMs = loop.getTimeMs();
     submitter.tracker.watch(
         List.copyOf(attempts),

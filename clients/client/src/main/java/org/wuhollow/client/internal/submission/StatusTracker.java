@@ -31,7 +31,7 @@ final class StatusTracker implements Peer.Listener {
 
   private final Topology topology;
   private final ConfigurationFollower follower;
- private final WatchRouter router;
+  private final WatchRouter router;
   private final BiConsumer<Attempt, TransactionStatus> finalStatusConsumer;
   private final Map<Hash, Attempt> pendingAttempts = new LinkedHashMap<>();
   private final Set<Peer> watchingPeers = new HashSet<>();
@@ -42,7 +42,7 @@ final class StatusTracker implements Peer.Listener {
       BiConsumer<Attempt, TransactionStatus> finalStatusConsumer) {
     this.topology = topology;
     this.follower = follower;
- this.router = new WatchRouter(topology);
+    this.router = new WatchRouter(topology);
     this.finalStatusConsumer = finalStatusConsumer;
   }
 
@@ -129,7 +129,7 @@ final class StatusTracker implements Peer.Listener {
 
   @Override
   public void onMessage(Peer peer, SessionResponse response) {
- router.onMessage(peer, response);
+    router.onMessage(peer, response);
     for (TransactionStatus status : response.getStatus().getStatusesList()) {
       if (status.getTransactionId().size() == Hash.BYTES) {
         Attempt attempt = pendingAttempts.get(Hash.fromBytes(status.getTransactionId()));

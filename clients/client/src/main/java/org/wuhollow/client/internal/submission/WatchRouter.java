@@ -7,9 +7,9 @@ import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.protocol.SessionResponse;
 
 /**
- * Selects the own peer that watches new bundles. Blocks reach a site's last peer first, and its first
- * peer last, so the last one has each verdict a few hops sooner. But the client's next requests then
- * wait for the first peer, so that pays only while that peer has no backlog.
+ * Selects the own peer that watches new bundles. Blocks reach a site's last peer first, and its
+ * first peer last, so the last one has each verdict a few hops sooner. But the client's next
+ * requests then wait for the first peer, so that pays only while that peer has no backlog.
  */
 final class WatchRouter implements Peer.Listener {
   private static final int MIN_HOP_COUNT = 2;
