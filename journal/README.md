@@ -118,6 +118,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Judging a history per reference, in bounded memory](history-audit.md)
 - [The deterministic simulator](simulator.md)
 - [Fault injection and the promise check](chaos-and-promise-check.md)
+- [Promise check of collectors, limits and restarts](collector-promise-check.md)
 - [How the load generator knows which receipts it may act on](load-generator.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [Read-only configuration, device keys, the image and the chart](deployment.md)
