@@ -162,6 +162,7 @@ final class Election {
   void onResignation(int leaderId, long term) {
     if (term == state.getTerm() && getLeaderId(term) == leaderId) {
       lastLeaderTerm = -1;
+      probe.cancel();
       isAwaitingOthers = false;
       deadlineMs = clockMs.getAsLong() + getRankDelayMs() - RANK_STEP_MS;
     }
@@ -183,6 +184,7 @@ final class Election {
         deadlineMs = nowMs + getRankDelayMs();
       }
       observedTerm = term;
+      probe.cancel();
       isAwaitingOthers = false;
       preVoterIds.clear();
     }
@@ -210,9 +212,8 @@ final class Election {
   }
 
   private long getExtendedDeadlineMs() {
-    return isAwaitingOthers
-        ? probe.skipSilentTurns(deadlineMs, RANK_STEP_MS) + 2 * getStallMs()
-        : deadlineMs;
+    return probe.skipSilentTurns(deadlineMs, RANK_STEP_MS)
+        + (isAwaitingOthers ? 2 * getStallMs() : 0);
   }
 
   void onPreVoteRequest(int candidateId, PreVoteRequest request) throws IOException {
@@ -274,6 +275,7 @@ final class Election {
       state.becomeFollower(term);
     }
     deadlineMs = clockMs.getAsLong() + RETRY_INTERVAL_MS + random.nextLong(RETRY_INTERVAL_MS);
+    probe.cancel();
     isAwaitingOthers = false;
     // Grants to an earlier request of this term stay valid, so a slow network still elects.
     preVoterIds.add(membership.selfId());

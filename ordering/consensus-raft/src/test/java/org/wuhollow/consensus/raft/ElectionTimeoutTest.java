@@ -61,6 +61,9 @@ class ElectionTimeoutTest extends SingleReplicaTestBase {
         runAndWait(() -> replica.onMessage(senderId, RaftMessageCodec.encodeMessage(reply)));
       }
 
+      // Under load, overdue batches make a follower suspect the leader before the first turn.
+      advanceClock(replica, 550);
+      runAndWait(() -> replica.setLeaderSuspected(1, true));
       advanceClock(replica, expectedTimeMs - 50);
       assertThat(countPreVoteRequests(1)).isZero();
       advanceClock(replica, expectedTimeMs);
