@@ -15,6 +15,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Envelopes, windows, pipelining and lanes in the orderer](orderer-envelopes.md)
 - [Batch availability and early batches](batch-availability.md)
 - [Replacing a leader, and keeping one](leader-replacement.md)
+- [Failover, and the restart after a power loss](failover-and-cold-starts.md)
 - [Block time under pauses, partitions and suspensions](block-time.md)
 - [One finality verifier, and explicit orderer states](finality-and-orderer-states.md)
 - [What a faulty orderer can cost](faulty-orderers.md)
