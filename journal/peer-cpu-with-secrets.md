@@ -67,3 +67,17 @@ two cores. Its write rate rises with the cores only from 22 runs on, since more 
 
 The listeners stay on the commit thread. At 88,000 tx/s that thread took 14% of a core and stage 2 took 13%, so each would allow an estimated 600,000 tx/s.
 A separate thread would add a hand-off, and let snapshots get several blocks ahead of the key claims.
+
+`KEY_COUNT=4000000 TRANSACTION_COUNT=4000000 tools/bench/scripts/time-cores DIRECTORY 1 2 4 8` at 35288a9d validates and commits generated blocks
+without payments, a network or endorsement. **Other work shared the cores and the disk,** at a load average of 67 to 122 on 32 cores, so the rates are lower bounds.
+A time limit ended the second round early.
+
+| Cores | tx/s | CPU µs per transaction | Stage 2 | Commit |
+|---|---|---|---|---|
+| 1 | 120,477; 117,132 | 8.3; 8.5 | 1.20; 1.20 | 0.53; 0.60 |
+| 2 | 222,926; 259,197 | 8.9; 7.6 | 1.35; 1.09 | 0.62; 0.55 |
+| 4 | 198,745; 432,468 | 8.4; 8.0 | 1.28; 1.15 | 0.59; 0.55 |
+| 8 | 366,688 | 9.0 | 1.28 | 0.60 |
+
+The CPU time per transaction hardly grows with the cores. The old pacing was not run beside the new, so that change's gain is unmeasured.
+The runs are also too short to reach 22 runs in the store.
