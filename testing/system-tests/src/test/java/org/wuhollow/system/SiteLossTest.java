@@ -17,7 +17,7 @@ import org.wuhollow.protocol.NodeDefinition;
  */
 class SiteLossTest {
   private static final List<String> SITES = List.of("east", "north", "west");
-  private static final int NODE_COUNT = 9;
+  private static final int PROCESS_COUNT = 9;
   private static final String ACCOUNT = "owner=trader1 account=main";
 
   @Test
@@ -31,7 +31,7 @@ class SiteLossTest {
           .runCommand(
               "cluster init --place-by-site --ordering raft --orgs 3 --peers-per-org 2"
                   + " --set memory_budget_mib=768 --base-port "
-                  + FreePorts.findRange(2 * NODE_COUNT),
+                  + FreePorts.findRange(2 * PROCESS_COUNT),
               "--hosts",
               hosts.toString())
           .assertSuccess();
