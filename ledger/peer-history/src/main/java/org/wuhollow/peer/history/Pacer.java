@@ -14,8 +14,11 @@ import java.util.function.LongSupplier;
  * priorities.
  */
 final class Pacer {
-  /** The rest absorbs bursts of blocks, and the kernel's work for the network. */
-  static final double MAX_UTILIZATION = 0.7;
+  /**
+   * The kernel's work for the network adds about 0.15 at a high rate, and a peer stalls from 0.85
+   * on, so the history must have paused well before.
+   */
+  static final double MAX_UTILIZATION = 0.55;
 
   /** Commits also fall behind for a slow disk, or for other processes on the same cores. */
   static final long MAX_BACKLOG_NANOS = Duration.ofMillis(100).toNanos();

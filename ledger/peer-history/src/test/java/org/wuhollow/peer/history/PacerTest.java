@@ -17,7 +17,7 @@ class PacerTest {
   private long backlogNanos;
 
   @ParameterizedTest
-  @CsvSource({"2, 0, 1", "2, 0.6, 0.8", "2, 1.3, 0.1", "2, 1.5, 0", "1, 0.5, 0.2", "1, 0.75, 0"})
+  @CsvSource({"2, 0, 1", "2, 0.6, 0.5", "2, 1.0, 0.1", "2, 1.2, 0", "1, 0.35, 0.2", "1, 0.6, 0"})
   void historyGetsWhatTheLedgerLeavesBelowTheLimit(
       int coreCount, double ledgerCores, double expectedCores) {
     assertThat(simulateHistory(createPacer(coreCount), ledgerCores, 10_000))
