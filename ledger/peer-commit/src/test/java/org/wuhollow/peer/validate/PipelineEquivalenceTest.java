@@ -87,6 +87,8 @@ class PipelineEquivalenceTest {
                           .setCheckedHeight(lastHeight)
                           .setMembersVersion(chain.getConfiguration().getMembersVersion()))
               .toArray(TestTransaction[]::new));
+      chain.appendUpdate(next -> next.setRulesVersion(4));
+      generator.appendBlocks(150, stepwise);
       stepwise.catchUp();
       pipelined.catchUp();
       pipelined.assertAuditAgrees();

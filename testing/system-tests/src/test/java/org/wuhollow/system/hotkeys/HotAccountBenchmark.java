@@ -122,8 +122,13 @@ public final class HotAccountBenchmark {
               .thenApply(outcome -> new Sample(cents, outcome, System.nanoTime() - startNanos)));
     }
     List<Sample> samples = futures.stream().map(CompletableFuture::join).toList();
-    faultTask.get();
+    boolean hasKilledPeer = faultTask.get();
     printFigures(label, rate, samples, checkBalance(account, depositCents, samples));
+    if (hasKilledPeer
+        && samples.stream().noneMatch(sample -> sample.outcome().orderedAttemptCount() > 1)) {
+      throw new IllegalStateException(
+          "no debit conflicted, so the killed peer held no reservation");
+    }
   }
 
   /** Returns the balance in cents. Throws unless it explains every commit and rejection. */
