@@ -135,6 +135,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Runs of rules version 4 on separate machines](reference-runs-0.4.md)
 - [What each mechanism of rules version 2 gains by itself](gains-by-mechanism.md)
 - [Many clients and many organizations](scaling.md)
+- [Collectors](collectors.md)
 - [Failures at peak load, on separate machines](failures-at-peak.md)
 - [Twenty minutes at peak, and catch-up under load](twenty-minutes-at-peak.md)
 - [Routine jobs on ten times the state](ten-times-the-state.md)
