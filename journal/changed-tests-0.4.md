@@ -65,3 +65,14 @@ and the other shared fixtures, or the browser scripts. All were as strict or str
 | `ReaderAccessTest` | Each block without an event restarted the timeout. | One deadline. |
 | `InstalledContractTest` | See above. | As above. |
 | `ReferenceRecoveryTest` | As strict, but it truncated the index files instead of damaging their headers. | It does both. The first attempt failed on a staging directory, which its setup took for a file. |
+
+## Collectors, recovery and controls
+
+Model-reviewed, by reading `git diff 14fc5bac 4eb7a090`. The model wrote none of the changes, and found no fault test loosened.
+
+| Test | Finding |
+|---|---|
+| `LedgerQuotaTest` | Its expected failure is deleted, and the behavior is a documented limit. That is no fix. |
+| `LayeringTest` | A third dependency, confined to one package: the peer's collector uses the SDK. |
+| `HotAccountBenchmark` | It alternates the killed peer, and now checks that the kill caused a retry. That check is not reviewed. |
+| `PipelineEquivalenceTest` | It gained a phase under rules version 4, which is not reviewed. |

@@ -80,6 +80,20 @@ first, a direct one, met cold peers. All six histories passed the audit.
 Collectors lower the bytes and the tail below capacity, and show no gain in the peers' CPU time. The overload rows prove nothing: the generator was
 saturated, and dispatched 1.7 to 8.1 s late.
 
+### On the reference setup
+
+Commit 4eb7a090, 1,008 instances, 4 million keys, `history: never`, and one peer down. One run each, **not audited**. The direct generator was the same commit with that path forced.
+It ran first, on peers that had carried no load, because the collected run before it missed its start time. That favors the collectors, above all at 12,000 tx/s.
+
+| Offered tx/s | | Direct | Collected |
+|---|---|---|---|
+| 12,000 | p99; refused | 1,602 ms; 25 | 487 ms; 0 |
+| 24,000 | Goodput; admitted p99 | 17,378; 3.1 s | 23,537; 1.0 s |
+| About 120,000 | Goodput; admitted p99; refusal p99 | 24,292; 5.7 s; 3.6 s | 37,999; 2.2 s; 1.8 s |
+| | Share that the three warehouses commit | 33 to 50% | 90 to 100% |
+
+In the last phase the direct generators dispatched a mean of 0.3 s late, and the collected ones 5 ms. Collectors stay the default. The goodput is still under half of that of 14 instances.
+
 ## Failover
 
 Simulated, in `CollectorTest`, with commits of about 200 ms: after a crash no operation takes over 700 ms. After a pause, under 15 of 1,200 do, and none over 900 ms.
@@ -96,7 +110,7 @@ The worst second there was 2.3 s, against up to 1 s before the faults.
 
 ## What remains
 
-- Overload from 1,000 instances is not measured on separate machines with the corrections.
+- Overload from 1,000 instances has no audited run on separate machines with the corrections.
 - The collector should be a peer that keeps no history, and spread by its own CPU time instead of by the member's rate.
 - That one instance at a low rate, and 14 at a high rate, are no slower is not measured. They do not use collectors.
 - The warm-up does not run the collector's code.

@@ -22,3 +22,5 @@ A move for load happens only in the member's second of every seven, by the wall 
 **Cost.** A peer that has returned gets no debits back, so a bank can keep a second signer. A correspondent account that several members debit pulls them to one peer.
 
 `run-hot-account` now kills the peer that holds the table, in turn the first and the second. It used to kill the first again, which would no longer be a fault.
+
+**Gain.** In the [second cluster](reference-runs-0.4.md#second-cluster), no operation was refused for conflicts, up to 135,000 offered tx/s. That run had other processors and other changes, and did not alternate with the first.

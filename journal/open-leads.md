@@ -25,8 +25,12 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen once in four rounds, and its log is lost: a peer whose snapshot contradicted a head was neither ready nor halted after 120 s, and then gave no status.
   A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
+- Seen: peers that have just started refuse part of the backlog that waited for them.
+- `ChaosTest` has too few clients to use collectors.
 
 ## Clients and contracts
+- Seen in 1,083 calls of one run: debits of a nearly empty account that is refilled meanwhile time out as `CONFLICT`. No account was overdrawn.
+- Seen: HTTP 428 names no height, and `token list` still shows a token that another gateway revoked.
 - By reading: after two calls of `requireBlockTime`, a rejection can quote another deadline than the one that fails first at its block time.
 - Seen: a proof cannot disclose a permit's secret argument by name.
 - By reading: under rules version 3, only the SDK and the command refuse a confined identity. A raw `identity enroll` with that role gives one that 0.3.0 does not confine.

@@ -50,5 +50,5 @@ each CPU second costs about 2.8 s at the median, and far more on the slowest mac
 or have a second core. None of these rows was built: the first trades latency, the second needs another Ed25519 implementation on the path that decides validity,
 and the last two need cached machine code, which JDK 25 lacks. Method profiles in the cache had already gained nothing.
 
-The warm-up starts only after a peer has caught up, and the history already pauses above 70% of the cores. The check of the state's files takes 7 to 9% of a core
+The warm-up starts only after a peer has caught up, and the history already pauses above 55% of the cores. The check of the state's files takes 7 to 9% of a core
 on 40 million keys; deferring it was not tried, since those peers had half a core idle.

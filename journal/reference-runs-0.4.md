@@ -30,3 +30,18 @@ An idle network had reached view 20 by the end of its warm-up, without a fault.
 **Question.** Do the routing of debits, compressed bundles, collectors and the orderers' new recovery reach the targets for latency, the highest rate, a thousand clients and failures,
 with the history on and the orderers in their members' sites? And does an upgrade from 0.3.0 at peak refuse anything? Each depends on 2-core machines that share nothing, and on
 round trips between sites, so the reference setup is again the smallest cluster that can say.
+
+Commit c00d9561 under `bft`, one run each. These machines had older processors, without AVX-512, and took about 35% longer for the same work, so the two clusters' rates do not compare.
+Both networks passed `audit --history`: the first with 16,601,485 transactions, the second without one peer, whose machine the farm lost.
+
+| Target | Result | Verdict |
+|---|---|---|
+| T1 | 90 s, with 13 of the 14 generators: p50 294 ms, p99 515 ms, reads' p99 101 ms. 280 stored bytes per transaction. | Missed |
+| T2 | Refusals began at about 73,000 tx/s, at the largest trader's peers. Committed of offered: 71,500 of 75,000; 79,200 of 90,000; 85,200 of 135,000. At the last, admitted and refused operations both had a p99 of 1.5 s, and small members committed everything. | Missed |
+| T3 | None refused. Worst seconds: the leader killed, 1,147 ms; paused, 945; slow, 1,211; stopped with SIGTERM, 486; a peer's faults, at most 572. | Only crash faults ran: no liar, and no `raft` |
+| T6, 1,008 instances | See [collectors](collectors.md#the-reference-setup-a-miss). | Missed |
+| T7 | A p99 under 1 s after 26 s. The orderers were current after 9.8 s; the rest is the peers' replay, before the compiler has run. | Missed |
+| T17 | None refused. The worst second had 1.68 s. | Met |
+
+The history was still catching up during T1. It took about 67% of a core on each member's third and fourth peers, and the fourth heads the delivery chain. Through the SDK alone,
+the p99 was 340 to 400 ms. The history now pauses above 55% of the cores instead of 70%; that change was not measured.
