@@ -26,6 +26,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
   A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 - Seen: peers that have just started refuse part of the backlog that waited for them.
+- Seen: an [upgrade at peak](reference-runs-0.4.md#the-upgrade-at-peak-a-miss) refuses operations for 5 s at the activation of grain 4, and if a member stops its other peers right after `ready`.
 - `ChaosTest` has too few clients to use collectors.
 
 ## Clients and contracts

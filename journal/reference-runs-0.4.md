@@ -45,3 +45,24 @@ Both networks passed `audit --history`: the first with 16,601,485 transactions, 
 
 The history was still catching up during T1. It took about 67% of a core on each member's third and fourth peers, and the fourth heads the delivery chain. Through the SDK alone,
 the p99 was 340 to 400 ms. The history now pauses above 55% of the cores instead of 70%; that change was not measured.
+
+### The upgrade at peak: a miss
+
+From 95b98263 to 4eb7a090, one run at 12,000 tx/s on 40 million keys, with clients of the new commit. The audit passed, with 9,692,998 transactions, all 56 peers and all members' keys, in 205 s on 8 cores.
+Of 9,578,053 operations, **42,221 were refused** as overload, and none stayed unresolved. The worst second had 2.9 s.
+
+To save time, each member restarted two peers at once, where the manual says one: first peers 1 and 3, then 2, 4 and its orderer.
+
+| Step | Refused |
+|---|---|
+| Nine members, whose second pair stopped within a second after the first was `ready` | 37,021, in bursts of 2 to 8 s. Each followed a second pair's stop, at six of the nine. |
+| Five members, which waited 4 s more | None |
+| Activation of the rules; registration of the encryption keys | None |
+| **Activation of grain 4** | **5,200 within 5 s.** The ledger has 11,061 `CONTRACT_MISMATCH` flags. |
+
+The first cause is not isolated. Either clients had not yet reconnected, which takes up to a second, or the cold peers could not take all the load; the five later members are also smaller.
+For the last row, the guess is that all peers run the confidential code for the first time while every open operation is repeated. Neither is fixed.
+
+One peer replayed more slowly than the ledger grew, installed a snapshot, and was ready after 92 s. The other steps took 10 to 24 s.
+
+The second cluster took 222 core-hours. The farm lost two of its machines.
