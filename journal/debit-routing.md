@@ -22,3 +22,15 @@ A move for load happens only in the member's second of every seven, by the wall 
 **Cost.** A peer that has returned gets no debits back, so a bank can keep a second signer. A correspondent account that several members debit pulls them to one peer.
 
 `run-hot-account` now kills the peer that holds the table, in turn the first and the second. It used to kill the first again, which would no longer be a fault.
+
+**Measured.** `run-hot-account 2000 12 2 --block-timeout-ms 350`, 07a171fd and 14fc5bac in turn on 14 of 32 cores, beside `run-live-feeds`. [The new figures](../docs/performance-single-machine.md#one-hot-account) compare with these of 14fc5bac:
+
+| Run | p99, ms | Ordered attempts |
+|---|---|---|
+| No fault | 459; 421; 597 | 1.000 |
+| First kill | 677; 729; 741 | 1.031; 1.025; 1.025 |
+| The same peer again | 947; 804; 934 | 1.074; 1.064; 1.065 |
+
+The second kill now takes fewer attempts, but the first one's p99 rose by about 0.3 s. The cause was not examined.
+In one of three new clusters, the first kill caused no conflict (p99 517 ms), and the script's check ended it. Its first warm-up had 1.021 attempts, so the debits had probably moved to the second peer already.
+The script assumes that they start at the first, and should ask which peer has the table.
