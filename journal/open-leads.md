@@ -27,6 +27,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 - Seen: peers that have just started refuse part of the backlog that waited for them.
 - Seen: an [upgrade at peak](reference-runs-0.4.md#the-upgrade-at-peak-a-miss) refuses operations for 5 s at the activation of grain 4, and if a member stops its other peers right after `ready`.
+- Seen: the hot account's p99 at the first kill [rose by 0.3 s](debit-routing.md) since 14fc5bac.
 - `ChaosTest` has too few clients to use collectors.
 
 ## Clients and contracts
@@ -39,7 +40,8 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - `import payments` checks each row alone, so a file that exceeds the balance is paid in part.
 
 ## History and replicas
-- The history takes about 45 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try. No report was timed at 12,000 tx/s.
+- The history takes about 45 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try.
+- Seen in one run: at 12,000 tx/s on two cores, current reports took 8 to 27 s. Suspect first the history's pause above 55% of the cores, which 4eb7a090 lowered from 70% without a measurement.
 - The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that. Postings only have to add up, and block times only have checksums.
 - A report does not detect a history's file that was changed with a valid checksum. Only the audit does.
 - No test cuts the power under a history's store, which RocksDB writes natively. A copy of a running store and truncated manifests stand for that.
