@@ -76,3 +76,13 @@ Model-reviewed, by reading `git diff 14fc5bac 4eb7a090`. The model wrote none of
 | `LayeringTest` | A third dependency, confined to one package: the peer's collector uses the SDK. |
 | `HotAccountBenchmark` | It alternates the killed peer, and now checks that the kill caused a retry. That check is not reviewed. |
 | `PipelineEquivalenceTest` | It gained a phase under rules version 4, which is not reviewed. |
+
+## The 33 files with removed lines, at 13f740b2
+
+Model-reviewed against 95b98263, by two models that wrote none of the changes and ran nothing. 29 files are as strict or stricter.
+
+| Test | Finding |
+|---|---|
+| `InstalledContractTest`, `LayeringTest` | Weaker, as above. |
+| `ReportEventProofTest` | Slightly weaker: two members' `accounts` pages are compared without their balances. It should open an account that both can read, and compare that balance. An attempt at this timed out in its build, and is not committed. |
+| `MembershipPartitionTest` | The same assertions, but an easier fixture: a replacement with silent peers is no longer exercised. |
