@@ -32,7 +32,7 @@ at most 9 verifications per value. At 40 values a second and 0.12 ms per isolate
 PBFT. It has the lowest latency, and it is the only one of the three that handles dead orderers and
 idleness as published. Its price is the leader monitor.
 
-Two parts differ from the 1999 paper. The safety argument for the combination is in docs/bft.md; it is
+Two parts differ from the 1999 paper. The safety argument for the combination is in docs/reference/bft.md; it is
 not machine-checked beyond the rejoin model and the simulator.
 
 - **Hash-chained entries.** The paper's view change carries a checkpoint and one certificate per open

@@ -29,4 +29,4 @@ A model that had not written the replacement reviewed each.
 
 At a load average above 100, one of its 122 reads through a gateway had no answer, and the reason was not kept. A similar run on cold peers at such
 a load refused 35 of 4,884 reads, because a peer's queue had waited over 0.5 s; the next seven runs refused none. That refusal is
-[intended](../docs/endorsement.md#queues-and-budgets), and the likely cause. The test still requires every answer, and now prints the reasons.
+[intended](../docs/reference/endorsement.md#queues-and-budgets), and the likely cause. The test still requires every answer, and now prints the reasons.

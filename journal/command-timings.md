@@ -57,7 +57,7 @@ In single runs, an import of 100 rows went from 13.2 to 4.1 s of CPU time, and o
 ## The SDK and the remaining commands
 
 No call of the SDK, and none of `member`, `genesis` and `contract`, grew faster than its input;
-`docs/cli.md` has the figures. The worst gap was in `bench merge` and `bench plot`, where three stack samples of the latter
+`docs/reference/cli.md` has the figures. The worst gap was in `bench merge` and `bench plot`, where three stack samples of the latter
 were all in HdrHistogram's `PackedHistogram`, which walks a trie for each bucket, empty or not. The
 input was a real report with its 60 windows repeated to 1,260, copied for each organization. Old and new
 alternated on shared cores.

@@ -25,7 +25,7 @@ A move for load happens only in the member's second of every seven, by the wall 
 
 **Gain.** In the [second cluster](reference-runs-0.4.md#second-cluster), no operation was refused for conflicts, up to 135,000 offered tx/s. That run had other processors and other changes, and did not alternate with the first.
 
-**Measured.** `run-hot-account 2000 12 2 --block-timeout-ms 350`, 07a171fd and 14fc5bac in turn on 14 of 32 cores, beside `run-live-feeds`. [The new figures](../docs/performance-single-machine.md#one-hot-account) compare with these of 14fc5bac:
+**Measured.** `run-hot-account 2000 12 2 --block-timeout-ms 350`, 07a171fd and 14fc5bac in turn on 14 of 32 cores, beside `run-live-feeds`. [The new figures](../docs/reference/performance-single-machine.md#one-hot-account) compare with these of 14fc5bac:
 
 | Run | p99, ms | Ordered attempts |
 |---|---|---|

@@ -25,7 +25,7 @@ and a slower disk, so it does not show the chain's gain in goodput. [Runs on one
 
 ## Source selection
 
-`LagDetector`, `StandbyComparator` and five penalty ranges became `SourceSelector`: the [lead and the backoff](../docs/peer.md#failover).
+`LagDetector`, `StandbyComparator` and five penalty ranges became `SourceSelector`: the [lead and the backoff](../docs/reference/peer.md#failover).
 The aim of less code was missed. With stream admission, reporters, the channel cache and the interfaces for
 simulated time, delivery grew from 2,100 to 2,500 lines, and from 42 named constants and 10 penalty bounds to 46 constants.
 

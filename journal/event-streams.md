@@ -73,7 +73,7 @@ The script now gives a narrow stream one event in 1,000, which was checked only 
 In the profile, the shared decoding had 24% of the samples, the revealed secrets 10%, the encoding 9%, and the writes 23%. Heap buffers, as `Exchange.joinChunks` makes for each write, were 49% of all
 allocation, and collections paused the gateway for 12 s of about 200. Copying the chunks straight into a pooled direct buffer is the next thing to try.
 
-With two cores to itself, the gateway meets the required p99: see [the figures](../docs/events.md#speed). At 07a171fd, a thousandth of the preloaded receipts matched only one event in 1,800
+With two cores to itself, the gateway meets the required p99: see [the figures](../docs/reference/events.md#speed). At 07a171fd, a thousandth of the preloaded receipts matched only one event in 1,800
 (p99 178, 189 and 197 ms), so 2ce6b68f doubles each stream's share. The p99 was then 382, 370, 590 and 332 ms, and the maximum 1,030, 668, 1,342 and 806 ms, with a replica and a busier machine as well.
 One replica logged "another stream is still decoding the block" once, and its lag did not rise.
 

@@ -51,7 +51,7 @@ Not tried: keeping a term that a change does not alter, which saves a tenth of t
 The only run with it was ended by its caller's timeout of 200 s, before the script printed the reports' times or the p99. That left slow reports as a possible cause.
 The script now prints its first table earlier. That run did give 67 µs of CPU per offered transaction over 30 s. This can include catching up after the warm-up, or be the price of small batches on 40 million keys.
 
-A complete run at 2ce6b68f [misses L3](../docs/history.md#costs). Five current calls took 8 to 27 s, 71 s in all, which is the rest of the load. No call at the earlier height took over 0.42 s.
+A complete run at 2ce6b68f [misses L3](../docs/reference/history.md#costs). Five current calls took 8 to 27 s, 71 s in all, which is the rest of the load. No call at the earlier height took over 0.42 s.
 The history used only 21 µs per offered transaction, half of what following takes. So it probably paused or fell behind on the busy peer, and current reports waited for it. This was not confirmed.
 The writes' p99 rose by 13 to 18%, but that understates the cost of a history that keeps up.
 

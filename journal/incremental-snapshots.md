@@ -26,7 +26,7 @@ Otherwise its sources still hash all that it downloads.
 
 ## Measurements
 
-These runs were on a shared machine; [the sizing page](../docs/sizing.md#growth-of-the-state) has later ones. After 380,000
+These runs were on a shared machine; [the sizing page](../docs/reference/sizing.md#growth-of-the-state) has later ones. After 380,000
 transactions a source hashed 15 MiB in 1.0 s instead of 842 MiB in 46 s, and on four times the keys 16 MiB
 instead of 3,359. Compressed chunks by themselves cut the whole state of 40 million keys from 2,170 MiB to 842.
 

@@ -31,7 +31,7 @@ existing stores, since a replay of a year's blocks would take hours, and is impo
 
 ## Result
 
-`StateStoreBenchmark` ([command](../docs/state-store.md#costs)), alternating, on an otherwise idle AMD EPYC
+`StateStoreBenchmark` ([command](../docs/reference/state-store.md#costs)), alternating, on an otherwise idle AMD EPYC
 machine. The old store is that of 9fffb41 under the same benchmark, with its arguments built outside the
 timed part. The new one is 8d4af731.
 

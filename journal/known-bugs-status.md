@@ -50,7 +50,7 @@ earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFai
 | 42 | Deleted keys are outside the read budget | Fixed against one member. Three together can still slow blocks with deleted grain keys. | [bug-deleted-keys-slow-blocks](bugs/deleted-keys-slow-blocks.md) |
 | 43 | Snapshot mode replays | Fixed | [bug-snapshot-mode-replays](bugs/snapshot-mode-replays.md) |
 | 44 | Reports refuse some heights | Fixed | [bug-report-heights-across-upgrades](bugs/report-heights-across-upgrades.md), [bug-reports-refuse-large-states](bugs/reports-refuse-large-states.md) |
-| 45 | Documented times are exceeded | Speed only, not examined | docs/performance.md |
+| 45 | Documented times are exceeded | Speed only, not examined | docs/reference/performance.md |
 | 46 | An unconfirmed credit of version 1 | Impossible to fix: the stored terms of a paid and an unpaid credit are equal. That a credit reserves no cash is a documented rule. | [bug-colluders-take-pledged-title](bugs/colluders-take-pledged-title.md), `VersionOneRecordsTest` (EF) |
 | 47 | The network's name; a license text | The name is fixed. The missing license is refuted: `distribution/src/licenses/aws-lc.txt`. | [bug-operator-commands](bugs/operator-commands.md) |
 | 48 | Inputs that are not fuzzed | Fixed; the new tests found three defects. | [bug-malformed-content-behind-checksums](bugs/malformed-content-behind-checksums.md) |
@@ -151,7 +151,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | An orderer that missed its removal requests blocks at every tick | Speed only: 4 requests a second in a simulation, and it is not ready | `MissedUpdateScenarioTest` |
 | Failing repairs back off the sources of a catch-up | Speed only: the backoff is at most 8 s, and a simulated catch-up ended within 10 s | `BlockRepairTest` |
 | `bft` changes its leader with fsyncs of 1.5 s | Speed only: in a simulation, each of 30 blocks was final after 4 to 14 s, and the last view was 22 | `SlowDiskScenarioTest`, [bug-idle-time-resets-slowness-backoff](bugs/idle-time-resets-slowness-backoff.md) |
-| The grace period of `raft` survives idle time | Speed only, by reading: it delays the replacement of a slow leader by at most 128 s, and not that of a dead one | docs/raft.md |
+| The grace period of `raft` survives idle time | Speed only, by reading: it delays the replacement of a slow leader by at most 128 s, and not that of a dead one | docs/reference/raft.md |
 | A rival's flood of rejected calls cut a holder's rate from 28 to 6 a second | Speed only. That run was not repeated; in three like it with an installed contract, no change of the key was refused. | [bug-scanning-rejection-gets-no-turn](bugs/scanning-rejection-gets-no-turn.md) |
 | A peer that missed an enrollment ends event streams | Fixed | [bug-lagging-peer-ends-event-stream](bugs/lagging-peer-ends-event-stream.md) |
 | A restarted quorum halts after one orderer missed a change of its own peers | Open. A fix allowed a fork and was undone. | `RestartScenarioTest` (EF), [bug-holder-missed-own-peer-change](bugs/holder-missed-own-peer-change.md) |
@@ -161,12 +161,12 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | A denied stream continues at a lagging peer | Fixed | [bug-denied-stream-reads-lagging-peer](bugs/denied-stream-reads-lagging-peer.md) |
 | An import checks its rows against a lagging peer | Fixed | [bug-import-reads-lagging-peer](bugs/import-reads-lagging-peer.md) |
 | `config submit` is slow with a cut-off own peer | Speed only: 20 s instead of 4 s in one pair of real runs, and the rotated key then worked. By reading, it polls the lagging peer until that is no longer ready. | `Member.fetchConfiguration` |
-| A stream with a revoked certificate never ends | As documented: in a real run it got no later event, and reported that it reconnects. By reading, the transport never answers `GetHead` with `PERMISSION_DENIED`. | docs/events.md |
-| A delta that fails only at validation is final, although its function would have caught `DeltaRejection` | No bug, by reading: `ContractContext.add` and docs/sdk.md state that outcome |  |
+| A stream with a revoked certificate never ends | As documented: in a real run it got no later event, and reported that it reconnects. By reading, the transport never answers `GetHead` with `PERMISSION_DENIED`. | docs/reference/events.md |
+| A delta that fails only at validation is final, although its function would have caught `DeltaRejection` | No bug, by reading: `ContractContext.add` and docs/reference/sdk.md state that outcome |  |
 | The upgrade steps from 0.1.0 omit a renewal | Fixed | [bug-upgrade-steps-omit-renewal](bugs/upgrade-steps-omit-renewal.md) |
 | `doctor` checks an outdated configuration | Fixed | [bug-doctor-checks-outdated-configuration](bugs/doctor-checks-outdated-configuration.md) |
 | `restore` refuses a later member's old backup, or one that is being updated, with a false cause | Fixed | [bug-restore-lacks-updates-of-old-backup](bugs/restore-lacks-updates-of-old-backup.md), [bug-restore-overlaps-backup](bugs/restore-overlaps-backup.md) |
 | `holdings` and `collateral` have another row order at another peer | No bug, by reading: below a peer's scan the order is by key, and a cursor keeps its order after a failover | `PageSourceTest.cursorContinuesAtAPeerWhoseIndexIsLater` |
-| `audit --write-summary` exits with 0 for a damaged peer | No wrong verdict: on real processes, the audit that read the summary failed and named the block | docs/audit.md |
+| `audit --write-summary` exits with 0 for a damaged peer | No wrong verdict: on real processes, the audit that read the summary failed and named the block | docs/reference/audit.md |
 | `backup` keeps a damaged header of a sealed segment | Fixed | [bug-backup-keeps-damaged-segment-header](bugs/backup-keeps-damaged-segment-header.md) |
 | A peer that has missed a revocation serves its older blocks | Impossible to fix while a peer answers reads without a quorum. It has no block from after the revocation. | [bug-denied-stream-reads-lagging-peer](bugs/denied-stream-reads-lagging-peer.md) |

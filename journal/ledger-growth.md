@@ -5,7 +5,7 @@
 The ledger gains 600 million transactions a year, and the longest one so far had 18 million.
 `LedgerGenerator` committed 120 million through the peer's pipeline, on 4 shared cores in about 20 minutes,
 and stopped at 21 GB for lack of disk. Hard links kept a copy at four lengths. `RestartBenchmark` then
-started the old and the new build in turn, three times at each length. [sizing.md](../docs/sizing.md#growth-of-the-ledger)
+started the old and the new build in turn, three times at each length. [sizing.md](../docs/reference/sizing.md#growth-of-the-ledger)
 has the method. The new build's index files were made from the old ones' entries, by its own writer and merger.
 
 ## Result

@@ -5,7 +5,7 @@
 1,008 SDK instances [missed a p99 of 1 s](routing-under-load.md#the-two-misses) through one spike of 5 s. On
 [247 machines](scaling.md#247-machines), p99 was 2.3 s, and 3.8% were refused although the network was not
 saturated. Neither report said what the operations had waited for, so the SDK now has
-[traces](../docs/sdk.md#traces). The causes below come from reading the code and from a model. **That they
+[traces](../docs/reference/sdk.md#traces). The causes below come from reading the code and from a model. **That they
 caused those two results is not shown.**
 
 ## Model

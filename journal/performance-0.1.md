@@ -1,8 +1,8 @@
 # Performance of release 0.1.0
 
-These figures are from separate machines. [Performance on one machine](../docs/performance-single-machine.md)
+These figures are from separate machines. [Performance on one machine](../docs/reference/performance-single-machine.md)
 has validation alone, a nearly idle network, other workloads, the gateway and the ratio to commit
-`2ecd318`, and [sizing](../docs/sizing.md) has the resource use.
+`2ecd318`, and [sizing](../docs/reference/sizing.md) has the resource use.
 
 ## Method
 
@@ -13,7 +13,7 @@ trip), at 1 Gbit/s. There are 40 million keys and 1,000 signers, with TLS, fsync
 **Every figure is from one run.** The machines' network tunnel takes 20 to 60% of a core, their
 processors differ by up to a factor of 2, and their hosts steal up to 90% of a core at times. Figures
 marked † are from a build without the present request routing and peer JVM options. The twenty-minute runs,
-`overload-then-faults.yaml`, hot keys under `raft` and the failures without a mark predate [standbys](../docs/peer.md#failover). The journal names the
+`overload-then-faults.yaml`, hot keys under `raft` and the failures without a mark predate [standbys](../docs/reference/peer.md#failover). The journal names the
 commits of the [earlier](routing-under-load.md#runs) and the [later](scaling.md#runs) runs.
 
 ```sh
@@ -76,7 +76,7 @@ such as 47 µs per signature verification and 4 µs for state access in a hash t
 | gRPC and TLS | 2.7 | 2 |
 | Whole process; 2 cores offer 67 | 32 | 17 |
 
-| Mean time of an operation in each [stage](../docs/benchmark.md#stages), ms | `bft` | `raft` |
+| Mean time of an operation in each [stage](../docs/reference/benchmark.md#stages), ms | `bft` | `raft` |
 |---|---|---|
 | Admission, bundling and signing | 14 | 13 |
 | Execution at the own peer | 28 | 27 |

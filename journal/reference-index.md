@@ -3,7 +3,7 @@
 ## Problem
 
 As state keys, references cost every peer about 5 µs and 75 to 120 bytes each, although only the creator's endorser needs an
-old one. [The manual](../docs/references.md) describes the result.
+old one. [The manual](../docs/reference/references.md) describes the result.
 
 ## Options
 

@@ -11,7 +11,7 @@ alternated, and each differs from the last by many changes, so they show no chan
 | 4 | b425b563 | 967 machines | 16 of 8 cores | 2,050,337; 16 summaries end below the last block |
 | 5 | eee98527 | Reference setup | 14 of 4 cores | 20,800,356 |
 
-[The manual](../docs/performance.md) has runs 3 and 4, and runs 11 and later of the [second series](#second-series).
+[The manual](../docs/reference/performance.md) has runs 3 and 4, and runs 11 and later of the [second series](#second-series).
 
 ## Throughput
 

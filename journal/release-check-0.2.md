@@ -11,7 +11,7 @@ A [second check](#second-check-on-the-frozen-code) covers the later changes, whi
 | Subject | Result |
 |---|---|
 | Return without a leader change | **Fixed in `24e60ac7`.** A rejoining process sends wishes without markers, so an older copy of its disk could vouch for itself and deny a wish. With liars, another replica could then resume in an ended view. Each spin model holds, but neither covers the other's rule. `ScriptedRejoinTest` shows the false denial without the fix; no fork was produced. |
-| An orderer restored together with its peers | **Forks a `raft` network**, as [rejoin.md](../docs/rejoin.md#vote-markers) says. Of 3 orderers, one was restored with both its peers, one was down and one behind. The two built another chain, where the rule of 0.1.0 would wait. The peers refused it and stayed at their height, but logged that only at INFO, and the audit passed, since it compares peers. |
+| An orderer restored together with its peers | **Forks a `raft` network**, as [rejoin.md](../docs/reference/rejoin.md#vote-markers) says. Of 3 orderers, one was restored with both its peers, one was down and one behind. The two built another chain, where the rule of 0.1.0 would wait. The peers refused it and stayed at their height, but logged that only at INFO, and the audit passed, since it compares peers. |
 | Two restored orderers whose markers were suspended | They can confirm each other under `raft`, also documented. `restart-markers.pml` fails with `LIARS=1`, which stands for a restored recorder, for 3 orderers with 2 peers and 7 with 1. |
 | One peer per organization | The model holds for 3 `raft` orderers, and for 4 `bft` orderers without a liar. With a liar it fails: the old disk counts against f. |
 | f orderers down, and another loses its peers | Reproduced under both plugins: no block, and markers `blocked`, until the peers return. The requirements promise only safety, but this stall happens with a live quorum, which 0.1.0 survived. |
@@ -67,7 +67,7 @@ Chaos brings every orderer back after `restart-all`. So a script ran these steps
 
 ## Promises
 
-| Promise of the requirements or [the manual](../docs/promises.md) | Check |
+| Promise of the requirements or [the manual](../docs/reference/promises.md) | Check |
 |---|---|
 | Equal blocks and flags at all peers | The audit compares all peers |
 | Committed means valid in a block, and survives crashes | Every acknowledged commit is at its reported position |
@@ -88,7 +88,7 @@ equal answers at equal heights, and no falling height of a read. It found nothin
 - Repeats and cancellations of a reference directly through the SDK. The histories have them only through gateways;
   chaos checks the SDK's repeated deposits by their sum.
 - Events, reports, proofs, imports, installed contracts, revocation and malformed input.
-- What [chaos cannot inject](../docs/chaos.md#limits), such as the loss of Ratis's unsynced writes.
+- What [chaos cannot inject](../docs/reference/chaos.md#limits), such as the loss of Ratis's unsynced writes.
 
 ## Second check, on the frozen code
 
@@ -170,7 +170,7 @@ On 15 local nodes, with a pause of the quorum, the removal of an orderer and a k
 none of 16 properties. The checker caught each of five planted violations.
 
 It first reported three rejections without a record. The checker was wrong: `DELTA_OUT_OF_BOUNDS` also takes a
-reference, as [validity.md](../docs/validity.md) says.
+reference, as [validity.md](../docs/reference/validity.md) says.
 
 The same programs then recorded three banks' gateways during [runs 15, 16 and 21](reference-runs.md#second-series), on the reference setup
 at 12,000 tx/s. They found no violation in 40,614 operations under `bft`, 23,986 under `raft`, and 4,641 under `bft` at 324ee359. Runs 15 and 16 had killed, paused and slow

@@ -1,6 +1,6 @@
 # The block timeout, the commit p99 and the ratio to the baseline
 
-The hardware, the commands and the current figures are in `docs/performance-single-machine.md`. This
+The hardware, the commands and the current figures are in `docs/reference/performance-single-machine.md`. This
 entry holds the alternatives and the other runs.
 
 ## Latency at 10 tx/s

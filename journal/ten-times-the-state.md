@@ -3,7 +3,7 @@
 ## Problem
 
 No routine job should cost more on an old ledger than its work requires, but nothing had run on 400 million
-keys. [The sizing page](../docs/sizing.md#growth-of-the-state) has the method and the present figures. All are
+keys. [The sizing page](../docs/reference/sizing.md#growth-of-the-state) has the method and the present figures. All are
 single runs on a busy shared machine. The first series had no memory limit.
 
 ## What the runs found

@@ -38,7 +38,7 @@ A stale fault schedule from the first start fired 158 s early, inside the measur
 restarted at 1,105 s, and two began a catch-up at 1,132 s. The figures include that. The report's
 `max_peer_lag_ms` is therefore 1,268 s: a peer that is opening its ledger reports height 0.
 
-[sizing.md](../docs/sizing.md) has the resource use. Threads, in percent of a core:
+[sizing.md](../docs/reference/sizing.md) has the resource use. Threads, in percent of a core:
 
 | Node | Total | Threads |
 |---|---|---|
@@ -148,4 +148,4 @@ more than its bandwidth.
 
 The JVM takes a quarter of the machine's memory as its heap, and can fill it between collections. Live
 data stayed under 400 MB on a busy peer and near 150 MB on an orderer. The rest of a peer's memory is
-the page cache that holds the [state](../docs/state-store.md).
+the page cache that holds the [state](../docs/reference/state-store.md).

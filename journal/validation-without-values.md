@@ -9,7 +9,7 @@ Loading values also let one transaction of 660 empty ranges take 500 ms beside l
 ## Method
 
 `bench validate --warmup 1500000` on 4 million transactions and 10 million keys of
-[`PeakLedgerGenerator`](../docs/validation-benchmark.md#generated-input), pinned to 2 cores, with the
+[`PeakLedgerGenerator`](../docs/reference/validation-benchmark.md#generated-input), pinned to 2 cores, with the
 peer's JVM options and a heap of 2,400 MiB. *Dedicated* is an AMD EPYC virtual machine that ran nothing else,
 with old and new alternating. *Shared* is a busy Intel machine, on which everything costs about half as much again.
 

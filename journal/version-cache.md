@@ -23,7 +23,7 @@ restarted, or whose state is too large, gains nothing.
 
 ## Each change
 
-`bench validate --warmup 1500000` on 40 million keys and 6 million [generated](../docs/validation-benchmark.md#generated-input)
+`bench validate --warmup 1500000` on 40 million keys and 6 million [generated](../docs/reference/validation-benchmark.md#generated-input)
 transactions, with the peer's JVM options, a heap of 2 GiB and `memory_budget_mib: 8192`. The variants ran at the same
 time, each on 2 cores of an otherwise idle AMD EPYC machine, in three rounds. No merge into the base is included.
 

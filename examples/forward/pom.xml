@@ -5,7 +5,7 @@
   <groupId>org.example</groupId>
   <artifactId>forward</artifactId>
   <version>1</version>
-  <description>An example contract that calls grain; see docs/contracts.md</description>
+  <description>An example contract that calls grain; see docs/reference/contracts.md</description>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>

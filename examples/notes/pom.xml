@@ -5,7 +5,7 @@
   <groupId>org.example</groupId>
   <artifactId>notes</artifactId>
   <version>1</version>
-  <description>An example contract; see docs/contracts.md</description>
+  <description>An example contract; see docs/reference/contracts.md</description>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>

@@ -1,6 +1,6 @@
 # The way out of a fork kept the discarded chain's configuration
 
-**Found by.** A tester, which is a model, that ran "Halt" of `docs/peer.md` on a forked network.
+**Found by.** A tester, which is a model, that ran "Halt" of `docs/reference/peer.md` on a forked network.
 
 **Symptom.** Transactions committed again, but every configuration update was refused as stale. The last step,
 which replaces the orderers, was therefore impossible.

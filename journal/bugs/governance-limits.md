@@ -18,7 +18,7 @@ security. If its removal waived its endorsement, a majority could expel a bank a
 debts, against the promise that nobody loses an asset without its signature or its successor's. If the removal were refused
 while such records exist, any member could make itself irremovable, and orderers would need the state. Nor is the removal the
 cause: a member that does not endorse already freezes those records. What does not need the member is released
-([grain](../../docs/grain.md)), and a member that is only suspended can still return or be succeeded.
+([grain](../../docs/reference/grain.md)), and a member that is only suspended can still return or be succeeded.
 
 Readmitting a member under its former ID would thaw its records if it cooperates. That was not attempted: loans and credits end
 without a former issuer's titles, which would then return as pledged to nothing.

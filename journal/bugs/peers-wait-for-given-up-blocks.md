@@ -13,7 +13,7 @@
 - The orderers could report the vouch. But the header proves that the vouch gave up a final block, which its operator may not have known,
   and the waiting peer is the only sign of that while the absent node can still be brought back. A peer must not be ready below a final block that it knows of.
 
-**Mitigation.** The procedure in docs/rejoin.md restarts such peers. Once no node has shown the header for 20 s, the peer's status has the
+**Mitigation.** The procedure in docs/reference/rejoin.md restarts such peers. Once no node has shown the header for 20 s, the peer's status has the
 `wait_reason` `absent_blocks`, with both remedies.
 
 **Tests.** `SynchronizerTest.peerReportsAnAbsentFinalHeadAndWaitsForIt`, and on real processes `OrdererFaultTest.peerThatKnowsOfGivenUpBlocks*`,

@@ -1,4 +1,4 @@
-# See docs/deployment.md. 'wuhollow member kubernetes' writes the values 'nodes' and 'gateway.secret'.
+# See docs/reference/deployment.md. 'wuhollow member kubernetes' writes the values 'nodes' and 'gateway.secret'.
 
 image:
   # Where you pushed the image of deploy/image/build. Required.

@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
       "Lets a restarted orderer vote without the answers that it waits for.",
       "You state that its disk holds everything it wrote before it stopped. The orderer refuses"
           + " if its vote markers show otherwise, and first fetches the blocks of the running peers. A"
-          + " false statement can fork the chain. See docs/rejoin.md."
+          + " false statement can fork the chain. See docs/reference/rejoin.md."
     })
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class VouchCommand implements Callable<Integer> {

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.Checksums;
 
-/** The names and bytes of segment files and offset files; see docs/storage-formats.md. */
+/** The names and bytes of segment files and offset files; see docs/reference/storage-formats.md. */
 final class SegmentFormat {
   static final int FILE_HEADER_BYTES = 8;
   static final int RECORD_HEADER_BYTES = 8;

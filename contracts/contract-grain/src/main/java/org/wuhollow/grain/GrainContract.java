@@ -22,7 +22,7 @@ import org.wuhollow.contract.spi.KeyPredictor;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.grain.model.GrainKeys;
 
-/** The definition of the grain contract. docs/grain.md describes its functions. */
+/** The definition of the grain contract. docs/reference/grain.md describes its functions. */
 public final class GrainContract implements Contract, KeyPredictor {
   public static final String NAME = "grain";
 

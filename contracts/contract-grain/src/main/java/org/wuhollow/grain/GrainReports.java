@@ -4,7 +4,7 @@ import java.util.List;
 import org.wuhollow.contract.report.Report;
 import org.wuhollow.contract.report.ReportSource;
 
-/** The reports of the grain contract. docs/queries.md describes them. */
+/** The reports of the grain contract. docs/reference/queries.md describes them. */
 final class GrainReports {
   private interface Handler {
     void writeRows(Request request, ReportSource source, JsonObject json);

@@ -1,4 +1,4 @@
-# Annotations for the gateway's OpenAPI document and forms; docs/gateway.md describes the format.
+# Annotations for the gateway's OpenAPI document and forms; docs/reference/gateway.md describes the format.
 parameters:
   warehouse: {x-member: warehouse}
   destination: {x-member: warehouse}

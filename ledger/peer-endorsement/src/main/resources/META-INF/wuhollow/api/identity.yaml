@@ -1,4 +1,4 @@
-# Annotations for the gateway's OpenAPI document; docs/gateway.md describes the format.
+# Annotations for the gateway's OpenAPI document; docs/reference/gateway.md describes the format.
 parameters:
   public_key: {description: Ed25519 key in hexadecimal.}
   roles: {description: Separated by commas.}

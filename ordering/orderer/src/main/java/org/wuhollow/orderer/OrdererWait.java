@@ -25,15 +25,15 @@ public record OrdererWait(Reason reason, List<Integer> peerIds) {
     OLD_DISK(
         "The vote markers show that this disk is older than the orderer's last run. Put the current"
             + " disk back, or start the nodes in waiting_for and waiting_for_peers. If their data"
-            + " is lost, see 'wuhollow vouch --continue-from-peers' in docs/rejoin.md."),
+            + " is lost, see 'wuhollow vouch --continue-from-peers' in docs/reference/rejoin.md."),
     PEER_BLOCKS(
         "The peers in waiting_for_peers hold final blocks that this orderer lacks. Keep one of them"
             + " running. The orderer fetches the blocks once a quorum of orderers can vote."
-            + " If they are lost, see 'wuhollow vouch --continue-from-peers' in docs/rejoin.md."),
+            + " If they are lost, see 'wuhollow vouch --continue-from-peers' in docs/reference/rejoin.md."),
     BATCH(
         "No running orderer or peer supplies a batch of the next decided block. Start the stopped"
             + " orderers and the peers in waiting_for_peers. If every disk with the batch is lost,"
-            + " see 'A lost batch' in docs/rejoin.md."),
+            + " see 'A lost batch' in docs/reference/rejoin.md."),
     DISK(
         "A disk operation has not returned for 15 s, so this orderer may cast no vote. Check its"
             + " disk, and stop no other orderer until it is ready."),

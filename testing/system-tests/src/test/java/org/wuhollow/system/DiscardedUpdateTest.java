@@ -30,7 +30,7 @@ class DiscardedUpdateTest {
       cluster.startCluster().assertSuccess();
 
       submitUpdate(cluster, root.resolve("refused"), 32)
-          .assertFailure("the update is stale", "updates.bin", "docs/rejoin.md");
+          .assertFailure("the update is stale", "updates.bin", "docs/reference/rejoin.md");
 
       processes.stopNodes(nodeNames);
       deleteUpdatesFiles(cluster.getDirectory().path());

@@ -2,7 +2,7 @@ package org.wuhollow.chaos;
 
 import java.util.Locale;
 
-/** The faults that docs/chaos.md describes. */
+/** The faults that docs/reference/chaos.md describes. */
 public enum FaultKind {
   KILL,
   POWER_LOSS,

@@ -13,7 +13,7 @@ import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.secret.Opening;
 import org.wuhollow.protocol.NodeSignature;
 
-/** The content of a proof file. docs/proofs.md gives the format. */
+/** The content of a proof file. docs/reference/proofs.md gives the format. */
 record ProofFile(
     ByteString genesis,
     List<ByteString> configurationUpdates,

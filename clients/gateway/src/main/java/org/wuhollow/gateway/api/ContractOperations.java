@@ -9,7 +9,8 @@ import org.wuhollow.protocol.FunctionDefinition;
 
 /**
  * The OpenAPI operations of one contract. Its definition in the ledger gives the functions and
- * parameters; its optional annotations add descriptions, types and reports (docs/gateway.md).
+ * parameters; its optional annotations add descriptions, types and reports
+ * (docs/reference/gateway.md).
  */
 final class ContractOperations {
   private final ContractDefinition contract;

@@ -2,8 +2,8 @@ package org.wuhollow.core.config;
 
 /**
  * What each rules version introduces. A node uses a feature only once the configuration has that
- * version, since nodes of the previous release can be running until then. docs/upgrade.md lists
- * those of the newest version.
+ * version, since nodes of the previous release can be running until then. docs/reference/upgrade.md
+ * lists those of the newest version.
  */
 public enum RulesFeature {
   /** The leader proposes the block time, instead of the acknowledgements stating it. */

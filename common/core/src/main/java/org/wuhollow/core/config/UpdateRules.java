@@ -145,7 +145,7 @@ public final class UpdateRules {
     ConfigurationUpdate update = parseUpdate(signed.getUpdate());
     require(
         update.getPreviousConfigurationHash().equals(current.getHash().toByteString()),
-        "the update is stale or for another network: it does not replace configuration %d (%s); propose it again. If that is refused too, updates.bin may hold a discarded update; see \"Continuing from the peers\" in docs/rejoin.md",
+        "the update is stale or for another network: it does not replace configuration %d (%s); propose it again. If that is refused too, updates.bin may hold a discarded update; see \"Continuing from the peers\" in docs/reference/rejoin.md",
         current.getNumber(),
         current.getHash());
     Configuration next = update.getConfiguration();

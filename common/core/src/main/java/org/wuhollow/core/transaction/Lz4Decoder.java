@@ -6,8 +6,9 @@ import java.nio.ByteOrder;
 import org.wuhollow.core.codec.MalformedDataException;
 
 /**
- * Decodes one LZ4 block as docs/wire-formats.md defines it. Libraries differ in the invalid blocks
- * that they accept, even between versions, and peers that disagreed on one would fork.
+ * Decodes one LZ4 block as docs/reference/wire-formats.md defines it. Libraries differ in the
+ * invalid blocks that they accept, even between versions, and peers that disagreed on one would
+ * fork.
  */
 final class Lz4Decoder {
   private static final int MIN_MATCH_LENGTH = 4;

@@ -2,7 +2,10 @@ package org.wuhollow.core.transaction;
 
 import org.wuhollow.protocol.Limits;
 
-/** The state that one organization's transactions may read in one block. See docs/validity.md. */
+/**
+ * The state that one organization's transactions may read in one block. See
+ * docs/reference/validity.md.
+ */
 public final class ReadBudget {
   private static final int VALUE_BYTES_PER_UNIT = 1_024;
   private static final int UNITS_PER_RANGE = 64;

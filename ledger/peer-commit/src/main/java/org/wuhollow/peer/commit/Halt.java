@@ -54,7 +54,7 @@ public record Halt(String reason, SignedHeader conflictingHeader) {
   /** Returns the reason and the remedy. */
   public String formatMessage(LedgerEnvironment environment) {
     return ("The peer is halted: %s. Stop the orderers, and audit them with the peers. If the members keep this"
-            + " peer's chain, delete %s and restart it; otherwise move %s away. See \"Halt\" in docs/peer.md.")
+            + " peer's chain, delete %s and restart it; otherwise move %s away. See \"Halt\" in docs/reference/peer.md.")
         .formatted(
             reason, environment.dataDirectory().resolve(FILE_NAME), environment.dataDirectory());
   }

@@ -17,8 +17,9 @@ import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.FileSystem;
 
 /**
- * Stores a {@link BlockManifest}; see docs/storage-formats.md. It also writes the unserved range to
- * the file {@code backfill}, which the audit and release 0.3.0 use in place of a manifest.
+ * Stores a {@link BlockManifest}; see docs/reference/storage-formats.md. It also writes the
+ * unserved range to the file {@code backfill}, which the audit and release 0.3.0 use in place of a
+ * manifest.
  */
 public final class ManifestFile {
   private static final Logger LOG = LoggerFactory.getLogger(ManifestFile.class);

@@ -9,7 +9,8 @@ import java.util.zip.CRC32C;
 
 /**
  * An immutable file that maps 42-bit prefixes of the IDs decided in a span of blocks to their
- * positions. A match is only a candidate: the block has the full ID. See docs/storage-formats.md.
+ * positions. A match is only a candidate: the block has the full ID. See
+ * docs/reference/storage-formats.md.
  *
  * <p>The first 10 bits of an ID are its group, and the next 32 its fingerprint. A larger file
  * divides each group into more partitions, so a search reads the same amount from any file.

@@ -19,7 +19,7 @@ import org.wuhollow.storage.FileSystem;
 /**
  * The files and the memory of a {@link DuplicateIndex}. A generation has a file of decisions and,
  * once that is durable and its blocks are committed, a file of its tables. See
- * docs/storage-formats.md.
+ * docs/reference/storage-formats.md.
  */
 final class GenerationStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GenerationStore.class);

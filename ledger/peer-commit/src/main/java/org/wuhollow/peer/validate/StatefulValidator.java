@@ -18,7 +18,7 @@ import org.wuhollow.peer.state.StateSnapshot;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.ValidityFlag;
 
-/** The checks of stage 2 of docs/validity.md, for one block, in block order. */
+/** The checks of stage 2 of docs/reference/validity.md, for one block, in block order. */
 final class StatefulValidator {
   private final StateOverlay overlay;
   private final StateSnapshot snapshot;

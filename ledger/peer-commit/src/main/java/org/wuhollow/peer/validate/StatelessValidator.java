@@ -30,7 +30,7 @@ import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.ValidityFlag;
 
-/** Stage 1 of docs/validity.md for the bundles of one block. Thread-safe. */
+/** Stage 1 of docs/reference/validity.md for the bundles of one block. Thread-safe. */
 final class StatelessValidator {
   private static final long MAX_TIMESTAMP_DISTANCE_MS = 360_000;
 

@@ -3,7 +3,8 @@ package org.wuhollow.peer.benchmark;
 import java.util.Map;
 
 /**
- * The result of a {@link ValidationBenchmark}; docs/validation-benchmark.md defines the fields.
+ * The result of a {@link ValidationBenchmark}; docs/reference/validation-benchmark.md defines the
+ * fields.
  *
  * @param threadCpuUsPerTransaction by thread name, with "other" for the JVM's threads
  * @param stageUsPerTransaction elapsed time, which includes waiting for a core or the disk

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.consensus.simulation.Simulation.Result;
 
-/** Runs the seeds that the system properties select; see docs/simulation.md. */
+/** Runs the seeds that the system properties select; see docs/reference/simulation.md. */
 class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 500);

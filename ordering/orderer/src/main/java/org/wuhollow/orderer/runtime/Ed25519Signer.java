@@ -9,7 +9,7 @@ import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.SignedHeader;
 
-/** The signatures of docs/wire-formats.md. */
+/** The signatures of docs/reference/wire-formats.md. */
 public record Ed25519Signer(Hash networkId, SigningKey key) implements OrdererSigner {
   @Override
   public ByteString sign(SignatureDomain domain, ByteString payload) {

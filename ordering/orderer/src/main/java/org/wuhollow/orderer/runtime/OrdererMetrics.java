@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The meters of an orderer. docs/ordering.md lists them. */
+/** The meters of an orderer. docs/reference/ordering.md lists them. */
 public final class OrdererMetrics {
   /** A step of a bundle's path through ordering. */
   public enum Stage {

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 
 /**
  * A member of a test cluster that overloads the other members' nodes, with only its own keys. It
- * connects to nothing but the nodes in its genesis. See docs/faulty-members.md.
+ * connects to nothing but the nodes in its genesis. See docs/reference/faulty-members.md.
  */
 public final class FaultyMember implements Callable<Integer> {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);

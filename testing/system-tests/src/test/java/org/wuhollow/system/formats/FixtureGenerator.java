@@ -46,7 +46,8 @@ import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.TlsCredential;
 
 /**
- * Writes this release's fixtures. It runs only when named; docs/storage-formats.md has the command.
+ * Writes this release's fixtures. It runs only when named; docs/reference/storage-formats.md has
+ * the command.
  */
 final class FixtureGenerator {
   /** Before the date of any test run, since the time of a ledger never decreases. */

@@ -16,7 +16,9 @@ import org.wuhollow.node.ResourceStack;
 import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
 
-/** Takes a loaded network of the previous release through all steps of docs/upgrade.md. */
+/**
+ * Takes a loaded network of the previous release through all steps of docs/reference/upgrade.md.
+ */
 @Tag("needs-idle-cpu")
 abstract class RollingUpgradeScenario {
   private static final Function<List<String>, ProcessBuilder> CURRENT_LAUNCHER =

@@ -1,2 +1,2 @@
-/** Decoders, hashes and signatures, as docs/wire-formats.md specifies them. */
+/** Decoders, hashes and signatures, as docs/reference/wire-formats.md specifies them. */
 package org.wuhollow.audit.format;

@@ -1,2 +1,2 @@
-/** The grain contract's invariants, with decoders written from docs/grain.md. */
+/** The grain contract's invariants, with decoders written from docs/reference/grain.md. */
 package org.wuhollow.audit.grain;

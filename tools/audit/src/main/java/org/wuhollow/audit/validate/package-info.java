@@ -1,2 +1,2 @@
-/** The rules of docs/validity.md, applied to one transaction at a time. */
+/** The rules of docs/reference/validity.md, applied to one transaction at a time. */
 package org.wuhollow.audit.validate;

@@ -5,7 +5,7 @@ import java.util.Locale;
 import java.util.SortedMap;
 import org.wuhollow.bench.BenchException;
 
-/** A validated workload file. docs/benchmark.md describes each field. */
+/** A validated workload file. docs/reference/benchmark.md describes each field. */
 public record Workload(
     long seed,
     int keyCount,

@@ -39,7 +39,7 @@ import org.wuhollow.transport.BatchingWindow;
  * Runs the rounds of many small clients of one organization, inside one of its peers. It is a
  * client without keys: it has proposals executed and endorsed, offers the results, and orders a
  * transaction once its client has disclosed the salt. It stores nothing, since each client can
- * cancel its own transactions. See docs/collectors.md.
+ * cancel its own transactions. See docs/reference/collectors.md.
  */
 public final class Collector implements AutoCloseable {
   private static final int MAX_WINDOW_SIZE = 1_000;

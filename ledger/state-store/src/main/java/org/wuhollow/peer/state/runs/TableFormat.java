@@ -4,7 +4,7 @@ import java.util.Locale;
 import org.wuhollow.core.codec.Checksums;
 import org.wuhollow.core.codec.MalformedDataException;
 
-/** The constants, row headers and checksums of a table; see docs/storage-formats.md. */
+/** The constants, row headers and checksums of a table; see docs/reference/storage-formats.md. */
 final class TableFormat {
   static final String KEY_FILE_SUFFIX = ".keys";
   static final String VALUE_FILE_SUFFIX = ".values";
