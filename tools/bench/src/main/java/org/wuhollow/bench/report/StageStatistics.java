@@ -12,10 +12,12 @@ public final class StageStatistics {
   private final StageTally committed = new StageTally();
   private final StageTally slow = new StageTally();
   private final StageTally refused = new StageTally();
+  private final LatencyBuckets committedByLatency = new LatencyBuckets();
 
   public void recordTrace(Outcome outcome, OperationTrace trace, long latencyNanos) {
     if (outcome == Outcome.COMMITTED) {
       committed.recordTrace(trace, latencyNanos);
+      committedByLatency.recordTrace(trace, latencyNanos);
       if (latencyNanos > SLOW_LATENCY_NANOS) {
         slow.recordTrace(trace, latencyNanos);
         slow.recordLongestWait(trace);
@@ -28,12 +30,15 @@ public final class StageStatistics {
 
   ObjectNode summarize() {
     ObjectNode json = convertTallies(StageTally::summarize);
+    json.set("median", committedByLatency.sumQuantiles(0.5, 0.5).summarize());
+    json.set("slowest_percent", committedByLatency.sumQuantiles(0.99, 1).summarize());
     json.withObjectProperty("committed").remove("longest_waits");
+    json.withObjectProperty("median").remove("longest_waits");
     return json;
   }
 
   ObjectNode toJson() {
-    return convertTallies(StageTally::toJson);
+    return convertTallies(StageTally::toJson).set("by_latency", committedByLatency.toJson());
   }
 
   private ObjectNode convertTallies(Function<StageTally, ObjectNode> converter) {
@@ -47,5 +52,7 @@ public final class StageStatistics {
     committed.addJson(json.required("committed"));
     slow.addJson(json.required("slow"));
     refused.addJson(json.required("refused"));
+    // Reports of earlier releases lack it.
+    committedByLatency.addJson(json.path("by_latency"));
   }
 }

@@ -33,6 +33,10 @@ public final class StageTally {
     }
   }
 
+  long getCount() {
+    return operationCount;
+  }
+
   /** Counts the stage of the longest wait, alone and with each of its nodes. */
   void recordLongestWait(OperationTrace trace) {
     String stageName = RunStatistics.toFieldName(trace.getLongestWaitStage());

@@ -174,6 +174,33 @@ class ReportTest {
   }
 
   @Test
+  void findsTheMedianAndTheSlowestPercentAcrossMergedReports() throws IOException {
+    Report fast = createReport("a", 0);
+    Report slow = createReport("b", 0);
+    recordTraces(fast, 490, 50);
+    recordTraces(slow, 20, 200);
+    recordTraces(slow, 480, 400);
+    recordTraces(slow, 6, 600);
+    recordTraces(fast, 4, 900);
+
+    JsonNode json = Report.mergeReports(List.of(fast, slow)).toJson().required("stages");
+
+    assertThat(json.at("/median/count").asLong()).isEqualTo(20);
+    assertThat(json.at("/median/mean_ms/endorsement").asDouble()).isEqualTo(200);
+    assertThat(json.at("/slowest_percent/mean_ms/endorsement").asDouble()).isEqualTo(720);
+    assertThat(json.at("/slowest_percent/longest_waits/endorsement@c-0").asLong()).isEqualTo(10);
+  }
+
+  private static void recordTraces(Report report, int count, int latencyMs) {
+    for (int index = 0; index < count; index++) {
+      report
+          .statistics()
+          .getStages()
+          .recordTrace(Outcome.COMMITTED, new EndorsementTrace(latencyMs), latencyMs * 1_000_000L);
+    }
+  }
+
+  @Test
   void refusesToMergeOtherRunsOrOnePartTwice() throws IOException {
     Report first = createReport("a", 0);
     assertThatThrownBy(() -> Report.mergeReports(List.of(first, createReport("b", 1))))
