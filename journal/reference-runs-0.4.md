@@ -66,3 +66,9 @@ For the last row, the guess is that all peers run the confidential code for the 
 One peer replayed more slowly than the ledger grew, installed a snapshot, and was ready after 92 s. The other steps took 10 to 24 s.
 
 The second cluster took 222 core-hours. The farm lost two of its machines.
+
+## Third cluster
+
+**Question.** Where does the time go at 12,000 tx/s and at capacity: which stage delays the median and the slowest operations, which machines get each block last,
+and how much do they compute, send and wait? And what do two lying orderers, and each phase after a power loss, cost? Queues on separate 2-core machines and the round trips between sites
+decide all of these, so the reference setup is the smallest cluster that can say.
