@@ -5,8 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.HistoryKeepers;
 import org.wuhollow.node.NodeContext;
-import org.wuhollow.peer.history.History;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.NodeDefinition;
@@ -38,7 +38,7 @@ final class KeeperMonitor {
     List<NodeDefinition> peers = context.getConfiguration().getPeers(organizationId);
     return recordProbe(
         peers.stream()
-            .filter(peer -> History.isDefaultKeeper(peers, peer.getId()))
+            .filter(peer -> HistoryKeepers.isDefaultKeeper(peers, peer.getId()))
             .noneMatch(this::isReady));
   }
 

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.wuhollow.core.config.HistoryKeepers;
 import org.wuhollow.node.HistoryMode;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.Ledger;
@@ -43,7 +44,7 @@ final class PeerHistory {
             configuration ->
                 mode == HistoryMode.ALWAYS
                     || (mode == HistoryMode.AUTO
-                        && History.isDefaultKeeper(
+                        && HistoryKeepers.isDefaultKeeper(
                             configuration.getPeers(self.getOrganizationId()), self.getId())),
             () -> mode == HistoryMode.AUTO && keepers.areKeepersAbsent());
     Gauge.builder(

@@ -29,6 +29,7 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.internal.routing.HeightRecorder;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.HistoryKeepers;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
@@ -58,7 +59,7 @@ final class PeerCaller {
   /** Calls stay with a peer until it fails. */
   private final Map<Integer, Integer> peerIndexesByOrganization;
 
-  /** Counts from the last peer, since the last ones keep the history by default. */
+  /** Indexes into {@link HistoryKeepers#rankPeers}. */
   private final Map<Integer, Integer> historyIndexesByOrganization;
 
   private final AtomicBoolean isClosed;
@@ -219,7 +220,9 @@ final class PeerCaller {
         remainingMs > 0;
         remainingMs = timeout.minusNanos(System.nanoTime() - startNanos).toMillis()) {
       List<NodeDefinition> peers =
-          needsHistory ? listPeers(organizationId).reversed() : listPeers(organizationId);
+          needsHistory
+              ? HistoryKeepers.rankPeers(listPeers(organizationId))
+              : listPeers(organizationId);
       boolean hasCaughtUp = highestIndex.isPresent();
       int peerIndex =
           highestIndex.orElse(peerIndexes.getOrDefault(organizationId, 0)) % peers.size();

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingInt;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,10 @@ import org.wuhollow.protocol.NodeDefinition;
  * tree from the configuration, and no node's child count grows with the network.
  *
  * <p>An organization's peers in a site form a chain from the highest-numbered to the lowest, which
- * gets most of the clients' work and so sends nothing. Chains form a binary heap under the site's
- * orderers, in which no peer has more than two children. Only a site without orderers is fed across
- * sites, through one link.
+ * gets most of the clients' work and so sends nothing. It follows the chain's head directly where
+ * that has a stream to spare, since the peers in between {@link HistoryKeepers keep the history}.
+ * Chains form a binary heap under the site's orderers, in which no peer has more than two children.
+ * Only a site without orderers is fed across sites, through one link.
  *
  * <p>Chains at the same depth of different branches are paired, and their peers are each other's
  * standbys. A peer and its standby thus share no ancestor below the roots of their site, and a
@@ -63,6 +65,7 @@ public final class DeliveryTree {
                 Collections.nCopies(2, localOrderers).stream().flatMap(List::stream).toList(),
                 chains);
           }
+          attachFirstPeersToHeads(chains);
           pairChains(chains);
           chains.stream()
               .filter(chain -> findStandby(chain.getFirst().getId()).isEmpty())
@@ -120,6 +123,23 @@ public final class DeliveryTree {
     return sorted;
   }
 
+  /**
+   * Release 0.3.0 leaves each first peer at the end of its chain. Only leaves move here, so nodes
+   * of both releases form no cycle, and serve each other through {@link StreamAdmission}'s spares.
+   */
+  private void attachFirstPeersToHeads(List<List<NodeDefinition>> chains) {
+    Set<Integer> relayIds = new HashSet<>();
+    for (List<NodeDefinition> chain : chains) {
+      Optional.ofNullable(parentByPeerId.get(chain.getFirst().getId()))
+          .ifPresent(parent -> relayIds.add(parent.getId()));
+    }
+    for (List<NodeDefinition> chain : chains) {
+      if (chain.size() > 2 && !relayIds.contains(chain.getFirst().getId())) {
+        parentByPeerId.put(chain.getLast().getId(), chain.getFirst());
+      }
+    }
+  }
+
   private void pairChains(List<List<NodeDefinition>> chains) {
     for (int i = 0; chains.size() > 1 && i < chains.size(); i++) {
       int partnerIndex = i % 2 == 0 && i + 1 < chains.size() ? i + 1 : i - 1;
@@ -171,8 +191,8 @@ public final class DeliveryTree {
   }
 
   /**
-   * Returns two parents from each chain. The first peer of a long chain is used last, because it
-   * serves the organization's event streams.
+   * Returns two parents from each chain. The head of a long chain is used last, because it
+   * otherwise feeds the organization's first peer.
    */
   private static List<NodeDefinition> listParents(List<List<NodeDefinition>> chains) {
     return Stream.concat(

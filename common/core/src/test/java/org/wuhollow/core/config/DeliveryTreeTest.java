@@ -122,7 +122,7 @@ class DeliveryTreeTest {
   }
 
   @Test
-  void referencePeersSendOneStreamAndFirstEndorsersNone() {
+  void referenceFirstPeersSendNothingAndFollowNoKeeperOfTheirMember() {
     List<NodeDefinition> orderers =
         IntStream.range(0, 7).mapToObj(i -> createNode(i + 1, i + 1, i % 4)).toList();
     List<NodeDefinition> peers =
@@ -135,8 +135,15 @@ class DeliveryTreeTest {
             .filter(peers::contains)
             .toList();
     assertThat(parents).noneMatch(parent -> parent.getId() % 4 == 0);
-    // The site with one orderer has three organizations, so one peer feeds a second chain.
-    assertThat(parents.stream().distinct()).hasSize(parents.size() - 1);
+    // Each head has two children. The site with one orderer has three organizations, so one further
+    // peer feeds a second chain.
+    assertThat(parents.stream().distinct()).hasSize(parents.size() - 14 - 1);
+    for (int index = 0; index < peers.size(); index += 4) {
+      List<NodeDefinition> memberPeers = peers.subList(index, index + 4);
+      assertThat(tree.getAncestors(memberPeers.getFirst().getId()))
+          .startsWith(memberPeers.getLast())
+          .noneMatch(node -> HistoryKeepers.isDefaultKeeper(memberPeers, node.getId()));
+    }
   }
 
   @Test

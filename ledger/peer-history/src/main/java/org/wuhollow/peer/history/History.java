@@ -3,8 +3,6 @@ package org.wuhollow.peer.history;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -16,7 +14,6 @@ import org.wuhollow.peer.ledger.HistoryUnavailableException;
 import org.wuhollow.peer.ledger.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.ContractDefinition;
-import org.wuhollow.protocol.NodeDefinition;
 
 /** The histories of all contracts at one peer. Thread-safe. */
 public final class History implements AutoCloseable {
@@ -61,27 +58,6 @@ public final class History implements AutoCloseable {
     environment.ledger().addCommitListener(block -> history.startContracts(block.configuration()));
     history.startContracts(environment.ledger().getConfiguration());
     return history;
-  }
-
-  /**
-   * Returns whether a peer is one of the two that keep its member's history by default. The lowest
-   * peer endorses most, so they are the highest, and the highest in another site, so that the
-   * history survives a site.
-   */
-  public static boolean isDefaultKeeper(List<NodeDefinition> memberPeers, int peerId) {
-    List<NodeDefinition> peers =
-        memberPeers.stream()
-            .sorted(Comparator.comparingInt(NodeDefinition::getId).reversed())
-            .toList();
-    if (peers.size() <= 2) {
-      return true;
-    }
-    NodeDefinition second =
-        peers.stream()
-            .filter(peer -> !peer.getSite().equals(peers.getFirst().getSite()))
-            .findFirst()
-            .orElse(peers.get(1));
-    return peerId == peers.getFirst().getId() || peerId == second.getId();
   }
 
   /**

@@ -6,13 +6,16 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.peer.sync.DeliverySimulation.Measurement;
 import org.wuhollow.peer.sync.DeliverySimulation.Reporter;
 import org.wuhollow.peer.sync.SourceSelector.Reason;
 
-/** Peers 3, 2, 1 and 0 of a simulation form a chain under an orderer. */
+/**
+ * Peers 3, 2, 1 and 0 of a simulation form a chain under an orderer. With 14 members, 0 follows 3.
+ */
 class DeliverySimulationTest {
   private static DeliverySimulation startNetwork(int organizationCount) {
     return startNetwork(organizationCount, 1);
@@ -170,11 +173,13 @@ class DeliverySimulationTest {
     }
   }
 
-  @Test
-  void withholdingParentIsRetriedLessAndLessAndPreferredOnceItDelivers() {
+  @ParameterizedTest
+  @CsvSource({"1, 2", "0, 3"})
+  void withholdingParentIsRetriedLessAndLessAndPreferredOnceItDelivers(
+      int childIndex, int parentIndex) {
     DeliverySimulation network = startNetwork(14);
-    SimulatedPeer child = network.peers.getFirst();
-    SimulatedNode parent = network.peers.get(1).node;
+    SimulatedPeer child = network.peers.get(childIndex);
+    SimulatedNode parent = network.peers.get(parentIndex).node;
 
     parent.isWithholding = true;
     assertThat(network.measureFor(120_000).deliveryMaxMs()).isLessThan(400);

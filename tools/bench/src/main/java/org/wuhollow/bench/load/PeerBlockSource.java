@@ -33,7 +33,9 @@ final class PeerBlockSource implements BlockSource {
   PeerBlockSource(OrganizationDirectory organization) throws IOException {
     NetworkConfiguration configuration = UpdatesFile.readConfiguration(organization.getPath());
     organizationName = organization.getName();
-    peers = configuration.getPeers(organization.getOrganizationId(configuration)).reversed();
+    peers = configuration.getPeers(organization.getOrganizationId(configuration));
+    // The second peer relays no blocks, unless it is the last one.
+    peerIndex = 1 % peers.size();
     credential = organization.signAdminCredential(configuration.getNetworkId());
     transport = organization.openTransport(() -> configuration);
   }

@@ -1,4 +1,4 @@
-package org.wuhollow.peer.history;
+package org.wuhollow.core.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,9 +8,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.protocol.NodeDefinition;
 
-class HistoryKeeperTest {
+class HistoryKeepersTest {
   @ParameterizedTest
-  @CsvSource({"a, 1", "aa, 1 2", "aaaa, 3 4", "aabb, 2 4", "abab, 3 4", "abbb, 1 4", "abb, 1 3"})
+  @CsvSource({
+    "a, 1",
+    "aa, 1 2",
+    "aaa, 2 3",
+    "aaaa, 2 3",
+    "aaab, 2 4",
+    "aabb, 2 4",
+    "abab, 3 4",
+    "abbb, 1 4",
+    "abb, 1 3"
+  })
   void twoPeersKeepTheHistoryInTwoSitesIfTheMemberHasThem(String sites, String expectedIds) {
     List<NodeDefinition> peers =
         IntStream.range(0, sites.length())
@@ -25,7 +35,7 @@ class HistoryKeeperTest {
     assertThat(
             peers.stream()
                 .map(NodeDefinition::getId)
-                .filter(id -> History.isDefaultKeeper(peers, id))
+                .filter(id -> HistoryKeepers.isDefaultKeeper(peers, id))
                 .map(String::valueOf))
         .containsExactly(expectedIds.split(" "));
   }
