@@ -6,12 +6,20 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executors;
 
 /** Runs checks that read no state beside the replay, in batches. For one submitting thread. */
 public final class CheckQueue {
   private static final int BATCH_WEIGHT = 256;
   private static final int MAX_PENDING_BATCHES = 128;
+
+  /**
+   * Not the common pool: all of its threads can be waiting for an ordered queue, as they do for the
+   * payments when they check reads of balances.
+   */
+  private static final Executor ORDERED_EXECUTOR =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("ordered-checks-", 0).factory());
 
   private final Executor executor;
   private final boolean isOrdered;
@@ -30,7 +38,7 @@ public final class CheckQueue {
 
   /** Returns a queue that runs one check at a time, in the order of submission. */
   public static CheckQueue createOrdered() {
-    return new CheckQueue(ForkJoinPool.commonPool(), true);
+    return new CheckQueue(ORDERED_EXECUTOR, true);
   }
 
   /** Waits while the queue is full. */
