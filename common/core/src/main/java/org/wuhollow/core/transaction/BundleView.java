@@ -101,6 +101,13 @@ public final class BundleView {
     return createReader(index, RESULT_START);
   }
 
+  public Authorization.@Nullable InlineDelegation findInlineDelegation(int index) {
+    return getKind(index) == Authorization.INLINE_DELEGATION
+        ? (Authorization.InlineDelegation)
+            Authorization.decodeFields(getKind(index), createReader(index, AUTHORIZATION_START))
+        : null;
+  }
+
   /** Computes all that {@link #computeRoot} needs, and returns the transactions' IDs in order. */
   public List<Hash> hashEntries(Hash networkId) {
     if (leafHashes.length < Hash.BYTES * entryCount) {

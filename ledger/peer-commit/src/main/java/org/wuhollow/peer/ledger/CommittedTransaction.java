@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.ResultView;
@@ -18,6 +19,7 @@ import org.wuhollow.protocol.ValidityFlag;
  * @param subject 0 if the flag has none
  * @param encodedResult null for a cancellation
  * @param hasPayments whether the result has any, which spares a listener from decoding the others
+ * @param inlineDelegation null for another authorization, and for a cancellation
  */
 public record CommittedTransaction(
     Hash id,
@@ -26,7 +28,8 @@ public record CommittedTransaction(
     int subject,
     ProposalView proposalView,
     @Nullable ByteString encodedResult,
-    boolean hasPayments) {
+    boolean hasPayments,
+    Authorization.@Nullable InlineDelegation inlineDelegation) {
   public int organizationId() {
     return proposalView.organizationId();
   }

@@ -97,7 +97,8 @@ final class BlockValidator {
                 verdict.subject(),
                 transaction.proposalView(),
                 transaction.encodedResult(),
-                transaction.hasPayments()));
+                transaction.hasPayments(),
+                transaction.inlineDelegation()));
         decisions.reviseDecision(transaction.id(), verdict);
         recordVerdict(transaction.index(), verdict, flags, subjectsByIndex);
       }
@@ -175,7 +176,14 @@ final class BlockValidator {
                   proposal.bytes(), candidate.resultOffset, candidate.resultLength);
       transactions.add(
           new CommittedTransaction(
-              id, index, flag, verdict.subject(), proposal, result, candidate.hasPayments));
+              id,
+              index,
+              flag,
+              verdict.subject(),
+              proposal,
+              result,
+              candidate.hasPayments,
+              candidate.isCancellation() ? null : candidate.inlineDelegation));
     }
     return verdict;
   }

@@ -1,10 +1,11 @@
 package org.wuhollow.peer.validate;
 
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.protocol.ValidityFlag;
 
 /**
- * What stage 2 needs of one transaction. Its {@link Slice} reuses it. A valid transaction stores no
+ * What stage 2 needs of one transaction. Its {@link Slice} reuses it. A usual transaction stores no
  * reference here, since each would cost a write barrier and a cache miss.
  */
 final class Candidate {
@@ -34,6 +35,9 @@ final class Candidate {
 
   /** Whether the reference is a state key, as under rules version 1. */
   boolean hasReferenceKey;
+
+  /** Null for most transactions, whose identity signs them or names a position. */
+  Authorization.@Nullable InlineDelegation inlineDelegation;
 
   boolean hasPayments;
   long identityVersion;

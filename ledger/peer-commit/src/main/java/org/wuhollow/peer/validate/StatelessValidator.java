@@ -189,6 +189,7 @@ final class StatelessValidator {
     }
     Candidate candidate = slice.addCandidate(id, proposal);
     slice.setResult(candidate, result, resultOffset, resultLength);
+    candidate.inlineDelegation = bundle.findInlineDelegation(entryIndex);
     if (candidate.hasPayments) {
       new BundleReservations(configuration, bundle.getEndorsements())
           .markDebits(entryIndex, result, candidate, slice);

@@ -583,6 +583,21 @@ class ValidityRulesTest {
   }
 
   @Test
+  void listenersGetOnlyInlineDelegations() throws Exception {
+    List<CommittedBlock> blocks = new CopyOnWriteArrayList<>();
+    ledger.get().addCommitListener(blocks::add);
+    var inline = new Authorization.InlineDelegation(300, ByteString.copyFromUtf8("s".repeat(64)));
+
+    ledger.commit(createTransaction().setDelegation(inline), createTransaction());
+    ledger.commit(createTransaction().setDelegation(new Authorization.RecordedDelegation(1)));
+
+    assertThat(blocks)
+        .flatMap(CommittedBlock::transactions)
+        .map(CommittedTransaction::inlineDelegation)
+        .containsExactly(inline, null, null);
+  }
+
+  @Test
   void sessionsAreValidOnlyFromRulesVersion2() throws Exception {
     var delegated = createTransaction().setDelegation(new Authorization.RecordedDelegation(1));
 

@@ -5,8 +5,6 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.wuhollow.core.block.StoredTransaction;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -16,13 +14,10 @@ import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.Delegation;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.SessionSignature;
-import org.wuhollow.core.transaction.ValidityFlags;
-import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.Failure;
-import org.wuhollow.storage.DamagedLogException;
 import org.wuhollow.transport.Budget;
 import org.wuhollow.transport.ReaderCredential;
 
@@ -42,20 +37,20 @@ public final class Authenticator {
       String identity,
       long identityVersion,
       VerifyingKey sessionKey,
-      Authorization authorization) {}
+      Authorization.InlineDelegation inline) {}
 
   private record VerifiedReader(Credential credential, ByteString signature) {}
 
   private final InstantSource clock;
   private final CredentialStore credentials;
-  private final BlockSource blocks;
+  private final RecordedDelegations recordedDelegations;
   private final OrganizationCache<ByteString, VerifyingKey> sessionKeys;
   private final OrganizationCache<DelegationKey, Delegation> delegations;
   private final OrganizationCache<String, VerifiedReader> readers;
 
   public Authenticator(InstantSource clock, BlockSource blocks, Budget cacheBudget) {
     this.clock = clock;
-    this.blocks = blocks;
+    recordedDelegations = new RecordedDelegations(blocks, cacheBudget);
     credentials = new CredentialStore(cacheBudget);
     sessionKeys = new OrganizationCache<>(cacheBudget);
     delegations = new OrganizationCache<>(cacheBudget);
@@ -65,6 +60,7 @@ public final class Authenticator {
   /** Called by the committing thread only. */
   public void recordBlock(CommittedBlock block) {
     credentials.recordBlock(block);
+    recordedDelegations.recordBlock(block);
   }
 
   /** Rivals see proposals too, so only the creator's organization may present one. */
@@ -77,29 +73,6 @@ public final class Authenticator {
               + configuration.getOrganizationName(proposal.organizationId())
               + ", but the connection is authenticated as "
               + configuration.getOrganizationName(connectionOrganizationId));
-    }
-  }
-
-  /** Returns the inline delegation of the entry at {@code position}, if that has a verdict. */
-  public static Authorization.@Nullable InlineDelegation findRecordedDelegation(
-      BlockSource blocks, long position, long maxHeight) {
-    long height = Versions.getHeight(position);
-    if (height < Math.max(1, blocks.getFirstHeight()) || height > maxHeight) {
-      return null;
-    }
-    int index = Versions.getTransactionIndex(position);
-    try {
-      for (StoredTransaction stored :
-          StoredTransaction.decodeRange(blocks.readBlock(height), index, index + 1)) {
-        if (stored.entry() != null
-            && ValidityFlags.isFinal(stored.flag())
-            && stored.entry().authorization() instanceof Authorization.InlineDelegation inline) {
-          return inline;
-        }
-      }
-      return null;
-    } catch (DamagedLogException e) {
-      return null;
     }
   }
 
@@ -211,9 +184,17 @@ public final class Authenticator {
       Credential creator,
       Authorization authorization,
       VerifyingKey sessionKey) {
-    var key =
-        new DelegationKey(
-            proposal.identity(), creator.identityVersion(), sessionKey, authorization);
+    Authorization resolved =
+        authorization instanceof Authorization.RecordedDelegation(long position)
+            ? recordedDelegations.findDelegation(
+                proposal.organizationId(), position, snapshot.getHeight())
+            : authorization;
+    if (!(resolved instanceof Authorization.InlineDelegation inline)) {
+      throw new RequestFailure(
+          Failure.Code.UNAUTHORIZED,
+          "the peer holds no decided entry with an inline delegation at the named position");
+    }
+    var key = new DelegationKey(proposal.identity(), creator.identityVersion(), sessionKey, inline);
     Delegation delegation = delegations.get(proposal.organizationId(), key);
     if (delegation == null) {
       delegation = verifyDelegation(snapshot, proposal.organizationId(), creator, key);
@@ -224,25 +205,16 @@ public final class Authenticator {
 
   private Delegation verifyDelegation(
       LedgerSnapshot snapshot, int organizationId, Credential creator, DelegationKey key) {
-    Authorization resolved =
-        key.authorization() instanceof Authorization.RecordedDelegation(long position)
-            ? findRecordedDelegation(blocks, position, snapshot.getHeight())
-            : key.authorization();
-    if (!(resolved
-        instanceof Authorization.InlineDelegation(long expiryMs, ByteString signature))) {
-      throw new RequestFailure(
-          Failure.Code.UNAUTHORIZED,
-          "the peer holds no decided entry with an inline delegation at the named position");
-    }
     var delegation =
         new Delegation(
             organizationId,
             key.identity(),
             key.identityVersion(),
             key.sessionKey().getBytes(),
-            expiryMs);
+            key.inline().expiryMs());
     Hash networkId = snapshot.getConfiguration().getNetworkId();
-    if (!creator.hasSigned(SignatureDomain.DELEGATION, networkId, delegation.encode(), signature)) {
+    if (!creator.hasSigned(
+        SignatureDomain.DELEGATION, networkId, delegation.encode(), key.inline().signature())) {
       throw new RequestFailure(
           Failure.Code.UNAUTHORIZED,
           "identity "

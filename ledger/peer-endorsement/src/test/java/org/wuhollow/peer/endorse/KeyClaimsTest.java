@@ -376,7 +376,8 @@ class KeyClaimsTest {
                     0,
                     ProposalView.parse(createProposal("any").encode()),
                     null,
-                    /* hasPayments= */ false)),
+                    /* hasPayments= */ false,
+                    /* inlineDelegation= */ null)),
             StoredBlock.getDefaultInstance(),
             new int[0]));
   }

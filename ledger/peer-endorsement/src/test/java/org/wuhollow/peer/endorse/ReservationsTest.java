@@ -190,7 +190,14 @@ class ReservationsTest {
 
   private static CommittedTransaction createVerdict(int number, ValidityFlag flag) {
     return new CommittedTransaction(
-        new Hash(number, 0, 0, 0), 0, flag, 0, null, null, /* hasPayments= */ false);
+        new Hash(number, 0, 0, 0),
+        0,
+        flag,
+        0,
+        null,
+        null,
+        /* hasPayments= */ false,
+        /* inlineDelegation= */ null);
   }
 
   private static final class Client implements Requester {

@@ -315,7 +315,8 @@ class SessionServiceTest {
             0,
             revocation,
             null,
-            /* hasPayments= */ false));
+            /* hasPayments= */ false,
+            /* inlineDelegation= */ null));
     ledger.commitBlock();
     assertThat(getRefusal("clerk", delegation, SESSION_KEY)).contains("revoked");
   }
@@ -361,6 +362,44 @@ class SessionServiceTest {
       assertThat(getRefusal("clerk", new Authorization.RecordedDelegation(position), SESSION_KEY))
           .contains("no decided entry");
     }
+  }
+
+  @Test
+  void resolvesADelegationThatItHasCommittedWithoutReadingTheBlock() throws Exception {
+    var inline = (Authorization.InlineDelegation) signDelegation("clerk", CLERK_KEY, 1, expiryMs);
+    var forged = (Authorization.InlineDelegation) signDelegation("clerk", SESSION_KEY, 1, expiryMs);
+    announceDelegation(1, inline, ValidityFlag.DUPLICATE);
+    announceDelegation(2, inline, ValidityFlag.VALID);
+    announceDelegation(3, forged, ValidityFlag.VALID);
+
+    // The block source returns only empty blocks.
+    assertThat(
+            getRefusal(
+                "clerk", new Authorization.RecordedDelegation(Versions.of(1, 5)), SESSION_KEY))
+        .contains("no decided entry");
+    var recorded = new Authorization.RecordedDelegation(Versions.of(2, 5));
+    assertThat(getRefusal("clerk", recorded, SESSION_KEY)).isEmpty();
+    assertThat(getRefusal("clerk", recorded, SigningKey.generate())).contains("did not delegate");
+    assertThat(
+            getRefusal(
+                "clerk", new Authorization.RecordedDelegation(Versions.of(3, 5)), SESSION_KEY))
+        .contains("did not delegate");
+  }
+
+  private void announceDelegation(
+      long height, Authorization.InlineDelegation inline, ValidityFlag flag) {
+    ledger.publishHeight(height);
+    ledger.announceBlock(
+        height,
+        new CommittedTransaction(
+            new Hash(height, 0, 0, 0),
+            5,
+            flag,
+            0,
+            ProposalView.parse(createReferenceCall("clerk", FREE_REFERENCE)),
+            null,
+            /* hasPayments= */ false,
+            inline));
   }
 
   @Test
@@ -658,7 +697,8 @@ class SessionServiceTest {
             ProposalView.parse(
                 new Proposal(1, "clerk", 1, 0, List.of(), ByteString.EMPTY, 0, 1).encode()),
             null,
-            /* hasPayments= */ false));
+            /* hasPayments= */ false,
+            /* inlineDelegation= */ null));
     assertThat(responses.take().getStatus().getStatusesList())
         .extracting(
             TransactionStatus::getTransactionId,

@@ -15,7 +15,7 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
-import org.wuhollow.peer.endorse.Authenticator;
+import org.wuhollow.peer.endorse.RecordedDelegations;
 import org.wuhollow.peer.history.History;
 import org.wuhollow.peer.history.HistoryView;
 import org.wuhollow.peer.ledger.BlockSource;
@@ -31,7 +31,7 @@ record AuthorizationReader(BlockSource blocks, History history) {
     Statement.AuthorizationChain.Builder chain = Statement.AuthorizationChain.newBuilder();
     Authorization authorization =
         entry.authorization() instanceof Authorization.RecordedDelegation(long position)
-            ? Authenticator.findRecordedDelegation(blocks, position, snapshot.getHeight())
+            ? RecordedDelegations.readDelegation(blocks, position, snapshot.getHeight())
             : entry.authorization();
     if (authorization == null) {
       throw createUnavailable("the delegation");
