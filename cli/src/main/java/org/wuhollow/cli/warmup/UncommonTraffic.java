@@ -1,6 +1,7 @@
 package org.wuhollow.cli.warmup;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import java.io.IOException;
@@ -32,15 +33,16 @@ import org.wuhollow.transport.Transport;
 
 /**
  * Sends a {@link ScratchNetwork} what a steady load lacks: new and aborted connections, large
- * messages, slow readers, old blocks and failing calls. The JIT compiler omits each branch that it
- * has never seen taken, and the first such event would return the busiest methods to the
- * interpreter. See journal/member-budgets.md.
+ * messages, slow readers, old blocks, failing calls and many clients. The JIT compiler omits each
+ * branch that it has never seen taken, and the first such event would return the busiest methods to
+ * the interpreter. See journal/member-budgets.md.
  */
 final class UncommonTraffic {
   private static final Duration ROUND_PAUSE = Duration.ofMillis(500);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int UNREAD_STREAM_COUNT = 2;
   private static final int UNREAD_BLOCK_COUNT = 50;
+  private static final int IDLE_SESSION_COUNT = 8;
   private static final int SMALL_REQUEST_COUNT = 100;
 
   private final ByteString largeValue = ByteString.copyFrom(new byte[2 << 20]);
@@ -56,6 +58,7 @@ final class UncommonTraffic {
     List<NodeDefinition> peers = configuration.getPeers();
     var credentialFile = cluster.getNode(peers.getFirst().getName()).getCredentialFile();
     try (var transport = new Transport(credentialFile, () -> configuration, Clock.systemUTC())) {
+      openIdleSessions(transport.getChannel(peers.getFirst().getId()));
       for (int round = 0; !isDone.getAsBoolean(); round++) {
         NodeDefinition peer = peers.get(round % peers.size());
         ManagedChannel peerChannel = transport.createChannel(peer.getId());
@@ -75,6 +78,13 @@ final class UncommonTraffic {
         }
         Thread.sleep(ROUND_PAUSE);
       }
+    }
+  }
+
+  /** With this many clients, the peer has its member's load pass through its collector. */
+  private static void openIdleSessions(Channel channel) {
+    for (int index = 0; index < IDLE_SESSION_COUNT; index++) {
+      var _ = SessionServiceGrpc.newBlockingV2Stub(channel).openSession();
     }
   }
 

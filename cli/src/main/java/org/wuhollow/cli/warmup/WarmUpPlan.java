@@ -5,7 +5,8 @@ import java.util.stream.Stream;
 
 /** The scratch network and the load that suit one kind of process. */
 public enum WarmUpPlan {
-  PEER(3, 1, 1_500, 400, "bench client orderer consensus"),
+  // An exclusion lasts until the process ends, and a peer's collector runs the client's code.
+  PEER(3, 1, 1_500, 400, "bench orderer consensus"),
   ORDERER(4, 4, 400, 0, "bench client peer contract grain"),
   GATEWAY(3, 1, 1_000, 400, "bench orderer consensus peer contract grain"),
   SDK_GENERATOR(3, 1, 1_000, 400, "orderer consensus peer"),

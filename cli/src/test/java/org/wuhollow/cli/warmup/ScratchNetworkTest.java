@@ -1,10 +1,15 @@
 package org.wuhollow.cli.warmup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,6 +54,45 @@ final class ScratchNetworkTest {
         });
 
     assertThat(ports).isNotEmpty().allMatch(port -> port >= minPort);
+  }
+
+  @Test
+  void runsTheCollectorAndLetsAPeerOptimizeIt() {
+    Path path = directory.resolve("warm-up");
+    var hasCollected = new AtomicBoolean();
+    Duration maxDuration = Duration.ofSeconds(60);
+    var network =
+        new ScratchNetwork(
+            path,
+            new DiskReserve(0),
+            WarmUpPlan.PEER,
+            "raft",
+            maxDuration,
+            BundledDefinitions::createDefinitions);
+
+    network.runLoad(
+        maxDuration,
+        () -> {
+          hasCollected.set(
+              assertDoesNotThrow(() -> hasCollectedProposals(path.resolve("network"))));
+          return hasCollected.get();
+        });
+
+    assertThat(hasCollected).isTrue();
+    assertThat(WarmUpPlan.PEER.listUnusedMethodPatterns())
+        .noneMatch(pattern -> pattern.startsWith("org/wuhollow/client"));
+  }
+
+  private static boolean hasCollectedProposals(Path clusterPath) throws IOException {
+    var cluster = new ClusterDirectory(clusterPath);
+    String name = cluster.loadGenesisConfiguration().getPeers().getFirst().getName();
+    int port = cluster.getNode(name).loadSettings().monitoringPort();
+    URL url = URI.create("http://127.0.0.1:" + port + "/metrics").toURL();
+    try (InputStream input = url.openConnection(Proxy.NO_PROXY).getInputStream()) {
+      return new String(input.readAllBytes(), UTF_8)
+          .lines()
+          .anyMatch(line -> line.matches("wuhollow_collector_proposals_total\\S* [1-9].*"));
+    }
   }
 
   private static List<Integer> listPorts(Path clusterPath) throws IOException {
