@@ -19,7 +19,7 @@ public record OrdererWait(Reason reason, List<Integer> peerIds) {
         "No other orderer sends its status. Start or reconnect the nodes in waiting_for. If they"
             + " run, check with 'wuhollow config show' whether this orderer has been removed."),
     MARKER_PEERS(
-        "The other orderers cannot confirm this disk, and too few holders of its vote markers have"
+        "The other orderers cannot confirm this disk, and too few nodes with its vote markers have"
             + " answered. Start the nodes in waiting_for and waiting_for_peers. If that is"
             + " impossible and the disk was neither restored nor replaced, run 'wuhollow vouch'."),
     OLD_DISK(
@@ -38,7 +38,7 @@ public record OrdererWait(Reason reason, List<Integer> peerIds) {
         "A disk operation has not returned for 15 s, so this orderer may cast no vote. Check its"
             + " disk, and stop no other orderer until it is ready."),
     MARKER_WRITES(
-        "Too few holders of the vote markers answer. Start the peers in waiting_for_peers or the"
+        "Too few nodes with the vote markers answer. Start the peers in waiting_for_peers or the"
             + " stopped orderers. 'wuhollow vouch' lets the orderer vote without markers.");
 
     private final String description;
