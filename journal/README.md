@@ -123,6 +123,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [How the load generator knows which receipts it may act on](load-generator.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [Read-only configuration, device keys, the image and the chart](deployment.md)
+- [A guide beside the reference](manual.md)
 
 ## Measurements and release checks
 
