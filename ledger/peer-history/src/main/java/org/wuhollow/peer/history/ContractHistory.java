@@ -124,9 +124,8 @@ final class ContractHistory {
         if (view != null) {
           return view;
         }
-        long storeHeight = getStatus().height();
         Duration timeout =
-            storeHeight >= 0 && height - storeHeight > MAX_AWAITED_BLOCK_COUNT
+            height - getStatus().height() > MAX_AWAITED_BLOCK_COUNT
                 ? LAGGING_READER_TIMEOUT
                 : READER_TIMEOUT;
         if (failure != null || System.nanoTime() - startNanos > timeout.toNanos()) {

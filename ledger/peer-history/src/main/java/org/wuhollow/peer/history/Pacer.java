@@ -1,72 +1,99 @@
 package org.wuhollow.peer.history;
 
 import com.google.common.base.Ticker;
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Decides whether the ledger leaves CPU time for the histories. Thread-safe.
  *
  * <p>A low scheduling priority cannot replace this. A Java thread that gets no core delays every
  * safepoint of its JVM, and can hold a lock of the block log. A container's quota also ignores
- * priorities.
+ * priorities. journal/history-cost.md has the measurements behind the limits.
  */
 final class Pacer {
   /**
-   * The kernel's work for the network adds about 0.15 at a high rate, and a peer stalls from 0.85
-   * on, so the history must have paused well before.
+   * For the threads other than the histories'. A ledger that takes more commits faster than a
+   * history can follow, so following would only take the ledger's reserve.
    */
-  static final double MAX_UTILIZATION = 0.55;
+  private static final double MAX_LEDGER_UTILIZATION = 0.4;
+
+  /** For all threads. The rest is for garbage collection, compactions and the kernel. */
+  private static final double MAX_TOTAL_UTILIZATION = 0.75;
 
   /** Commits also fall behind for a slow disk, or for other processes on the same cores. */
   static final long MAX_BACKLOG_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** For each core. The kernel reports CPU time in steps of 10 ms. */
-  private static final long MAX_CREDIT_NANOS = Duration.ofMillis(20).toNanos();
+  /**
+   * For each core. The ledger's maintenance takes a core for seconds, and current reports would
+   * wait for as long. The backlog ends such a burst early if it delays commits.
+   */
+  private static final long MAX_CREDIT_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** For each core. It bounds the pause after an overload has ended. */
-  private static final long MAX_DEBT_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_DEBT_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** A sample makes a system call for each thread. */
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A token bucket of CPU time. */
+  private final class Budget {
+    private final double maxUtilization;
+    private long creditNanos;
+
+    Budget(double maxUtilization) {
+      this.maxUtilization = maxUtilization;
+    }
+
+    void addSample(long elapsedNanos, long cpuNanos) {
+      creditNanos =
+          Math.clamp(
+              creditNanos + (long) (elapsedNanos * (coreCount * maxUtilization)) - cpuNanos,
+              -coreCount * MAX_DEBT_NANOS,
+              coreCount * MAX_CREDIT_NANOS);
+    }
+  }
 
   private final int coreCount;
   private final Ticker ticker;
-  private final LongSupplier processCpuNanos;
+  private final Supplier<CpuSampler.Sample> sampler;
   private final LongSupplier backlogAgeNanos;
-  private long lastNanos;
-  private long lastCpuNanos;
-  private long creditNanos;
+  private final Budget ledgerBudget = new Budget(MAX_LEDGER_UTILIZATION);
+  private final Budget totalBudget = new Budget(MAX_TOTAL_UTILIZATION);
+  private long sampleNanos;
 
-  Pacer(int coreCount, Ticker ticker, LongSupplier processCpuNanos, LongSupplier backlogAgeNanos) {
+  Pacer(
+      int coreCount,
+      Ticker ticker,
+      Supplier<CpuSampler.Sample> sampler,
+      LongSupplier backlogAgeNanos) {
     this.coreCount = coreCount;
     this.ticker = ticker;
-    this.processCpuNanos = processCpuNanos;
+    this.sampler = sampler;
     this.backlogAgeNanos = backlogAgeNanos;
-    lastNanos = ticker.read();
-    lastCpuNanos = processCpuNanos.getAsLong();
+    sampleNanos = ticker.read();
   }
 
   static Pacer forThisProcess(LongSupplier backlogAgeNanos) {
-    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     return new Pacer(
         Runtime.getRuntime().availableProcessors(),
         Ticker.systemTicker(),
-        system::getProcessCpuTime,
+        new CpuSampler()::takeSample,
         backlogAgeNanos);
   }
 
-  /** All threads of the process count, so compactions and garbage collection do too. */
+  /** Only the histories' threads may call this. */
   synchronized boolean hasHeadroom() {
-    long nowNanos = ticker.read();
-    long cpuNanos = processCpuNanos.getAsLong();
-    long earnedNanos = (long) ((nowNanos - lastNanos) * (coreCount * MAX_UTILIZATION));
-    creditNanos =
-        Math.clamp(
-            creditNanos + earnedNanos - (cpuNanos - lastCpuNanos),
-            -coreCount * MAX_DEBT_NANOS,
-            coreCount * MAX_CREDIT_NANOS);
-    lastNanos = nowNanos;
-    lastCpuNanos = cpuNanos;
-    return creditNanos >= 0 && backlogAgeNanos.getAsLong() < MAX_BACKLOG_NANOS;
+    long elapsedNanos = ticker.read() - sampleNanos;
+    if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
+      sampleNanos += elapsedNanos;
+      CpuSampler.Sample sample = sampler.get();
+      ledgerBudget.addSample(elapsedNanos, sample.ledgerNanos());
+      totalBudget.addSample(elapsedNanos, sample.ledgerNanos() + sample.historyNanos());
+    }
+    return ledgerBudget.creditNanos >= 0
+        && totalBudget.creditNanos >= 0
+        && backlogAgeNanos.getAsLong() < MAX_BACKLOG_NANOS;
   }
 }

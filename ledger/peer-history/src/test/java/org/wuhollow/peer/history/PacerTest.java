@@ -10,14 +10,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
   private static final long SLICE_NANOS = 2_000_000;
-  private static final long TICK_NANOS = 10_000_000;
 
   private long nowNanos;
-  private long cpuNanos;
+  private long ledgerNanos;
+  private long historyNanos;
   private long backlogNanos;
 
   @ParameterizedTest
-  @CsvSource({"2, 0, 1", "2, 0.6, 0.5", "2, 1.0, 0.1", "2, 1.2, 0", "1, 0.35, 0.2", "1, 0.6, 0"})
+  @CsvSource({"2, 0, 1", "2, 0.7, 0.8", "2, 0.85, 0", "2, 1.2, 0", "1, 0.35, 0.4", "1, 0.6, 0"})
   void historyGetsWhatTheLedgerLeavesBelowTheLimit(
       int coreCount, double ledgerCores, double expectedCores) {
     assertThat(simulateHistory(createPacer(coreCount), ledgerCores, 10_000))
@@ -32,10 +32,21 @@ class PacerTest {
   }
 
   @Test
+  void burstOfTheLedgerPausesNoHistoryThatWasIdleUntilCommitsAreLate() {
+    Pacer pacer = createPacer(2);
+    nowNanos += 5_000 * SLICE_NANOS;
+
+    assertThat(simulateHistory(pacer, 1.3, 1_500)).isEqualTo(1);
+    backlogNanos = Pacer.MAX_BACKLOG_NANOS;
+    assertThat(pacer.hasHeadroom()).isFalse();
+  }
+
+  @Test
   void neitherIdleTimeNorOverloadIsRememberedForLong() {
     Pacer pacer = createPacer(2);
     var _ = simulateHistory(pacer, 0, 100_000);
-    assertThat(simulateHistory(pacer, 2, 100_000)).isLessThan(0.001);
+    var _ = simulateHistory(pacer, 2, 2_000);
+    assertThat(simulateHistory(pacer, 2, 100_000)).isZero();
     assertThat(simulateHistory(pacer, 0, 500)).isGreaterThan(0.8);
   }
 
@@ -47,8 +58,14 @@ class PacerTest {
             return nowNanos;
           }
         };
-    return new Pacer(
-        coreCount, ticker, () -> cpuNanos / TICK_NANOS * TICK_NANOS, () -> backlogNanos);
+    return new Pacer(coreCount, ticker, this::takeSample, () -> backlogNanos);
+  }
+
+  private CpuSampler.Sample takeSample() {
+    var sample = new CpuSampler.Sample(ledgerNanos, historyNanos);
+    ledgerNanos = 0;
+    historyNanos = 0;
+    return sample;
   }
 
   /** Returns the share of a core that a history with unlimited work gets. */
@@ -57,9 +74,9 @@ class PacerTest {
     for (int slice = 0; slice < sliceCount; slice++) {
       if (pacer.hasHeadroom()) {
         grantedCount++;
-        cpuNanos += SLICE_NANOS;
+        historyNanos += SLICE_NANOS;
       }
-      cpuNanos += (long) (ledgerCores * SLICE_NANOS);
+      ledgerNanos += (long) (ledgerCores * SLICE_NANOS);
       nowNanos += SLICE_NANOS;
     }
     return (double) grantedCount / sliceCount;
