@@ -1,14 +1,11 @@
 package org.wuhollow.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.wuhollow.audit.format.BadDataException.require;
 import static org.wuhollow.audit.state.StateValue.VERSIONS_PER_BLOCK;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Result;
 import org.wuhollow.audit.model.HistoryIndexer;
@@ -21,12 +18,12 @@ import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.ContractDefinition;
 
 /**
- * Sums hashes of terms and sums, from the replay or from a store. A term counts as a row does in
- * {@link HistoryStoreComparison}. A change of a sum adds its amount times a hash of its name and
- * height, so it does not matter how a block's changes are grouped.
+ * Sums hashes of the replay's terms and sums, as {@link StoredIndexSum} does for a store. A term
+ * counts as a row does in {@link HistoryStoreComparison}. A change of a sum adds its amount times a
+ * hash of its name and height, so it does not matter how a block's changes are grouped.
  */
 final class HistoryIndexHashes {
-  private static final byte[] NO_KEY = {};
+  static final byte[] NO_KEY = {};
 
   private HistoryIndexHashes() {}
 
@@ -95,74 +92,12 @@ final class HistoryIndexHashes {
     return sum.get();
   }
 
-  /** Returns the sum for the terms and sums of {@code store} between two heights. */
-  static long hashStore(HistoryStore store, long firstHeight, long lastHeight)
-      throws RocksDBException {
-    long firstVersion = (firstHeight + 1) * VERSIONS_PER_BLOCK;
-    long lastVersion = (lastHeight + 1) * VERSIONS_PER_BLOCK;
-    var sum = new AtomicLong();
-    store.visitEntries(
-        HistoryStore.TERM,
-        (parts, _, startVersion, endVersion) -> {
-          if (startVersion <= lastVersion && endVersion > firstVersion) {
-            long version = startVersion <= firstVersion ? 0 : startVersion;
-            sum.addAndGet(hashName(HistoryStore.TERM, parts.getFirst(), parts.getLast(), version));
-            if (endVersion <= lastVersion) {
-              sum.addAndGet(
-                  -hashName(HistoryStore.TERM, parts.getFirst(), parts.getLast(), endVersion));
-            }
-          }
-        });
-    return sum.get()
-        + hashSums(store, HistoryStore.INVARIANT, firstHeight, lastHeight)
-        + hashSums(store, HistoryStore.TOTAL, firstHeight, lastHeight);
-  }
-
-  /** Also requires that each checkpoint changes the entries by the log since the previous one. */
-  private static long hashSums(HistoryStore store, byte space, long firstHeight, long lastHeight)
-      throws RocksDBException {
-    var sum = new AtomicLong();
-    var checkpointDifference = new AtomicLong();
-    store.visitEntries(
-        space,
-        (parts, payload, startVersion, endVersion) -> {
-          require(payload.length > 0, "a sum is empty");
-          long amount = new BigInteger(payload).longValue();
-          byte[] name = parts.getFirst();
-          // A checkpoint has the last version of its block, and the import another.
-          if (startVersion % VERSIONS_PER_BLOCK == 0) {
-            checkpointDifference.addAndGet(
-                amount * hashName(space, name, NO_KEY, getHeight(startVersion)));
-          } else {
-            sum.addAndGet(amount * hashName(space, name, NO_KEY, 0));
-          }
-          if (endVersion != Long.MAX_VALUE) {
-            checkpointDifference.addAndGet(
-                -amount * hashName(space, name, NO_KEY, getHeight(endVersion)));
-          }
-        });
-    store.visitSumLog(
-        space,
-        (name, amount, height, checkpointHeight) -> {
-          if (height > firstHeight ? height <= lastHeight : space == HistoryStore.INVARIANT) {
-            sum.addAndGet(
-                amount * hashName(space, name, NO_KEY, height > firstHeight ? height : 0));
-          }
-          if (checkpointHeight >= 0) {
-            checkpointDifference.addAndGet(
-                -amount * hashName(space, name, NO_KEY, checkpointHeight));
-          }
-        });
-    require(checkpointDifference.get() == 0, "a checkpoint of its sums differs from their log");
-    return sum.get();
-  }
-
-  private static long getHeight(long version) {
+  static long getHeight(long version) {
     return (version - 1) / VERSIONS_PER_BLOCK;
   }
 
   /** The result is odd, so that no amount other than 0 has the product 0. */
-  private static long hashName(byte space, byte[] name, byte[] key, long position) {
+  static long hashName(byte space, byte[] name, byte[] key, long position) {
     var digest = new Digest(Digest.AUDIT_SUMMARY);
     digest.addUvarint(space);
     digest.addUvarint(position);

@@ -5,7 +5,6 @@ import static org.wuhollow.audit.format.BadDataException.require;
 import static org.wuhollow.audit.state.StateValue.VERSIONS_PER_BLOCK;
 
 import com.google.protobuf.ByteString;
-import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -13,12 +12,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.wuhollow.audit.format.Decoder;
 
 /** One store of a peer's history, as it was when it was opened. */
@@ -26,15 +31,13 @@ final class HistoryStore implements AutoCloseable {
   /** The blocks that a store contains. {@code blockHash} is empty if it has none. */
   record Head(String scope, long baseHeight, long height, ByteString blockHash) {}
 
-  /** Receives a row that held from one version up to another, which is 2^63-1 if it still does. */
-  interface RowVisitor {
-    void visitRow(
-        byte[] key, List<Integer> guards, byte[] value, long startVersion, long endVersion);
-  }
-
-  /** Like {@link RowVisitor}, for any entry. {@code parts} are those of its key. */
+  /**
+   * Receives, on many threads, the entries that held from one version up to another, which is
+   * 2^63-1 if they still do. {@code parts} are those of the entry's key.
+   */
   interface EntryVisitor {
-    void visitEntry(List<byte[]> parts, byte[] payload, long startVersion, long endVersion);
+    void visitEntry(
+        byte space, List<byte[]> parts, byte[] payload, long startVersion, long endVersion);
   }
 
   /** {@code checkpointHeight} is that of the first checkpoint with the change, or -1. */
@@ -43,6 +46,7 @@ final class HistoryStore implements AutoCloseable {
   }
 
   static final byte INVARIANT = 'i';
+  static final byte ROW = 'r';
   static final byte TOTAL = 's';
   static final byte TERM = 't';
 
@@ -51,7 +55,7 @@ final class HistoryStore implements AutoCloseable {
   private static final byte CLOSED = 'C';
   private static final byte SUM_LOG = 'L';
   private static final byte POSTING = 'P';
-  private static final byte ROW = 'r';
+  private static final byte TIME = 'z';
 
   private final Options options;
   private final RocksDB database;
@@ -90,67 +94,15 @@ final class HistoryStore implements AutoCloseable {
 
   /** RocksDB's own check would open the files again, which can be gone by now. */
   void verifyChecksums() throws RocksDBException {
-    try (RocksIterator items = database.newIterator()) {
-      items.seekToFirst();
-      while (items.isValid()) {
-        items.next();
-      }
-      items.status();
-    }
+    scanItems(_ -> {});
   }
 
-  void visitRows(RowVisitor visitor) throws RocksDBException {
-    visitEntries(
-        ROW,
-        (parts, payload, startVersion, endVersion) -> {
-          var fields = new Decoder(payload);
-          List<Integer> guards = fields.readIds();
-          byte[] value = fields.readRaw(payload.length - fields.getOffset());
-          visitor.visitRow(parts.getFirst(), guards, value, startVersion, endVersion);
-        });
-  }
-
-  /** Also requires that each closed entry is in the window in which a read looks for it. */
-  void visitEntries(byte space, EntryVisitor visitor) throws RocksDBException {
-    try (RocksIterator items = database.newIterator()) {
-      items.seek(new byte[] {CLOSED});
-      while (items.isValid()) {
-        byte[] stored = items.key();
-        var key = new Decoder(stored);
-        if (key.readByte() != CLOSED) {
-          break;
-        }
-        int windowBits = key.readByte();
-        long window = key.readUvarint();
-        int storedSpace = key.readByte();
-        if (storedSpace != space) {
-          byte[] next = Arrays.copyOf(stored, key.getOffset());
-          require(storedSpace < Byte.MAX_VALUE, "an entry has an unknown space");
-          next[next.length - 1] = storedSpace < space ? space : Byte.MAX_VALUE;
-          items.seek(next);
-          continue;
-        }
-        List<byte[]> parts = readParts(space, key);
-        long endVersion = ByteBuffer.wrap(key.readRaw(Long.BYTES)).getLong();
-        long startVersion = visitValue(parts, items.value(), endVersion, visitor);
-        require(
-            windowBits >= 8
-                && windowBits % 4 == 0
-                && (((startVersion - 1) / VERSIONS_PER_BLOCK) >>> windowBits) == window
-                && (((endVersion - 1) / VERSIONS_PER_BLOCK) >>> windowBits) == window,
-            "an entry is in the wrong window");
-        items.next();
-      }
-      items.status();
-      for (items.seek(new byte[] {OPEN, space}); items.isValid(); items.next()) {
-        var key = new Decoder(items.key());
-        if (key.readByte() != OPEN || key.readByte() != space) {
-          break;
-        }
-        visitValue(readParts(space, key), items.value(), Long.MAX_VALUE, visitor);
-      }
-      items.status();
-    }
+  /**
+   * Visits the rows, terms and sums. Also verifies all checksums, and requires that each closed
+   * entry is in the window in which a read looks for it.
+   */
+  void visitEntries(EntryVisitor visitor) throws RocksDBException {
+    scanItems(item -> visitItem(item, visitor));
   }
 
   /** The log has later heights first, and a checkpoint before the blocks that it includes. */
@@ -225,14 +177,77 @@ final class HistoryStore implements AutoCloseable {
         });
   }
 
-  /** Returns the start version. */
-  private static long visitValue(
-      List<byte[]> parts, byte[] stored, long endVersion, EntryVisitor visitor) {
-    var fields = new Decoder(stored);
+  /** Scans the ranges between the first keys of the store's files in parallel. */
+  private void scanItems(Consumer<RocksIterator> visitor) throws RocksDBException {
+    NavigableSet<byte[]> startKeys = new TreeSet<>(Arrays::compareUnsigned);
+    startKeys.add(new byte[0]);
+    database.getLiveFilesMetaData().forEach(file -> startKeys.add(file.smallestKey()));
+    // A stream that throws would leave other scans running while the database is closed.
+    List<Exception> failures =
+        List.copyOf(startKeys).parallelStream()
+            .flatMap(start -> tryScanRange(start, startKeys.higher(start), visitor).stream())
+            .toList();
+    for (Exception failure : failures) {
+      if (failure instanceof RocksDBException damage) {
+        throw damage;
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw (RuntimeException) failures.getFirst();
+    }
+  }
+
+  /** Returns the failure, if any. {@code endKey} is exclusive, and null for no bound. */
+  private Optional<Exception> tryScanRange(
+      byte[] startKey, byte @Nullable [] endKey, Consumer<RocksIterator> visitor) {
+    try (Slice upperBound = endKey == null ? null : new Slice(endKey);
+        var readOptions = new ReadOptions()) {
+      if (upperBound != null) {
+        readOptions.setIterateUpperBound(upperBound);
+      }
+      try (RocksIterator items = database.newIterator(readOptions.setFillCache(false))) {
+        for (items.seek(startKey); items.isValid(); items.next()) {
+          visitor.accept(items);
+        }
+        items.status();
+      }
+      return Optional.empty();
+    } catch (RocksDBException | RuntimeException e) {
+      return Optional.of(e);
+    }
+  }
+
+  private static void visitItem(RocksIterator item, EntryVisitor visitor) {
+    var key = new Decoder(item.key());
+    int kind = key.readByte();
+    if (kind != OPEN && kind != CLOSED) {
+      return;
+    }
+    int windowBits = kind == CLOSED ? key.readByte() : 0;
+    long window = kind == CLOSED ? key.readUvarint() : 0;
+    byte space = (byte) key.readByte();
+    if (space == TIME) {
+      return;
+    }
+    require(
+        space == ROW || space == TERM || space == INVARIANT || space == TOTAL,
+        "an entry has an unknown space");
+    List<byte[]> parts = readParts(space, key);
+    byte[] value = item.value();
+    var fields = new Decoder(value);
     long startVersion = fields.readUvarint();
+    long endVersion = Long.MAX_VALUE;
+    if (kind == CLOSED) {
+      endVersion = ByteBuffer.wrap(key.readRaw(Long.BYTES)).getLong();
+      require(
+          windowBits >= 8
+              && windowBits % 4 == 0
+              && (((startVersion - 1) / VERSIONS_PER_BLOCK) >>> windowBits) == window
+              && (((endVersion - 1) / VERSIONS_PER_BLOCK) >>> windowBits) == window,
+          "an entry is in the wrong window");
+    }
     visitor.visitEntry(
-        parts, fields.readRaw(stored.length - fields.getOffset()), startVersion, endVersion);
-    return startVersion;
+        space, parts, fields.readRaw(value.length - fields.getOffset()), startVersion, endVersion);
   }
 
   private static List<byte[]> readParts(byte space, Decoder key) {
@@ -243,12 +258,17 @@ final class HistoryStore implements AutoCloseable {
 
   /** A zero is followed by 0xff within the key, and by 1 at its end. */
   private static byte[] readEscapedKey(Decoder encoded) {
-    var key = new ByteArrayOutputStream();
-    for (int next = encoded.readByte();
-        next != 0 || encoded.readByte() != 1;
-        next = encoded.readByte()) {
-      key.write(next);
+    int startOffset = encoded.getOffset();
+    int length = 0;
+    while (encoded.readByte() != 0 || encoded.readByte() != 1) {
+      length++;
     }
-    return key.toByteArray();
+    byte[] escaped = encoded.copyConsumedBytes(startOffset);
+    byte[] key = new byte[length];
+    for (int index = 0, offset = 0; index < length; index++) {
+      key[index] = escaped[offset];
+      offset += escaped[offset] == 0 ? 2 : 1;
+    }
+    return key;
   }
 }

@@ -20,6 +20,7 @@ import org.rocksdb.RocksDBException;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.BadDataException;
+import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.log.PeerLedger;
@@ -255,17 +256,10 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
   private void finishComparison(Comparison comparison, long lastHeight) {
     long endHeight = Math.min(lastHeight, comparison.head.height());
     try {
-      comparison.store.verifyChecksums();
       if (comparison.firstHeight >= 0 && !comparison.isOfOtherChain) {
-        require(
-            sumStoredRows(comparison, endHeight) == comparison.expectedSum,
-            "its rows differ from the re-validated blocks");
-        require(
-            comparison.indexKey == null
-                || HistoryIndexHashes.hashStore(comparison.store, comparison.firstHeight, endHeight)
-                    == comparison.expectedIndexSum,
-            "its terms or sums differ from the re-validated blocks");
-        comparison.store.verifyPostingSums();
+        compareStore(comparison, endHeight);
+      } else {
+        comparison.store.verifyChecksums();
       }
     } catch (RocksDBException e) {
       reportDamage(comparison.peer, comparison.directory, e);
@@ -280,28 +274,43 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     }
   }
 
-  private static long sumStoredRows(Comparison comparison, long lastHeight)
-      throws RocksDBException {
-    long firstVersion = (comparison.firstHeight + 1) * VERSIONS_PER_BLOCK;
-    long lastVersion = (lastHeight + 1) * VERSIONS_PER_BLOCK;
-    var sum = new LongAdder();
-    comparison.store.visitRows(
-        (key, guards, value, startVersion, endVersion) -> {
-          if (startVersion <= lastVersion && endVersion > firstVersion) {
-            var row = new StateValue(startVersion, guards, value);
-            sum.add(
-                hashRow(
-                    comparison.contractId,
-                    key,
-                    row,
-                    startVersion <= firstVersion ? 0 : startVersion));
-            sum.add(
-                endVersion <= lastVersion
-                    ? -hashRow(comparison.contractId, key, row, endVersion)
-                    : 0);
+  private static void compareStore(Comparison comparison, long lastHeight) throws RocksDBException {
+    var rowSum = new LongAdder();
+    var indexSum = new StoredIndexSum(comparison.firstHeight, lastHeight);
+    comparison.store.visitEntries(
+        (space, parts, payload, startVersion, endVersion) -> {
+          if (space == HistoryStore.ROW) {
+            StateValue row = decodeRow(payload, startVersion);
+            rowSum.add(hashStoredRow(comparison, lastHeight, parts.getFirst(), row, endVersion));
+          } else if (comparison.indexKey != null) {
+            indexSum.addEntry(space, parts, payload, startVersion, endVersion);
           }
         });
-    return sum.sum();
+    require(rowSum.sum() == comparison.expectedSum, "its rows differ from the re-validated blocks");
+    require(
+        comparison.indexKey == null
+            || indexSum.finishSum(comparison.store) == comparison.expectedIndexSum,
+        "its terms or sums differ from the re-validated blocks");
+    comparison.store.verifyPostingSums();
+  }
+
+  private static StateValue decodeRow(byte[] payload, long startVersion) {
+    var fields = new Decoder(payload);
+    List<Integer> guards = fields.readIds();
+    return new StateValue(
+        startVersion, guards, fields.readRaw(payload.length - fields.getOffset()));
+  }
+
+  private static long hashStoredRow(
+      Comparison comparison, long lastHeight, byte[] key, StateValue row, long endVersion) {
+    long firstVersion = (comparison.firstHeight + 1) * VERSIONS_PER_BLOCK;
+    long lastVersion = (lastHeight + 1) * VERSIONS_PER_BLOCK;
+    if (row.version() > lastVersion || endVersion <= firstVersion) {
+      return 0;
+    }
+    int contractId = comparison.contractId;
+    return hashRow(contractId, key, row, row.version() <= firstVersion ? 0 : row.version())
+        - (endVersion <= lastVersion ? hashRow(contractId, key, row, endVersion) : 0);
   }
 
   /** A history omits debit keys, and the references of rules version 1. */
