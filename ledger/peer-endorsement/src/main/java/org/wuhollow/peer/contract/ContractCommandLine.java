@@ -15,7 +15,7 @@ final class ContractCommandLine {
 
   private ContractCommandLine() {}
 
-  static ProcessBuilder createProcessBuilder(Path jarFile) throws IOException {
+  static ProcessBuilder createProcessBuilder(Path jarFile, ProcessPurpose purpose) throws IOException {
     String jarPath = jarFile.toAbsolutePath().toString();
     if (jarPath.contains(File.pathSeparator)) {
       // Each part would be an entry of the class path, and so be readable in the sandbox.
@@ -59,6 +59,7 @@ final class ContractCommandLine {
             "-Duser.timezone=UTC",
             "-Duser.language=en",
             "-Duser.country=",
+            "-Dwuhollow.purpose=" + purpose,
             "-cp",
             findLocation(ContractHost.class) + File.pathSeparator + jarPath,
             ContractHost.class.getName());

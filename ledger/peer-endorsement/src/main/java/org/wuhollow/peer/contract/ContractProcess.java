@@ -40,8 +40,8 @@ public final class ContractProcess implements AutoCloseable {
   private final Watchdog watchdog;
 
   /** Starts the process. Call {@link #awaitDescriptor} next. */
-  ContractProcess(Path jarFile) throws IOException {
-    process = ContractCommandLine.createProcessBuilder(jarFile).start();
+  ContractProcess(Path jarFile, ProcessPurpose purpose) throws IOException {
+    process = ContractCommandLine.createProcessBuilder(jarFile, purpose).start();
     reader = new MessageReader(process.getInputStream(), MAX_MESSAGE_BYTES);
     writer = new MessageWriter(process.getOutputStream());
     watchdog = new Watchdog(process.toHandle());
@@ -49,7 +49,7 @@ public final class ContractProcess implements AutoCloseable {
 
   /** Runs the contract's constructor and {@code getDescriptor} in a child process. */
   public static ContractDescriptor describeJar(Path jarFile) throws IOException {
-    try (ContractProcess process = new ContractProcess(jarFile)) {
+    try (ContractProcess process = new ContractProcess(jarFile, ProcessPurpose.INSPECTION)) {
       return process.awaitDescriptor();
     } catch (ContractFailedException e) {
       throw new IOException("cannot load the contract in " + jarFile + ": " + e.getMessage(), e);

@@ -21,7 +21,7 @@ final class FunctionProcesses implements AutoCloseable {
   private final Map<Integer, Semaphore> permitsByDepth = new ConcurrentHashMap<>();
 
   FunctionProcesses(ContractStore store, int processCount) {
-    pool = new ProcessPool(store, /* keepsOldest= */ true);
+    pool = new ProcessPool(store, ProcessPurpose.FUNCTIONS);
     this.processCount = processCount;
   }
 

@@ -45,7 +45,7 @@ public final class InstalledCode {
       ProcessPool pool, Semaphore reportPermits, Semaphore indexPermits, Semaphore formatPermits) {
     Processes(ContractStore store) {
       this(
-          new ProcessPool(store, /* keepsOldest= */ false),
+          new ProcessPool(store, ProcessPurpose.INSPECTION),
           new Semaphore(MAX_CONCURRENT_REPORTS + 1, true),
           new Semaphore(1, true),
           new Semaphore(1, true));

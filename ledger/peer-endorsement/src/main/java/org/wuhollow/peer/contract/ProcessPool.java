@@ -43,17 +43,16 @@ final class ProcessPool implements AutoCloseable {
   }
 
   private final ContractStore store;
-  private final boolean keepsOldest;
+  private final ProcessPurpose purpose;
 
   /** Oldest first. That process is preferred, since it has compiled the most code. */
   private final List<Member> members = new ArrayList<>();
 
   private boolean isClosed;
 
-  /** With {@code keepsOldest}, no call after a pause waits for a start. */
-  ProcessPool(ContractStore store, boolean keepsOldest) {
+  ProcessPool(ContractStore store, ProcessPurpose purpose) {
     this.store = store;
-    this.keepsOldest = keepsOldest;
+    this.purpose = purpose;
   }
 
   /**
@@ -128,7 +127,7 @@ final class ProcessPool implements AutoCloseable {
   private Member startMember(ContractDefinition definition) {
     requireOpen();
     try {
-      var process = new ContractProcess(store.verifyJar(Hash.fromBytes(definition.getCodeHash())));
+      var process = new ContractProcess(store.verifyJar(Hash.fromBytes(definition.getCodeHash())), purpose);
       var member = new Member(process, definition.getCodeHash());
       boolean isStarted = false;
       try {
@@ -168,7 +167,8 @@ final class ProcessPool implements AutoCloseable {
     if (index < 0) {
       return;
     }
-    if (member.isBusy || member.wasUsed || (keepsOldest && index == 0)) {
+    // The oldest process for functions stays, so that no call after a pause waits for a start.
+    if (member.isBusy || member.wasUsed || (purpose == ProcessPurpose.FUNCTIONS && index == 0)) {
       member.wasUsed = false;
       IDLE_CHECKS.execute(() -> checkIdleTime(member));
     } else {

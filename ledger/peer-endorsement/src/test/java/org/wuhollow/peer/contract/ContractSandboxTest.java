@@ -98,7 +98,7 @@ class ContractSandboxTest {
   static void startProcess(@TempDir Path directory) throws IOException {
     keyFile = Files.writeString(directory.resolve("node.key"), "key");
     jarFile = ContractJars.writeJar(directory, ProbingContract.class);
-    process = new ContractProcess(jarFile);
+    process = new ContractProcess(jarFile, ProcessPurpose.FUNCTIONS);
     process.awaitDescriptor();
   }
 

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,8 +46,8 @@ class InstalledContractTest {
   private static final int MAX_FUNCTION_PROCESS_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 8) / 2;
 
-  /** Also three for reports, and one each to index and format. */
-  private static final int MAX_CHILD_COUNT = MAX_FUNCTION_PROCESS_COUNT + 5;
+  /** Three for reports, and one each to index and format. */
+  private static final int MAX_INSPECTION_PROCESS_COUNT = 5;
 
   @TempDir private Path directory;
   private final AtomicBoolean isLoadStopped = new AtomicBoolean();
@@ -208,10 +207,11 @@ class InstalledContractTest {
    */
   private void assertBlockedCallsLeaveWorkersFree(LedgerClient client, LedgerClient grainClient)
       throws IOException, InterruptedException {
-    Map<NodeDirectory, Long> earlierChildCounts = new HashMap<>();
+    long idleProcessCount = 0;
     for (NodeDirectory peer : peers) {
-      earlierChildCounts.put(peer, countChildren(peer));
+      idleProcessCount += countChildren(peer, "FUNCTIONS");
     }
+    assertThat(idleProcessCount).isPositive();
     List<CompletableFuture<Outcome>> blocked = new ArrayList<>();
     for (int index = 0; index < 16; index++) {
       blocked.add(submitSample(client, "misbehave", "mode", "block", TestCluster.TIMEOUT));
@@ -226,15 +226,20 @@ class InstalledContractTest {
                     && refused.code() == ErrorCode.CONTRACT_FAILED)
         .hasSizeLessThan(8);
     for (NodeDirectory peer : peers) {
-      assertThat(countChildren(peer))
-          .isLessThanOrEqualTo(MAX_CHILD_COUNT)
-          .isLessThanOrEqualTo(earlierChildCounts.get(peer) + MAX_FUNCTION_PROCESS_COUNT);
+      assertThat(countChildren(peer, "FUNCTIONS")).isLessThanOrEqualTo(MAX_FUNCTION_PROCESS_COUNT);
+      assertThat(countChildren(peer, "INSPECTION"))
+          .isLessThanOrEqualTo(MAX_INSPECTION_PROCESS_COUNT);
     }
   }
 
-  private long countChildren(NodeDirectory peer) throws IOException {
+  private long countChildren(NodeDirectory peer, String purpose) throws IOException {
     long pid = cluster.getProcesses().findPid(peer.loadSettings().name()).orElseThrow();
-    return ProcessHandle.of(pid).orElseThrow().children().count();
+    return ProcessHandle.of(pid)
+        .orElseThrow()
+        .children()
+        .flatMap(child -> child.info().commandLine().stream())
+        .filter(commandLine -> commandLine.contains("-Dwuhollow.purpose=" + purpose))
+        .count();
   }
 
   /** Submits operations one by one, all of which must commit, and returns their count. */
