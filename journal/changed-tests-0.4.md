@@ -86,3 +86,25 @@ Model-reviewed against 95b98263, by two models that wrote none of the changes an
 | `InstalledContractTest`, `LayeringTest` | Weaker, as above. |
 | `ReportEventProofTest` | Slightly weaker: two members' `accounts` pages are compared without their balances. It should open an account that both can read, and compare that balance. An attempt at this timed out in its build, and is not committed. |
 | `MembershipPartitionTest` | The same assertions, but an easier fixture: a replacement with silent peers is no longer exercised. |
+
+## The weaker tests, restored
+
+| Test | Now |
+|---|---|
+| `ReportEventProofTest` | It compares every balance that both the warehouse and the bank can read, at each height. One such account changes twice. |
+| `InstalledContractTest` | A child's command line names its pool, so each pool has its own bound: the worker count for functions, and 5 for the rest. |
+| `MembershipPartitionTest` | Three cases have silent peers until the partition ends. Six new ones make a founder rejoin together with the replacement, while one peer is stopped. |
+
+The stopped peer delays nothing, unless it is the founder's only own peer. Then both orderers stay `REJOINING` until it returns, under either plugin.
+The first version of the test expected progress there too, and failed. That wait is the documented rule, not a bug: the founder
+has missed the update, the others are too few to confirm its disk, and only that peer holds its latest marker. The test now asserts the wait's reason, and the progress after the return.
+Its stand-in peers still do not install the update.
+
+Model-reviewed at 46dd4c5b, by a model that wrote neither change:
+
+| Test | Verdict |
+|---|---|
+| `HotAccountBenchmark` | Stricter: the check only adds a failure. Any retry satisfies it, but runs without a fault have none. Its failure skips the audit. |
+| `PipelineEquivalenceTest` | Stricter: 150 blocks follow the unchanged ones, although they can now supply a flag that those lack. Of version 4 they use only shared and compressed bundles. Debits, overridable guards and atomic transactions are compared with the audit only in their own tests' fixed cases. |
+
+`ValidatorFuzzTest` had stopped at rules version 3, and now includes 4.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
+import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +46,7 @@ import org.wuhollow.node.NodeRole;
 import org.wuhollow.node.generator.FreePorts;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
+import org.wuhollow.orderer.OrdererWait;
 import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockSource;
@@ -64,57 +67,53 @@ class MembershipPartitionTest {
   private static final int SUBMISSION_ROUND_COUNT = 15;
 
   private final Map<Integer, OrdererNode> nodes = new TreeMap<>();
-  private final List<AutoCloseable> resources = new ArrayList<>();
+  private final Map<Integer, List<AutoCloseable>> resourcesByNodeId = new LinkedHashMap<>();
+  private final List<Transport> clients = new ArrayList<>();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private volatile boolean isPartitioned;
   private volatile boolean isTriggerArmed;
+  private volatile boolean arePeersSilent;
 
   @AfterEach
   void stopNodes() throws Exception {
-    for (AutoCloseable resource : resources.reversed()) {
-      resource.close();
+    clients.forEach(Transport::close);
+    for (int nodeId : List.copyOf(resourcesByNodeId.keySet()).reversed()) {
+      stopNode(nodeId);
     }
     assertThat(fatalErrors).isEmpty();
   }
 
   /**
    * The last orderer leaves. The partition starts before the submission, or else with the first
-   * message of an orderer that has installed the update.
+   * message of an orderer that has installed the update. Silent peers hold markers, but show no
+   * head until the partition ends.
    */
   @ParameterizedTest
   @CsvSource({
-    "raft, 3, 1 3, true",
-    "raft, 3, 1 3, false",
-    "bft, 4, 1 2 4, true",
-    "bft, 4, 1 2 4, false",
-    "bft, 4, 1 4, false"
+    "raft, 3, 1 3, true, false",
+    "raft, 3, 1 3, false, false",
+    "raft, 3, 1 3, false, true",
+    "bft, 4, 1 2 4, true, false",
+    "bft, 4, 1 2 4, false, false",
+    "bft, 4, 1 2 4, false, true",
+    "bft, 4, 1 4, false, false",
+    "bft, 4, 1 4, false, true"
   })
   void atMostOneSideDecides(
       String plugin,
       int ordererCount,
       String oldSideText,
       boolean startsPartitioned,
+      boolean startsWithSilentPeers,
       @TempDir Path root)
       throws Exception {
     Set<Integer> oldSide =
         Stream.of(oldSideText.split(" ", -1)).map(Integer::valueOf).collect(Collectors.toSet());
-    ClusterDirectory cluster =
-        NetworkGenerator.generate(
-            root,
-            new NetworkSpecification()
-                .setOrganizationCount(ORGANIZATION_COUNT)
-                .setPeersPerOrganization(1)
-                .setOrdererCount(ordererCount)
-                .setOrderingPlugin(plugin));
+    ClusterDirectory cluster = generateNetwork(root, plugin, ordererCount);
     NetworkConfiguration genesis = cluster.loadGenesisConfiguration();
     NetworkConfiguration next = prepareReplacement(cluster, genesis);
-    for (NodeDefinition peer : genesis.getPeers()) {
-      startMarkerService(cluster.getNode(peer.getName()), peer.getOrganizationId());
-    }
-    for (NodeDefinition orderer : genesis.getOrderers()) {
-      startNode(cluster.getNode(orderer.getName()), oldSide);
-    }
-    waitUntil(() -> nodes.values().stream().allMatch(node -> node.getStatus().isCurrent()));
+    arePeersSilent = startsWithSilentPeers;
+    startFounders(cluster, genesis, oldSide);
     startNode(cluster.getNode("replacement"), oldSide);
     Transport oldClient = openClient(cluster, genesis);
     Transport newClient = openClient(cluster, next);
@@ -141,8 +140,93 @@ class MembershipPartitionTest {
 
     isTriggerArmed = false;
     isPartitioned = false;
+    arePeersSilent = false;
     assertThat(update.get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS).getHeight())
         .isPositive();
+    assertAllMembersOrder(next, newClient);
+    assertOneChain(genesis);
+  }
+
+  /**
+   * The first orderer misses the update, so it rejoins together with the replacement. The others
+   * are too few to confirm either, and both need the peers. One stopped peer delays nothing, unless
+   * it is the only holder of the first orderer's latest marker.
+   */
+  @ParameterizedTest
+  @CsvSource({"bft, 4, 0", "bft, 4, 1", "bft, 4, 4", "raft, 3, 0", "raft, 3, 1", "raft, 3, 4"})
+  void founderRejoinsDuringReplacementWithoutOnePeer(
+      String plugin, int ordererCount, int stoppedPeerIndex, @TempDir Path root) throws Exception {
+    ClusterDirectory cluster = generateNetwork(root, plugin, ordererCount);
+    NetworkConfiguration genesis = cluster.loadGenesisConfiguration();
+    NetworkConfiguration next = prepareReplacement(cluster, genesis);
+    startFounders(cluster, genesis, Set.of());
+    Transport oldClient = openClient(cluster, genesis);
+    submitBundle(oldClient, 1, 0);
+    waitUntil(() -> nodes.values().stream().allMatch(MembershipPartitionTest::hasOrderedBundle));
+    NodeDefinition founder = genesis.getOrderers().getFirst();
+    stopNode(founder.getId());
+    NodeDefinition stoppedPeer = genesis.getPeers().get(stoppedPeerIndex);
+    stopNode(stoppedPeer.getId());
+
+    startNode(cluster.getNode("replacement"), Set.of());
+    var _ =
+        OrderingServiceGrpc.newBlockingStub(oldClient.getChannel(2))
+            .withWaitForReady()
+            .withDeadlineAfter(TestCluster.TIMEOUT)
+            .submitConfigurationUpdate(next.listUpdates().getFirst());
+    startNode(cluster.getNode(founder.getName()), Set.of());
+
+    if (stoppedPeer.getOrganizationId() == founder.getOrganizationId()) {
+      OrdererNode node = Objects.requireNonNull(nodes.get(founder.getId()));
+      var expectedWait =
+          new OrdererWait(OrdererWait.Reason.MARKER_PEERS, List.of(stoppedPeer.getId()));
+      waitUntil(
+          () ->
+              node.getStatus().epoch() == 1 && expectedWait.equals(node.getStatus().currentWait()));
+      assertThat(node.getStatus().isCurrent()).isFalse();
+      startMarkerService(cluster.getNode(stoppedPeer.getName()), stoppedPeer.getOrganizationId());
+    }
+    assertAllMembersOrder(next, openClient(cluster, next));
+    assertOneChain(genesis);
+  }
+
+  private static ClusterDirectory generateNetwork(Path root, String plugin, int ordererCount)
+      throws IOException {
+    return NetworkGenerator.generate(
+        root,
+        new NetworkSpecification()
+            .setOrganizationCount(ORGANIZATION_COUNT)
+            .setPeersPerOrganization(1)
+            .setOrdererCount(ordererCount)
+            .setOrderingPlugin(plugin));
+  }
+
+  private void startFounders(
+      ClusterDirectory cluster, NetworkConfiguration genesis, Set<Integer> oldSide)
+      throws IOException, InterruptedException {
+    for (NodeDefinition peer : genesis.getPeers()) {
+      startMarkerService(cluster.getNode(peer.getName()), peer.getOrganizationId());
+    }
+    for (NodeDefinition orderer : genesis.getOrderers()) {
+      startNode(cluster.getNode(orderer.getName()), oldSide);
+    }
+    waitUntil(() -> nodes.values().stream().allMatch(node -> node.getStatus().isCurrent()));
+  }
+
+  private void stopNode(int nodeId) throws Exception {
+    for (AutoCloseable resource :
+        Objects.requireNonNull(resourcesByNodeId.remove(nodeId)).reversed()) {
+      resource.close();
+    }
+    nodes.remove(nodeId);
+  }
+
+  private void addResource(NodeContext owner, AutoCloseable resource) {
+    resourcesByNodeId.computeIfAbsent(owner.getNodeId(), _ -> new ArrayList<>()).add(resource);
+  }
+
+  private void assertAllMembersOrder(NetworkConfiguration next, Transport newClient)
+      throws InterruptedException {
     List<OrdererNode> members =
         next.getOrderers().stream()
             .map(orderer -> Objects.requireNonNull(nodes.get(orderer.getId())))
@@ -158,7 +242,6 @@ class MembershipPartitionTest {
             .orElseThrow();
     submitBundle(newClient, next.getOrderers().getLast().getId(), SUBMISSION_ROUND_COUNT);
     waitUntil(() -> members.stream().allMatch(node -> node.getBlockSource().getHeight() > height));
-    assertOneChain(genesis);
   }
 
   private static NetworkConfiguration prepareReplacement(
@@ -192,23 +275,27 @@ class MembershipPartitionTest {
    */
   private void startMarkerService(NodeDirectory directory, int organizationId) throws IOException {
     NodeContext context = NodeContext.open(directory, Clock.systemUTC(), fatalErrors::add);
-    resources.add(context);
+    addResource(context, context);
     var service = new MarkerService(context, organizationId);
-    resources.add(service);
+    addResource(context, service);
     var emptyLedger =
         new DeliveryServiceGrpc.DeliveryServiceImplBase() {
           @Override
           public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+            if (arePeersSilent) {
+              responses.onError(Status.UNAVAILABLE.asRuntimeException());
+              return;
+            }
             responses.onNext(HeadResponse.getDefaultInstance());
             responses.onCompleted();
           }
         };
-    resources.add(context.startServer(List.of(service, emptyLedger)));
+    addResource(context, context.startServer(List.of(service, emptyLedger)));
   }
 
   private void startNode(NodeDirectory directory, Set<Integer> oldSide) throws IOException {
     NodeContext context = NodeContext.open(directory, Clock.systemUTC(), fatalErrors::add);
-    resources.add(context);
+    addResource(context, context);
     boolean isFounder = context.getConfiguration().getNumber() == 0;
     UnaryOperator<OrdererEnvironment> addPartition =
         base ->
@@ -241,7 +328,7 @@ class MembershipPartitionTest {
                 UnaryOperator.identity(),
                 UnaryOperator.identity(),
                 UnaryOperator.identity()));
-    resources.add(node);
+    addResource(context, node);
     nodes.put(context.getNodeId(), node);
   }
 
@@ -251,7 +338,7 @@ class MembershipPartitionTest {
         cluster
             .loadOrganization(configuration.getOrganizationName(1))
             .openTransport(() -> configuration);
-    resources.add(transport);
+    clients.add(transport);
     return transport;
   }
 

@@ -217,12 +217,15 @@ class ReportEventProofTest {
         List.of(
             "bank1 open_account owner=trader1 account=past",
             "bank1 deposit_cash owner=trader1 account=past amount=70",
+            "bank1 open_account owner=warehouse1 account=past",
+            "bank1 deposit_cash owner=warehouse1 account=past amount=41",
             "trader1 redeem_receipt warehouse=warehouse1 serial=900 quantity=100",
             "warehouse1 adjust_stock site=past commodity=corn measured=1500 reason=shrink",
             "warehouse1 issue_receipt site=past ticket=T902 serial=902 owner=trader1 commodity=wheat grade=2 gross=300",
             "bank1 open_account owner=trader1 account=later",
             "bank1 deposit_cash owner=trader1 account=later amount=5",
             "bank1 deposit_cash owner=trader1 account=past amount=30",
+            "bank1 deposit_cash owner=warehouse1 account=past amount=9",
             "trader1 redeem_receipt warehouse=warehouse1 serial=901")) {
       String[] parts = step.split(" ", 2);
       commit(parts[0], parts[1]);
@@ -232,7 +235,7 @@ class ReportEventProofTest {
         expectedByCall.put(repeatedCall, page);
         if (call.startsWith("accounts")) {
           JsonNode bankPage = readAllPages(BANK, call);
-          assertThat(removeBalances(bankPage)).isEqualTo(removeBalances(page));
+          assertThat(listSharedFields(bankPage)).isEqualTo(listSharedFields(page));
           bankPagesByCall.put(
               repeatedCall, ((ObjectNode) bankPage).set("height", page.get("height")));
         }
@@ -249,7 +252,7 @@ class ReportEventProofTest {
             bankPagesByCall.values().stream()
                 .flatMap(page -> page.findValuesAsText("balance").stream())
                 .distinct())
-        .contains("70.00", "100.00");
+        .contains("70.00", "100.00", "41.00", "50.00");
   }
 
   /** Returns the first page with the rows of all. */
@@ -264,10 +267,15 @@ class ReportEventProofTest {
     return ((ObjectNode) first).without("next_cursor");
   }
 
-  /** Each member reads the balances of other accounts. */
-  private static JsonNode removeBalances(JsonNode page) {
+  /** Returns the rows with only those balances that both the warehouse and the bank can read. */
+  private static JsonNode listSharedFields(JsonNode page) {
     JsonNode rows = page.at("/value/rows").deepCopy();
-    rows.forEach(row -> ((ObjectNode) row).remove("balance"));
+    for (JsonNode row : rows) {
+      List<String> readers = List.of(row.required("owner").asText(), row.required("bank").asText());
+      if (!readers.containsAll(List.of(WAREHOUSE, BANK))) {
+        ((ObjectNode) row).remove("balance");
+      }
+    }
     return rows;
   }
 

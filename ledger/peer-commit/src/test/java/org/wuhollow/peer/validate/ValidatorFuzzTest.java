@@ -49,7 +49,7 @@ class ValidatorFuzzTest {
   private final ByteMutator mutator = new ByteMutator(random);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void peerAndAuditAgreeOnMutatedTransactions(int rulesVersion) throws Exception {
     Set<ValidityFlag> flags = EnumSet.noneOf(ValidityFlag.class);
     for (int i = ByteMutator.scaleIterationCount(1); i > 0; i--) {

@@ -15,7 +15,8 @@ final class ContractCommandLine {
 
   private ContractCommandLine() {}
 
-  static ProcessBuilder createProcessBuilder(Path jarFile, ProcessPurpose purpose) throws IOException {
+  static ProcessBuilder createProcessBuilder(Path jarFile, ProcessPurpose purpose)
+      throws IOException {
     String jarPath = jarFile.toAbsolutePath().toString();
     if (jarPath.contains(File.pathSeparator)) {
       // Each part would be an entry of the class path, and so be readable in the sandbox.

@@ -127,7 +127,8 @@ final class ProcessPool implements AutoCloseable {
   private Member startMember(ContractDefinition definition) {
     requireOpen();
     try {
-      var process = new ContractProcess(store.verifyJar(Hash.fromBytes(definition.getCodeHash())), purpose);
+      var process =
+          new ContractProcess(store.verifyJar(Hash.fromBytes(definition.getCodeHash())), purpose);
       var member = new Member(process, definition.getCodeHash());
       boolean isStarted = false;
       try {

@@ -116,7 +116,8 @@ class ContractProcessTest {
     Invocation invocation = ContractJars.createInvocation();
     var state = new RejectingStateReader();
     try (var process =
-        new ContractProcess(ContractJars.writeJar(directory, ScanningContract.class), ProcessPurpose.FUNCTIONS)) {
+        new ContractProcess(
+            ContractJars.writeJar(directory, ScanningContract.class), ProcessPurpose.FUNCTIONS)) {
       process.awaitDescriptor();
 
       assertThatThrownBy(() -> process.runFunction(REJECT_FUNCTION_ID, invocation, state))
@@ -134,7 +135,8 @@ class ContractProcessTest {
   @Test
   void truncatedMessageHasAMarkerAndNoPartOfANumber(@TempDir Path directory) throws IOException {
     try (var process =
-        new ContractProcess(ContractJars.writeJar(directory, ScanningContract.class), ProcessPurpose.FUNCTIONS)) {
+        new ContractProcess(
+            ContractJars.writeJar(directory, ScanningContract.class), ProcessPurpose.FUNCTIONS)) {
       process.awaitDescriptor();
 
       assertThatThrownBy(
@@ -150,7 +152,8 @@ class ContractProcessTest {
   @Test
   void readOfAnOversizedKeyFailsTheCall(@TempDir Path directory) throws IOException {
     try (var process =
-        new ContractProcess(ContractJars.writeJar(directory, ScanningContract.class), ProcessPurpose.FUNCTIONS)) {
+        new ContractProcess(
+            ContractJars.writeJar(directory, ScanningContract.class), ProcessPurpose.FUNCTIONS)) {
       process.awaitDescriptor();
 
       assertThatThrownBy(
@@ -167,7 +170,8 @@ class ContractProcessTest {
   @Test
   void overridableGuardsPassThroughThePipe(@TempDir Path directory) throws IOException {
     try (var process =
-        new ContractProcess(ContractJars.writeJar(directory, GuardingContract.class), ProcessPurpose.FUNCTIONS)) {
+        new ContractProcess(
+            ContractJars.writeJar(directory, GuardingContract.class), ProcessPurpose.FUNCTIONS)) {
       assertThat(process.awaitDescriptor().functions().getFirst().allowsSuspended()).isTrue();
 
       var result =

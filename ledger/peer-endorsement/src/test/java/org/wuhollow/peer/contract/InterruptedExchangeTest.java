@@ -98,7 +98,9 @@ class InterruptedExchangeTest {
 
   @BeforeEach
   void startProcess(@TempDir Path directory) throws IOException {
-    process = new ContractProcess(ContractJars.writeJar(directory, FaultyContract.class), ProcessPurpose.FUNCTIONS);
+    process =
+        new ContractProcess(
+            ContractJars.writeJar(directory, FaultyContract.class), ProcessPurpose.FUNCTIONS);
     process.awaitDescriptor();
   }
 

@@ -12,7 +12,9 @@ public final class SandboxedWallet implements ContractRuntime, AutoCloseable {
   private final ContractProcess process;
 
   public SandboxedWallet(Path directory) throws IOException {
-    process = new ContractProcess(ContractJars.writeJar(directory, WalletContract.class), ProcessPurpose.FUNCTIONS);
+    process =
+        new ContractProcess(
+            ContractJars.writeJar(directory, WalletContract.class), ProcessPurpose.FUNCTIONS);
     process.awaitDescriptor();
   }
 
