@@ -85,6 +85,23 @@ public record DealPlan(List<PlannedDeal> deals, List<RowError> errors) {
     }
   }
 
+  private static void checkReference(String reference) {
+    if (!REFERENCE.matcher(reference).matches()) {
+      throw new CellException(
+          "reference",
+          "'"
+              + reference
+              + "' must start with a letter, so that no spreadsheet rewrites it, and have at most 128 ASCII characters and no space");
+    }
+    if (SpreadsheetText.isConvertedWord(reference)) {
+      throw new CellException(
+          "reference",
+          "a spreadsheet converts '"
+              + reference
+              + "' to a date or a boolean, so a second import could apply the row again; add a prefix such as PAY-");
+    }
+  }
+
   private static PlannedDeal.Call parseRow(
       CsvTable.Row row, ImportKind kind, NumberParser numbers) {
     Map<String, String> arguments = new HashMap<>(row.cells());
@@ -94,14 +111,7 @@ public record DealPlan(List<PlannedDeal> deals, List<RowError> errors) {
         throw new CellException(column, "the cell is empty");
       }
     }
-    String reference = Objects.requireNonNull(arguments.remove("reference"));
-    if (!REFERENCE.matcher(reference).matches()) {
-      throw new CellException(
-          "reference",
-          "'"
-              + reference
-              + "' must start with a letter, so that no spreadsheet rewrites it, and have at most 128 ASCII characters and no space");
-    }
+    checkReference(Objects.requireNonNull(arguments.remove("reference")));
     // A repeat must have equal arguments, whichever notation its file has.
     for (String column : NUMBER_COLUMNS) {
       arguments.computeIfPresent(

@@ -139,12 +139,6 @@ public final class ReportWriter {
           "lapses",
           "next_maturity");
 
-  /** Text that a spreadsheet keeps: a short integer, or a word that is no date or boolean. */
-  private static final Pattern INERT_TEXT =
-      Pattern.compile(
-          "|0|[1-9]\\d{0,10}|(?!(true|false)$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(r?uary|ch|il|e|y|ust|t|(tem|em|o)?ber)?[ ./-]?\\d)[\\p{L}\\[{].*",
-          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
-
   /** A spreadsheet that assumes another delimiter ignores the quotes, and starts a cell here. */
   private static final Pattern EMBEDDED_FORMULA = Pattern.compile("([,;\\t\\r\\n])(?=\"*[=+@-])");
 
@@ -220,6 +214,6 @@ public final class ReportWriter {
       return text;
     }
     String escaped = EMBEDDED_FORMULA.matcher(text).replaceAll("$1'");
-    return INERT_TEXT.matcher(text).matches() ? escaped : "'" + escaped;
+    return SpreadsheetText.isInert(text) ? escaped : "'" + escaped;
   }
 }

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("NullAway.Init") // JUnit injects the directory.
 final class DealPlanTest {
@@ -63,6 +65,26 @@ final class DealPlanTest {
 
     assertThat(createPlan(ImportKind.PAYMENTS, text).errors())
         .containsExactly(new RowError(3, "reference", "reference P is also in row 2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OCT-2026", "Oct-26", "mar1", "September/2026", "Dec-1-2026", "true"})
+  void refusesAReferenceThatASpreadsheetConverts(String reference) throws IOException {
+    DealPlan plan = createPlan(ImportKind.DEALS, HEADER + reference + ";f;1;;;");
+
+    assertThat(plan.deals()).isEmpty();
+    assertThat(plan.errors().stream().map(RowError::formatMessage))
+        .singleElement()
+        .asString()
+        .startsWith("row 2, column reference: a spreadsheet converts '" + reference + "'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PAY-OCT-2026", "OCT-2026-001", "MARGIN-1", "MAY17-A", "DEC123456"})
+  void acceptsAReferenceThatOnlyContainsAMonth(String reference) throws IOException {
+    DealPlan plan = createPlan(ImportKind.DEALS, HEADER + reference + ";f;1;;;");
+
+    assertThat(plan.deals().stream().map(PlannedDeal::reference)).containsExactly(reference);
   }
 
   private DealPlan createPlan(ImportKind kind, String text) throws IOException {
