@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.node.ClusterDirectory;
 
 /** A short run of the chaos command under each plugin. */
 final class ChaosTest {
@@ -42,6 +43,30 @@ final class ChaosTest {
     assertThat(report.path("debit_count").asLong()).isPositive();
     assertThat(report.at("/audit/flag_counts/VALID").asLong())
         .isGreaterThan(report.path("marker_count").asLong());
+  }
+
+  /** The bank and the warehouse have ten SDK instances each. The trader uses two gateways. */
+  @Test
+  void promisesHoldWhileCollectorsFail() throws IOException {
+    CommandResult result =
+        runChaos(
+            String.format(
+                Locale.ROOT,
+                "--json --rate 60 --ordering raft --sdk-instances 30 --seed 1 --rounds %d"
+                    + " --faults power-loss,pause,partition,empty-disk --timeout-s %d",
+                ROUND_COUNT,
+                TestCluster.TIMEOUT.toSeconds()));
+
+    JsonNode report = result.assertSuccess().parseJson();
+    assertThat(report.path("violations")).isEmpty();
+    assertThat(report.path("recovery_times_ms")).hasSize(ROUND_COUNT);
+    var cluster = new ClusterDirectory(directory);
+    for (String member : List.of("bank1", "warehouse1")) {
+      assertThat(result.error()).containsPattern("Round \\d: .*" + member + "-peer2");
+      assertThat(cluster.getNode(member + "-peer2").getLogDirectory().resolve("node.log"))
+          .content()
+          .contains("Collecting endorsements");
+    }
   }
 
   @Test

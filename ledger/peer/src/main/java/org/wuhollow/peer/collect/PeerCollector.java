@@ -3,10 +3,13 @@ package org.wuhollow.peer.collect;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.client.internal.grpc.PeerConnector;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.runtime.SharedEventLoop;
@@ -22,10 +25,13 @@ import org.wuhollow.transport.Transport;
 
 /** A peer's collector. It starts with its first client, so other peers load none of the SDK. */
 public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerCollector.class);
+
   private final Transport transport;
   private final int organizationId;
   private final Supplier<NetworkConfiguration> configurationSupplier;
   private final AtomicInteger clientCount = new AtomicInteger();
+  private final AtomicBoolean hasCollected = new AtomicBoolean();
   private final Counter proposalCounter;
   private @Nullable Collector collector;
 
@@ -67,7 +73,7 @@ public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
     return new CollectorEndpoint.Stream() {
       @Override
       public void receiveRequest(SessionRequest request, Runnable onHandled) {
-        proposalCounter.increment(request.getCollect().getEndorse().getProposalsCount());
+        recordProposals(request.getCollect().getEndorse().getProposalsCount());
         session.receiveRequest(request, onHandled);
       }
 
@@ -77,6 +83,13 @@ public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
         session.close();
       }
     };
+  }
+
+  private void recordProposals(int proposalCount) {
+    proposalCounter.increment(proposalCount);
+    if (proposalCount > 0 && !hasCollected.getAndSet(true)) {
+      LOG.info("Collecting endorsements for the member's clients");
+    }
   }
 
   @Override
