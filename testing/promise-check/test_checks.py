@@ -328,6 +328,7 @@ class CheckTest(unittest.TestCase):
         cents = 2**45 + 300
         encodings = [struct.pack(order, sign * cents) for order in ("<q", ">q") for sign in (1, -1)]
         encodings += [bytes.fromhex(text) for text in ("ac828080808008", "d7848080808010")]
+        encodings += [bytes.fromhex(text) for text in ("0620000000012c", "06dffffffffed4")]
         encodings += [b"351843720891.32", b"35184372089132"]
         scanner = MarkerScanner([cents, cents + 2])
         for encoding in encodings:

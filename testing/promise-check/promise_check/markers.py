@@ -46,11 +46,16 @@ def list_readable_amounts(ledger: Ledger) -> Iterator[tuple[int, Iterable[str]]]
             readers = [writes[0].member, *(arguments[name] for name in names if name in arguments)]
             for cents in list_argument_markers(operation):
                 yield cents, MEMBERS if is_public else readers
+    opening_state = ledger.get_state(ledger.activation.height)
     for effects in filter(None, (entry.effects for entry in ledger.valid_entries)):
         for posting in effects.postings:
             amount, guards = posting.amount, (posting.account.bank, posting.account.owner)
             yield abs(amount.cents), amount.readers if amount.is_secret else MEMBERS
             yield posting.balance, guards if effects.is_activated else MEMBERS
+            if effects.is_activated:
+                # Peers store the sum of an account's payments, without its opening balance.
+                opening_balance = opening_state.get_value("balance", posting.account) or 0
+                yield abs(posting.balance - opening_balance), guards
     for versions in ledger.store.versions["loan"].values():
         for _, loan in versions:
             for cents in (loan.debt, loan.repaid, loan.debt - loan.repaid, loan.share):
@@ -75,10 +80,12 @@ def encode_varint(value: int) -> bytes:
 
 
 def list_encodings(cents: int) -> list[bytes]:
-    """Returns 64-bit integers of both signs and byte orders, and plain and zigzag varints."""
+    """Returns for both signs: 64-bit integers, varints, and big integers after their length."""
     integers = [value.to_bytes(8, "big", signed=True) for value in (cents, -cents)]
     varints = [encode_varint(value) for value in (cents, 2 * cents, 2 * cents - 1)]
-    return integers + [integer[::-1] for integer in integers] + varints
+    length = cents.bit_length() // 8 + 1
+    big_integers = [bytes([length]) + integer[-length:] for integer in integers]
+    return integers + [integer[::-1] for integer in integers] + varints + big_integers
 
 
 class MarkerScanner:

@@ -61,7 +61,7 @@ class Loan:
     borrower: str
     principal: Amount
     debt: int
-    serials: tuple[str, ...]  # The receipts that are not freed yet, all of one weight.
+    serials: tuple[str, ...]  # The receipts whose shares are unpaid, all of one weight.
     share: int
     maturity_s: float
     arbiter: str
@@ -71,6 +71,11 @@ class Loan:
     dispute_end_s: float = 0
     dispute: str = ""  # Empty, pending, barred, lifted or released.
     votes: frozenset[tuple[str, str]] = frozenset()
+
+    @property
+    def pledged_serials(self) -> tuple[str, ...]:
+        """A majority's release frees the receipts, but leaves their shares of the debt."""
+        return () if self.dispute == "released" else self.serials
 
 
 @dataclass(frozen=True)
@@ -169,7 +174,7 @@ class Transaction:
         return loan
 
     def release_collateral(self, loan: Loan, count: int, holder: str) -> Loan:
-        for serial in loan.serials[:count]:
+        for serial in loan.pledged_serials[:count]:
             self.changes["receipt", serial] = Receipt(holder)
         return replace(loan, serials=loan.serials[count:])
 
@@ -306,7 +311,7 @@ class Transaction:
             cents = parse_cents(arguments["amount"])
             self.secret_arguments[-1]["amount"] = replace(loan.principal, cents=cents)
             # The workload passes `amount` only without `release`.
-            limit = get_release_amount(min(1, len(loan.serials)))
+            limit = get_release_amount(1)
             require(cents < limit, "loans", f"amount={cents} is not below {limit}")
         amount = replace(loan.principal, cents=cents)
         self.debit_account(get_main_account(loan.borrower), amount, ignores_freeze=True)
@@ -345,9 +350,9 @@ class Transaction:
         loan = replace(loan, votes=loan.votes | {(self.caller, decision)})
         if sum(vote == decision for _, vote in loan.votes) >= MAJORITY:
             ruling = {"bar": "barred", "lift": "lifted", "release": "released"}[decision]
-            loan = replace(loan, dispute=ruling)
             if decision == "release":
-                loan = self.release_collateral(loan, len(loan.serials), loan.borrower)
+                self.release_collateral(loan, len(loan.serials), loan.borrower)
+            loan = replace(loan, dispute=ruling)
         self.changes["loan", arguments["loan"]] = loan
 
     def run_enroll(self, arguments: Json) -> None:

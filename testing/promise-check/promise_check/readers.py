@@ -66,7 +66,7 @@ class Reader:
         if self.identity == CONFINED_IDENTITY:
             # Its reports are by default those of its customer, who holds nothing.
             return "holdings", reports[0][1] | {"own": "true"}
-        reports.append(("loans", {"party": borrower, "borrower": borrower, "status": "open"}))
+        reports.append(("loans", {"party": borrower, "status": "open"}))
         reports.append(("accounts", {"party": BANK}))
         if self.progress.activation.is_set():
             statement = self.random.choice(ACCOUNTS)._asdict() | {"order": "newest"}

@@ -65,7 +65,7 @@ def describe_loan(name: str, loan: Loan) -> Json:
         return fields
     return fields | {
         "outstanding": replace(loan.principal, cents=loan.debt - loan.repaid),
-        "receipts": [{"serial": serial} for serial in loan.serials],
+        "receipts": [{"serial": serial} for serial in loan.pledged_serials],
         "dispute": {"status": loan.dispute} if loan.dispute else None,
     }
 
@@ -121,7 +121,7 @@ def describe_unordered_rows(state: Transaction, report: Record) -> list[Json]:
         return [
             describe_loan(name, loan)
             for name, loan in list_values(state, "loan")
-            if loan.borrower == arguments["borrower"] and loan.status == "open"
+            if loan.borrower == arguments["party"] and loan.status == "open"
         ]
     return [
         describe_account(state, account)
