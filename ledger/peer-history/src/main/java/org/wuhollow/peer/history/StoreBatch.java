@@ -27,6 +27,7 @@ final class StoreBatch {
       this.key = key;
     }
 
+    /** Keeps a hash map fast among keys whose hashes collide. */
     @Override
     public int compareTo(Write other) {
       return Arrays.compareUnsigned(key, other.key);
@@ -67,9 +68,9 @@ final class StoreBatch {
   }
 
   void prefetchOpenEntries(List<byte[]> logicalKeys) {
-    List<byte[]> sortedKeys =
-        logicalKeys.stream().map(StoreKeys::createOpenKey).sorted(Arrays::compareUnsigned).toList();
-    for (List<byte[]> keys : Lists.partition(sortedKeys, MAX_PREFETCH_KEY_COUNT)) {
+    byte[][] sortedKeys = logicalKeys.stream().map(StoreKeys::createOpenKey).toArray(byte[][]::new);
+    KeySorter.sortItems(sortedKeys, key -> key);
+    for (List<byte[]> keys : Lists.partition(Arrays.asList(sortedKeys), MAX_PREFETCH_KEY_COUNT)) {
       yieldPoint.run();
       snapshot.prefetchValues(
           keys,
@@ -114,8 +115,9 @@ final class StoreBatch {
 
   void addWritesTo(WriteBatch output) throws RocksDBException {
     // RocksDB inserts ascending keys faster.
-    writes.sort(null);
-    for (Write write : writes) {
+    Write[] sortedWrites = writes.toArray(Write[]::new);
+    KeySorter.sortItems(sortedWrites, write -> write.key);
+    for (Write write : sortedWrites) {
       countWrite();
       // A single delete vanishes when it meets its put, whereas plain ones would pile up in the
       // range of a short-lived term and slow its reports. It allows only one put per delete.
