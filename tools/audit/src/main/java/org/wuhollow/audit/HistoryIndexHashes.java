@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.wuhollow.audit.state.StateValue.VERSIONS_PER_BLOCK;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Result;
@@ -25,23 +29,56 @@ import org.wuhollow.protocol.ContractDefinition;
 final class HistoryIndexHashes {
   static final byte[] NO_KEY = {};
 
+  private static final int MAX_CACHED_NAME_COUNT = 1 << 18;
+
   private HistoryIndexHashes() {}
 
-  /** {@code version} is 0 for a row at the first height. */
+  /** Returns the sum for the rows of one contract at the first height. */
+  static long hashState(HistoryIndexer indexer, StateView state, int contractId) {
+    var sum = new LongAdder();
+    // Millions of rows add to the same few thousand names.
+    Map<String, Long> hashesByName = new ConcurrentHashMap<>();
+    ToLongFunction<String> nameHasher =
+        name -> {
+          Long hash = hashesByName.get(name);
+          if (hash == null) {
+            hash = hashInvariantName(name, 0);
+            if (hashesByName.size() < MAX_CACHED_NAME_COUNT) {
+              hashesByName.put(name, hash);
+            }
+          }
+          return hash;
+        };
+    state.forEachRowInParallel(
+        contractId, (key, row) -> sum.add(hashRow(indexer, key, row, 0, nameHasher)));
+    return sum.sum();
+  }
+
+  /** Returns the sum for a row that starts or ends at {@code version}. */
   static long hashRow(HistoryIndexer indexer, byte[] key, @Nullable StateValue row, long version) {
-    var sum = new AtomicLong();
-    if (row != null) {
-      long height = version == 0 ? 0 : getHeight(version);
-      indexer.indexRow(
-          key,
-          row.value(),
-          row.guards(),
-          term -> sum.addAndGet(hashName(HistoryStore.TERM, term.getBytes(UTF_8), key, version)),
-          (name, amount) ->
-              sum.addAndGet(
-                  amount * hashName(HistoryStore.INVARIANT, name.getBytes(UTF_8), NO_KEY, height)));
-    }
-    return sum.get();
+    return row == null
+        ? 0
+        : hashRow(indexer, key, row, version, name -> hashInvariantName(name, getHeight(version)));
+  }
+
+  private static long hashRow(
+      HistoryIndexer indexer,
+      byte[] key,
+      StateValue row,
+      long version,
+      ToLongFunction<String> nameHasher) {
+    long[] sum = {0};
+    indexer.indexRow(
+        key,
+        row.value(),
+        row.guards(),
+        term -> sum[0] += hashName(HistoryStore.TERM, term.getBytes(UTF_8), key, version),
+        (name, amount) -> sum[0] += amount * nameHasher.applyAsLong(name));
+    return sum[0];
+  }
+
+  private static long hashInvariantName(String name, long height) {
+    return hashName(HistoryStore.INVARIANT, name.getBytes(UTF_8), NO_KEY, height);
   }
 
   static long hashTotals(

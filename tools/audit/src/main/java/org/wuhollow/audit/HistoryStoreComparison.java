@@ -213,7 +213,7 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
         comparison.expectedSum = stateSums.computeIfAbsent(comparison.contractId, this::sumState);
         if (comparison.indexKey != null) {
           comparison.expectedIndexSum =
-              stateIndexSums.computeIfAbsent(comparison.indexKey, this::sumStateIndexes);
+              stateIndexSums.computeIfAbsent(comparison.indexKey, index -> HistoryIndexHashes.hashState(index.indexer(), state, index.contractId()));
         }
       }
     }
@@ -223,14 +223,6 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     var sum = new LongAdder();
     state.forEachRowInParallel(
         contractId, (key, value) -> sum.add(hashRow(contractId, key, value, 0)));
-    return sum.sum();
-  }
-
-  private long sumStateIndexes(IndexKey index) {
-    var sum = new LongAdder();
-    state.forEachRowInParallel(
-        index.contractId(),
-        (key, row) -> sum.add(HistoryIndexHashes.hashRow(index.indexer(), key, row, 0)));
     return sum.sum();
   }
 
