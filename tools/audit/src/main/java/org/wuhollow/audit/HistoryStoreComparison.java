@@ -213,7 +213,10 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
         comparison.expectedSum = stateSums.computeIfAbsent(comparison.contractId, this::sumState);
         if (comparison.indexKey != null) {
           comparison.expectedIndexSum =
-              stateIndexSums.computeIfAbsent(comparison.indexKey, index -> HistoryIndexHashes.hashState(index.indexer(), state, index.contractId()));
+              stateIndexSums.computeIfAbsent(
+                  comparison.indexKey,
+                  index ->
+                      HistoryIndexHashes.hashState(index.indexer(), state, index.contractId()));
         }
       }
     }
