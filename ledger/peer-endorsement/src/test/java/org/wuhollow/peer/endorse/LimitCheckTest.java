@@ -22,12 +22,14 @@ import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
 import org.wuhollow.core.transaction.ApprovalNotice;
+import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.peer.contract.WalletContract;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SignedProposal;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Members 1 and 2 trade, 3 and 4 are their banks, and 4 is also the warehouse. */
 class LimitCheckTest {
@@ -334,6 +336,20 @@ class LimitCheckTest {
 
     assertNotPermitted(() -> approveRequest(MANAGER, id, "r", PAY + "300"), "void");
     assertThat(listPendingIds(MANAGER)).isEmpty();
+  }
+
+  /** Validators invalidate a transaction only for its creator's record or a key of its result. */
+  @Test
+  @ExpectedFailure("an approval in flight commits after its requester's revocation")
+  void revocationInvalidatesAnEndorsedApproval() {
+    String id = fileRequest("r", PAY + "300");
+    TransactionResult approval =
+        network.runCalls(MANAGER, "r", signed -> signed.setApprovalId(id), PAY + "300").result();
+
+    TransactionResult revocation = network.commitCalls("1/admin", "identity.revoke name=clerk");
+
+    assertThat(approval.keys().stream().map(KeyEntry::stateKey))
+        .containsAnyElementsOf(revocation.keys().stream().map(KeyEntry::stateKey).toList());
   }
 
   @Test
