@@ -203,6 +203,12 @@ def answer_at_another_height(run: Run) -> None:
     page.body["height"] = page.height + 1
 
 
+@violates("report_times")
+def answer_for_later_time(run: Run) -> None:
+    page = next(page for page in run.list_answers("report") if "cursor" not in page.arguments)
+    page.arguments["at"], page.body["height"] = "2000-01-01T00:00:00Z", max(run.ledger.blocks)
+
+
 @violates("heights")
 def ignore_min_height(run: Run) -> None:
     query = run.list_answers("query")[-1]

@@ -15,6 +15,7 @@ SECRET_PARAMETERS = ("amount", "price", "principal", "interest", "limits")
 # Beside the caller, the members that these parameters name can read an operation's amounts.
 READER_PARAMETERS = {
     "deposit_cash": ("owner",),
+    "request_credit": ("bank", "beneficiary"),
     "offer_trade": ("buyer",),
     "transfer_cash": ("bank", "to", "to_bank"),
 }

@@ -79,6 +79,15 @@ class Loan:
 
 
 @dataclass(frozen=True)
+class Credit:
+    applicant: str
+    beneficiary: str
+    amount: Amount
+    status: str = "requested"
+    serial: str = ""
+
+
+@dataclass(frozen=True)
 class Limits:
     enrollment: Position
     functions: tuple[str, ...] | None
@@ -337,11 +346,12 @@ class Transaction:
 
     def run_decide_dispute(self, arguments: Json) -> None:
         loan, decision = self.get_loan(arguments["loan"], "open"), arguments["decision"]
-        require(loan.dispute in ("pending", "barred"), "loans", f"the dispute is {loan.dispute!r}")
-        if decision == "bar" or (decision == "release" and loan.dispute == "pending"):
-            self.require_period(0, loan.dispute_end_s, "the dispute period has ended")
-        elif loan.dispute == "pending":
+        require(loan.dispute not in ("lifted", "released"), "loans", f"it is {loan.dispute}")
+        if loan.dispute != "barred" and decision == "lift":
             self.require_period(loan.dispute_end_s, float("inf"), "there is no bar to lift")
+        elif loan.dispute != "barred":
+            require(loan.dispute, "loans", "it is not disputed")
+            self.require_period(0, loan.dispute_end_s, "the dispute period has ended")
         self.is_rejection_allowed |= decision == "bar" and loan.dispute == "barred"
         if decision == "bar" and self.caller == loan.arbiter:
             self.changes["loan", arguments["loan"]] = replace(loan, dispute="barred")
@@ -354,6 +364,35 @@ class Transaction:
                 self.release_collateral(loan, len(loan.serials), loan.borrower)
             loan = replace(loan, dispute=ruling)
         self.changes["loan", arguments["loan"]] = loan
+
+    def advance_credit(self, name: str, status: str, next_status: str, **fields: Any) -> Credit:
+        credit: Credit | None = self.get_value("credit", name)
+        if credit is None or credit.status != status:
+            raise Rejection("validity", f"credit {name} is not {status}: {credit}")
+        self.changes["credit", name] = replace(credit, status=next_status, **fields)
+        return credit
+
+    def run_request_credit(self, arguments: Json) -> None:
+        require(not self.get_value("credit", arguments["credit"]), "validity", "the name is used")
+        beneficiary = arguments["beneficiary"]
+        amount = self.read_amount(arguments, "amount", arguments["bank"], beneficiary)
+        self.changes["credit", arguments["credit"]] = Credit(self.caller, beneficiary, amount)
+
+    def run_open_credit(self, arguments: Json) -> None:
+        self.advance_credit(arguments["credit"], "requested", "open")
+
+    def run_present_documents(self, arguments: Json) -> None:
+        serial = arguments["serial"]
+        self.advance_credit(arguments["credit"], "open", "presented", serial=serial)
+        self.get_own_receipt(serial, self.caller)
+        self.changes["receipt", serial] = Receipt(self.caller, "presented")
+
+    def run_decide_credit(self, arguments: Json) -> None:
+        """The workload only honors."""
+        credit = self.advance_credit(arguments["credit"], "presented", "honored")
+        self.debit_account(get_main_account(credit.applicant), credit.amount)
+        self.post_amount(get_main_account(credit.beneficiary), credit.amount)
+        self.changes["receipt", credit.serial] = Receipt(credit.applicant)
 
     def run_enroll(self, arguments: Json) -> None:
         limits = dict(item.split("=") for item in arguments["limits"].split())

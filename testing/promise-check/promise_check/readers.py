@@ -8,7 +8,16 @@ from random import Random
 from typing import TypeVar
 
 from .client import Client
-from .network import ACCOUNTS, BANK, CONFINED_IDENTITY, MEMBERS, SECOND_TRADER, TRADER, WAREHOUSE
+from .network import (
+    ACCOUNTS,
+    BANK,
+    CONFINED_IDENTITY,
+    MEMBERS,
+    SECOND_TRADER,
+    TRADER,
+    WAREHOUSE,
+    format_time,
+)
 from .records import END_OF_BLOCK, Json, Record
 from .writers import Progress
 
@@ -55,6 +64,8 @@ class Reader:
         if self.progress.loans:
             name, borrower = self.choose_recent(self.progress.loans)
             queries.append(("get_loan", {"bank": BANK, "loan": name, "borrower": borrower}))
+        if self.progress.credits:
+            queries.append(("get_credit", self.choose_recent(self.progress.credits)))
         fields: Json = {"identity": self.identity, "min_height": self.choose_min_height()}
         self.client.send_read(
             "query", self.choose_gateway(), *self.random.choice(queries), **fields
@@ -82,6 +93,8 @@ class Reader:
             arguments["height"] = self.choose_height()
         else:
             fields["min_height"] = self.choose_min_height()
+            if name != "state" and self.progress.activation.is_set() and self.random.random() < 0.4:
+                arguments["at"] = format_time(time.time() - self.random.uniform(0, 15))
         for _ in range(4):
             page = self.client.send_read("report", self.choose_gateway(), name, arguments, **fields)
             if "next_cursor" not in page.body:

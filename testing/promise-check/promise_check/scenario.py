@@ -32,7 +32,14 @@ from .records import Record
 from .rounds import Rounds
 from .writers import GOODS, Progress, Writer, run_concurrently
 
-WRITER_COUNTS = {"contention": 6, "correspondent": 3, "trade": 4, "loan": 4, "limits": 2}
+WRITER_COUNTS = {
+    "contention": 6,
+    "correspondent": 3,
+    "trade": 4,
+    "credit": 1,
+    "loan": 4,
+    "limits": 2,
+}
 # An abandoned request is cancelled by its Timeout-Seconds.
 DRAIN_TIME_S = 6
 

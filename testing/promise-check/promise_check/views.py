@@ -87,6 +87,8 @@ def compare_query(ledger: Ledger, query: Record) -> Iterator[Difference]:
         expected = describe_receipt(arguments["serial"], value)
     elif query.name == "get_loan" and (value := state.get_value("loan", arguments["loan"])):
         expected = describe_loan(arguments["loan"], value)
+    elif query.name == "get_credit" and (value := state.get_value("credit", arguments["credit"])):
+        expected = {"status": value.status, "amount": value.amount}
     return compare_values(expected, query.body.get("result"), get_viewer(query), "result")
 
 

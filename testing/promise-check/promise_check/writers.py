@@ -49,6 +49,7 @@ class Progress:
     calls: list[Call] = field(default_factory=list)
     serials: list[str] = field(default_factory=list)
     loans: list[tuple[str, str]] = field(default_factory=list)  # Names and borrowers.
+    credits: list[Json] = field(default_factory=list)  # The arguments of `get_credit`.
     public_keys: dict[str, str] = field(default_factory=dict)  # Of the limited identities.
 
 
@@ -207,6 +208,31 @@ class Writer:
         rivals = [[], [settle], [partial(self.submit_operations, seller, transfer)]]
         run_concurrently(settle, *self.random.choice(rivals))
         self.redeem_receipts(serials, buyer, seller, rival)
+
+    def run_credit_procedure(self) -> None:
+        """Two decisions race to honor one letter of credit."""
+        applicant, beneficiary = self.random.sample(BANK_CUSTOMERS, 2)
+        name = f"C{next(self.client.counter)}"
+        parties = {"credit": name, "applicant": applicant, "beneficiary": beneficiary}
+        self.progress.credits.append(parties | {"bank": BANK})
+        common = {"bank": BANK, "credit": name, "account": "main"}
+        terms = common | {
+            "beneficiary": beneficiary,
+            "amount": self.draw_marker(),
+            "commodity": GOODS["commodity"],
+            "quantity": RECEIPT_POUNDS,
+            "expires": format_time(time.time() + 86400),
+        }
+        for serial in self.issue_receipts(beneficiary, 1):
+            self.submit_operation(applicant, "request_credit", **terms)
+            self.submit_operation(BANK, "open_credit", **parties)
+            title = {"warehouse": WAREHOUSE, "serial": serial}
+            self.submit_operation(beneficiary, "present_documents", **common, **title)
+            honor = partial(
+                self.submit_operation, BANK, "decide_credit", credit=name, decision="honor"
+            )
+            run_concurrently(honor, honor)
+            self.redeem_receipts([serial], applicant, beneficiary)
 
     def create_loan_terms(self, borrower: str, serials: list[str], maturity_s: float) -> Json:
         name = f"L{next(self.client.counter)}"

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from ..ledger import HeightIndex, Ledger
+from ..network import parse_time
 from ..records import Record, get_position, group_records
 from ..views import compare_query, compare_report, compare_transaction, get_viewer
 
@@ -36,12 +37,23 @@ def check_reports(ledger: Ledger) -> Iterator[str]:
                 )
 
 
+def check_report_times(ledger: Ledger) -> Iterator[str]:
+    """A time stands for the last block that is not later, among those up to Min-Height at least."""
+    times = {height: parse_time(block["time"]) for height, block in ledger.blocks.items()}
+    for first, *_ in list_reports(ledger):
+        if "at" in first.arguments:
+            time_s, next_height = parse_time(first.arguments["at"]), first.height + 1
+            is_early = next_height <= first.min_height and times[next_height] <= time_s
+            if is_early or times.get(first.height, 0) > time_s:
+                yield f"block {first.height} has the time {times.get(first.height)}: {first}"
+
+
 def check_heights(ledger: Ledger) -> Iterator[str]:
     """A current read is not below Min-Height, nor below an earlier answer of its gateway."""
     answers = group_records(ledger.list_successes("write", "query"), lambda answer: answer.pid)
     indexes = {pid: HeightIndex(records) for pid, records in answers.items() if pid}
     for read in list_answered_queries(ledger) + ledger.list_successes("report"):
-        if "height" in read.arguments or "cursor" in read.arguments:
+        if {"height", "at", "cursor"} & read.arguments.keys():
             continue
         if read.height < read.min_height:
             yield f"height {read.height} is below min_height: {read}"
