@@ -18,7 +18,8 @@ import org.wuhollow.peer.endorse.ReservationTable.Debit;
 
 /**
  * The debits that wait for one account's reserved funds, in the order of their arrival. A later
- * debit gets only what the earlier ones leave, so small debits cannot starve a large one.
+ * debit gets only what the earlier ones leave, unless it arrives just after them, so small debits
+ * cannot starve a large one.
  *
  * <p>The queue is advisory. It changes its table only by a discard, which is always safe. Not
  * thread-safe.
@@ -32,6 +33,8 @@ final class DebitQueue {
 
   /** Without blocks, requests cause the scans that find expired turns and abandoned debits. */
   private static final long SCAN_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final long OVERTAKING_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final int MAX_WAITERS_PER_MEMBER = 8_192;
 
@@ -188,6 +191,9 @@ final class DebitQueue {
       startTurn(waiter, State.UNCOVERED, nowNanos);
       listener.onTurn(waiter.attempt);
     }
+    if (canBeOvertaken(waiter, nowNanos)) {
+      return;
+    }
     // A client need not repeat an uncovered debit here, so a non-guard could hold funds without a
     // lapse.
     if (waiter.state != State.UNCOVERED
@@ -200,6 +206,18 @@ final class DebitQueue {
         listener.onTurn(waiter.attempt);
       }
     }
+  }
+
+  /**
+   * When a busy account runs empty, the first blocked debit leaves a remainder. If it held that,
+   * every smaller waiter would be neither covered nor rejected by the next block, and wait another.
+   */
+  private boolean canBeOvertaken(Waiter waiter, long nowNanos) {
+    BigInteger units = waiter.outflow.units();
+    return waiter.state == State.WAITING
+        && nowNanos - waiter.arrivalNanos < OVERTAKING_NANOS
+        && units.compareTo(freeUnits) > 0
+        && units.compareTo(table.getPendingUnits()) <= 0;
   }
 
   private static void startTurn(Waiter waiter, State state, long nowNanos) {

@@ -66,6 +66,10 @@ final class ReservationTable {
     return balance.subtract(reservedUnits);
   }
 
+  BigInteger getPendingUnits() {
+    return pendingUnits;
+  }
+
   /** Returns the balance less the valid debits above its height. It lacks their blocks' credits. */
   BigInteger getSettledBalance() {
     return getUnreservedUnits().add(pendingUnits);

@@ -77,6 +77,30 @@ class ReservationsTest {
   }
 
   @Test
+  void smallerDebitTakesTheRemainderSoThatOneBlockDecidesAllWaiters() {
+    var client = new Client(1, null);
+    reserve(reservations, 1, 5, 1_000, 990);
+    assertThat(tryReserve(client, 2, 5, 1_000, 50)).isFalse();
+    assertThat(tryReserve(client, 3, 5, 1_000, 10)).isTrue();
+    assertThat(tryReserve(client, 4, 5, 1_000, 5)).isFalse();
+
+    reservations.recordBlock(
+        6, List.of(createVerdict(1, ValidityFlag.VALID), createVerdict(3, ValidityFlag.VALID)));
+
+    assertThat(client.turns).containsExactly(2L, 4L);
+  }
+
+  @Test
+  void blockedDebitHoldsTheRemainderAfterTheOvertakingPeriod() {
+    var client = new Client(1, null);
+    reserve(reservations, 1, 5, 1_000, 990);
+    assertThat(tryReserve(client, 2, 5, 1_000, 50)).isFalse();
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(101);
+
+    assertThat(tryReserve(client, 3, 5, 1_000, 10)).isFalse();
+  }
+
+  @Test
   void waiterIsNotifiedOnceTheAccountCannotCoverIt() {
     var client = new Client(1, null);
     reserve(reservations, 1, 5, 100, 100);

@@ -2,10 +2,15 @@ package org.wuhollow.system.hotkeys;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigDecimal;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -13,8 +18,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import org.wuhollow.cli.cluster.LocalCluster;
+import org.wuhollow.cli.cluster.NodeReport;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
@@ -27,6 +35,10 @@ public final class HotAccountBenchmark {
   private static final String BANK = "bank1";
   private static final String OWNER = "trader1";
   private static final List<String> BANK_PEERS = List.of("bank1-peer1", "bank1-peer2");
+  private static final Duration SAMPLE_DURATION = Duration.ofMillis(300);
+  private static final Pattern ENDORSED_COUNT =
+      Pattern.compile("^wuhollow_session_endorsed_total (\\S+)$", Pattern.MULTILINE);
+  private static final int MAX_KILL_JITTER_MS = 700;
   private static final int MAX_CENTS = 199;
 
   /** The account covers this share of the debits, so the last ones are rejected. */
@@ -67,12 +79,10 @@ public final class HotAccountBenchmark {
         new HotAccountBenchmark(Member.open(directory, BANK), Member.open(directory, OWNER));
     try (var _ = benchmark.bank.client();
         var _ = benchmark.owner.client()) {
-      benchmark.drainAccount("warm-up", rate / 4, durationS, () -> false);
-      benchmark.drainAccount("warm-up", rate, durationS, () -> false);
-      benchmark.drainAccount("no fault", rate, durationS, () -> false);
+      benchmark.drainAccount("warm-up", rate / 4, durationS, () -> null);
+      benchmark.drainAccount("warm-up", rate, durationS, () -> null);
+      benchmark.drainAccount("no fault", rate, durationS, () -> null);
       for (int run = 0; run < Integer.parseInt(arguments[3]); run++) {
-        // The debits stay at the peer that survived the last run.
-        List<String> reservingPeer = List.of(BANK_PEERS.get(run % BANK_PEERS.size()));
         cluster.startNodes(BANK_PEERS);
         cluster.waitUntilReady(BANK_PEERS, Duration.ofMinutes(5), _ -> {});
         benchmark.drainAccount(
@@ -80,15 +90,40 @@ public final class HotAccountBenchmark {
             rate,
             durationS,
             () -> {
-              Thread.sleep(Duration.ofSeconds(durationS).dividedBy(2));
-              cluster.killNodes(reservingPeer);
-              return true;
+              Thread.sleep(Duration.ofSeconds(durationS).dividedBy(2).minus(SAMPLE_DURATION));
+              // The number of conflicts depends on the kill's time within a block interval.
+              Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_KILL_JITTER_MS));
+              cluster.killNodes(List.of(findReservingPeer(cluster)));
+              return null;
             });
       }
     }
   }
 
-  private void drainAccount(String label, int rate, int durationS, Callable<Boolean> fault)
+  /** Returns the bank's peer that endorses most within {@link #SAMPLE_DURATION}. */
+  private static String findReservingPeer(LocalCluster cluster)
+      throws IOException, InterruptedException {
+    List<NodeReport> peers = cluster.fetchStatus(BANK_PEERS);
+    Map<String, Double> countsByName = new HashMap<>();
+    for (NodeReport peer : peers) {
+      countsByName.put(peer.name(), -fetchEndorsedCount(peer));
+    }
+    Thread.sleep(SAMPLE_DURATION);
+    for (NodeReport peer : peers) {
+      countsByName.merge(peer.name(), fetchEndorsedCount(peer), Double::sum);
+    }
+    return Collections.max(countsByName.entrySet(), Map.Entry.comparingByValue()).getKey();
+  }
+
+  private static double fetchEndorsedCount(NodeReport peer) throws IOException {
+    try (InputStream metrics = URI.create(peer.metricsUrl()).toURL().openStream()) {
+      String text = new String(metrics.readAllBytes(), StandardCharsets.UTF_8);
+      return Double.parseDouble(
+          ENDORSED_COUNT.matcher(text).results().findFirst().orElseThrow().group(1));
+    }
+  }
+
+  private void drainAccount(String label, int rate, int durationS, Callable<?> fault)
       throws IOException, InterruptedException, ExecutionException {
     String account = "hot" + random.nextInt(1 << 30);
     long[] amounts = random.longs((long) rate * durationS, 1, MAX_CENTS + 1).toArray();
@@ -122,13 +157,8 @@ public final class HotAccountBenchmark {
               .thenApply(outcome -> new Sample(cents, outcome, System.nanoTime() - startNanos)));
     }
     List<Sample> samples = futures.stream().map(CompletableFuture::join).toList();
-    boolean hasKilledPeer = faultTask.get();
+    var _ = faultTask.get();
     printFigures(label, rate, samples, checkBalance(account, depositCents, samples));
-    if (hasKilledPeer
-        && samples.stream().noneMatch(sample -> sample.outcome().orderedAttemptCount() > 1)) {
-      throw new IllegalStateException(
-          "no debit conflicted, so the killed peer held no reservation");
-    }
   }
 
   /** Returns the balance in cents. Throws unless it explains every commit and rejection. */
