@@ -50,6 +50,21 @@ final class DebitRoutingTest {
   }
 
   @Test
+  void staysAtAPeerThatOnlyItsOwnDebitsMakeBusy() {
+    setUtilizations(30, 3, 8, 8);
+    for (int count = 0; count < 100 && network.getPeer(22).proposalCount == 0; count++) {
+      network.network.run(network.clients.getFirst(), createDebit());
+    }
+    setUtilizations(3, 30, 8, 8);
+    network.runLoad(100, 20);
+    assertThat(listReservingPeerIds()).containsExactly(22);
+
+    setUtilizations(3, 60, 8, 8);
+    network.runLoad(100, 10);
+    assertThat(listReservingPeerIds()).containsExactly(21);
+  }
+
+  @Test
   void staysWhileAllPeersAreBusy() {
     setUtilizations(40, 19, 18, 25);
     network.runLoad(100, 20);
@@ -77,6 +92,10 @@ final class DebitRoutingTest {
     assertThat(listReservingPeerIds()).containsExactly(24);
   }
 
+  private static Operation createDebit() {
+    return FakeNetwork.createIncrement("k", "guard", "2");
+  }
+
   private void setUtilizations(int... percents) {
     for (int index = 0; index < percents.length; index++) {
       network.getPeer(BANK_PEER_IDS.get(index)).utilizationPercent = percents[index];
@@ -87,8 +106,8 @@ final class DebitRoutingTest {
   private List<Integer> listReservingPeerIds() {
     network.peers.forEach(peer -> peer.proposalCount = 0);
     for (int count = 0; count < 15; count++) {
-      Operation debit = FakeNetwork.createIncrement("k", "guard", "2");
-      assertAllCommitted(List.of(network.network.run(network.clients.getFirst(), debit)), 1_000);
+      assertAllCommitted(
+          List.of(network.network.run(network.clients.getFirst(), createDebit())), 1_000);
     }
     return BANK_PEER_IDS.stream().filter(id -> network.getPeer(id).proposalCount > 0).toList();
   }

@@ -32,6 +32,9 @@ public final class DebitRouter {
   private long settledTimeMs;
   private long idleTimeMs;
   private long lastSlot;
+  // The current peer's utilization before the debits moved there, and the least that they added.
+  private int arrivalPercent;
+  private int ownPercent;
   private int rivalIndex = -1;
   private long rivalExpiryMs;
 
@@ -52,7 +55,10 @@ public final class DebitRouter {
 
   /** Returns the index of the peer for a request with debits. */
   int selectIndex() {
-    index = getIndex();
+    if (loop.getTimeMs() >= idleTimeMs) {
+      index = 0;
+      ownPercent = 0;
+    }
     idleTimeMs = loop.getTimeMs() + IDLE_TIMEOUT_MS;
     if (peers.size() < 2) {
       return 0;
@@ -100,11 +106,17 @@ public final class DebitRouter {
     }
     lastSlot = slot;
     peers.stream().filter(peer -> peer != current).forEach(prober);
-    if (Math.floorMod(slot - memberId, SLOT_COUNT) == 0 && !isSettling()) {
+    if (Math.floorMod(slot - memberId, SLOT_COUNT) != 0 || isSettling()) {
+      return;
+    }
+    ownPercent = Math.clamp(current.getUtilizationPercent() - arrivalPercent, 0, ownPercent);
+    // The own load would make any peer as busy, so leaving it behind would never end.
+    int othersPercent = current.getUtilizationPercent() - ownPercent;
+    if (othersPercent > Peer.SPILLOVER_UTILIZATION_PERCENT) {
       peers.stream()
           .filter(Peer::hasCurrentUtilization)
           .filter(peer -> peer.getShare() == 1)
-          .filter(peer -> 2 * peer.getUtilizationPercent() < current.getUtilizationPercent())
+          .filter(peer -> 2 * peer.getUtilizationPercent() < othersPercent)
           .min(Comparator.comparingInt(Peer::getUtilizationPercent))
           .ifPresent(peer -> moveTo(peers.indexOf(peer)));
     }
@@ -116,6 +128,8 @@ public final class DebitRouter {
 
   private void moveTo(int newIndex) {
     index = newIndex;
+    arrivalPercent = peers.get(newIndex).getUtilizationPercent();
+    ownPercent = 100;
     rivalIndex = -1;
     settledTimeMs = loop.getTimeMs() + SETTLING_TIME_MS;
     idleTimeMs = loop.getTimeMs() + IDLE_TIMEOUT_MS;

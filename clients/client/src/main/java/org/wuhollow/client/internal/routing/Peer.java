@@ -15,7 +15,7 @@ import org.wuhollow.protocol.SessionResponse;
 public final class Peer extends Node {
   private static final Backoff PROBE_BACKOFF = new Backoff(250, 1_000);
   // Each further endorser adds signatures for all peers to verify, so load spreads only above this.
-  private static final double SPILLOVER_UTILIZATION_PERCENT = 15;
+  static final double SPILLOVER_UTILIZATION_PERCENT = 15;
   // Validation falls behind before requests queue. An older backlog counts as utilization.
   private static final long NORMAL_BACKLOG_AGE_MS = 100;
   private static final long BACKLOG_MS_PER_PERCENT = 3;
