@@ -3,12 +3,14 @@ package org.wuhollow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.FakeNetwork.Completion;
 import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.ValidityFlag;
 
 class OverloadTest extends SimulatedClientTest {
   private static final int CAPACITY_PER_SECOND = 2_000;
@@ -109,6 +111,75 @@ class OverloadTest extends SimulatedClientTest {
     List<Completion> completions =
         network.runLoad(client, 200, 100, index -> createIncrement("l" + index, "guard", "2"));
     assertAllCommitted(completions.subList(100, 200), 1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesNothingAfterAPeerHasReturned(int organizationId) {
+    runGuardedLoad("k", 100);
+    List<FakePeer> peers = network.getPeers(organizationId);
+    peers.getFirst().kill();
+    // Only the return can then explain the deferral.
+    runGuardedLoad("l", 2_000);
+    peers.getFirst().restart();
+    runGuardedLoad("m", 200);
+    overloadForTwoSeconds(peers);
+
+    assertAllCommitted(runGuardedLoad("n", 400), 4_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesNothingAfterAConfigurationUpdate(int organizationId) {
+    runGuardedLoad("k", 100);
+    network.changeConfiguration(next -> next.getLimitsBuilder().setBlockTimeoutMs(21));
+    overloadForTwoSeconds(network.getPeers(organizationId));
+
+    assertAllCommitted(runGuardedLoad("l", 400), 4_000);
+  }
+
+  @Test
+  void retriesConflictsBeyondTheUsualLimitInATransition() {
+    runGuardedLoad("k", 100);
+    network.changeConfiguration(next -> next.getLimitsBuilder().setBlockTimeoutMs(21));
+    ledger.scriptedFlags.addAll(Collections.nCopies(12, ValidityFlag.READ_CONFLICT));
+
+    assertAllCommitted(runGuardedLoad("l", 1), 10_000);
+  }
+
+  @Test
+  void refusesQuicklyAgainAfterATransition() {
+    runGuardedLoad("k", 100);
+    network.getPeer(21).kill();
+    network.getPeers(2).forEach(peer -> peer.requestFailure = Failure.Code.OVERLOADED);
+
+    List<Completion> completions = runGuardedLoad("l", 2_000);
+
+    assertThat(completions)
+        .allMatch(item -> item.outcome() instanceof Outcome.Refused && item.latencyMs() <= 11_000);
+    assertThat(completions.subList(1_600, 2_000)).allMatch(item -> item.latencyMs() <= 1_000);
+  }
+
+  @Test
+  void queuesBeyondItsLimitInATransition() {
+    runGuardedLoad("k", 100);
+    network.changeConfiguration(next -> next.getLimitsBuilder().setBlockTimeoutMs(21));
+    runGuardedLoad("l", 10);
+    ledger.isStalled = true;
+    loop.schedule(2_000, () -> ledger.isStalled = false);
+
+    assertAllCommitted(
+        network.runLoad(client, 12_000, 4_000, index -> createIncrement("m" + index)), 3_000);
+  }
+
+  private List<Completion> runGuardedLoad(String keyPrefix, int operationCount) {
+    return network.runLoad(
+        client, operationCount, 100, index -> createIncrement(keyPrefix + index, "guard", "2"));
+  }
+
+  private void overloadForTwoSeconds(List<FakePeer> peers) {
+    peers.forEach(peer -> peer.requestFailure = Failure.Code.OVERLOADED);
+    loop.schedule(2_000, () -> peers.forEach(peer -> peer.requestFailure = null));
   }
 
   @Test

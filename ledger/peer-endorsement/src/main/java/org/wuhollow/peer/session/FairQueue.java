@@ -30,6 +30,11 @@ final class FairQueue {
   private static final long MAX_SHEDDING_WAIT_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final long SHEDDING_DURATION_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Below the age at which a worker refuses a request. */
+  private static final long MAX_TRANSITION_WAIT_NANOS = Duration.ofMillis(2_500).toNanos();
+
+  private static final long TRANSITION_DURATION_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int OWN_TIME_FACTOR = 8;
 
   private record AccountKey(int organizationId, boolean isWatch) {}
@@ -61,6 +66,7 @@ final class FairQueue {
   private final Map<AccountKey, Account> accounts = new HashMap<>();
   private final List<Account> backlogged = new ArrayList<>();
   private long virtualNanos;
+  private long transitionEndNanos;
   private int size;
   private boolean isClosed;
 
@@ -76,12 +82,21 @@ final class FairQueue {
     this.coreLimits = coreLimits;
     this.priority = priority;
     this.nanoTime = nanoTime;
+    this.transitionEndNanos = nanoTime.getAsLong();
   }
 
   /** Returns a queue whose {@code workerCount} workers one organization may use fully. */
   static FairQueue createUnlimited(int workerCount, ValidationPriority priority) {
     return new FairQueue(
         /* ownOrganizationId= */ 0, workerCount, _ -> workerCount, priority, System::nanoTime);
+  }
+
+  /**
+   * Lets requests wait longer for some seconds, in which the peer runs code that is not compiled
+   * yet. Refused requests would return in a random order, and repeat their other endorsers' work.
+   */
+  synchronized void startTransition() {
+    transitionEndNanos = nanoTime.getAsLong() + TRANSITION_DURATION_NANOS;
   }
 
   /** Returns the requests to refuse: none, this one, or older ones of its organization. */
@@ -96,12 +111,14 @@ final class FairQueue {
     account.entries.add(new Entry(request, nowNanos));
     List<PendingRequest> refused = new ArrayList<>();
     boolean isShedding = nowNanos - account.sheddingEndNanos < 0;
-    if (isShedding || getPauseNanos(account, nowNanos) > 0) {
-      long maxWaitNanos = isShedding ? MAX_SHEDDING_WAIT_NANOS : MAX_PAUSED_WAIT_NANOS;
+    boolean isInTransition = nowNanos - transitionEndNanos < 0;
+    long maxWaitNanos = isInTransition ? MAX_TRANSITION_WAIT_NANOS : MAX_WAIT_NANOS;
+    if (!isInTransition && (isShedding || getPauseNanos(account, nowNanos) > 0)) {
+      maxWaitNanos = isShedding ? MAX_SHEDDING_WAIT_NANOS : MAX_PAUSED_WAIT_NANOS;
       while (getWaitNanos(account, nowNanos) > maxWaitNanos) {
         refused.add(account.entries.remove().request());
       }
-    } else if (!request.isWatch() && getWaitNanos(account, nowNanos) > MAX_WAIT_NANOS) {
+    } else if (!request.isWatch() && getWaitNanos(account, nowNanos) > maxWaitNanos) {
       refused.add(account.entries.removeLast().request());
     }
     if (!refused.isEmpty() && startsOperations(account)) {

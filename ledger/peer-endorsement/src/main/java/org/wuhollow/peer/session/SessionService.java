@@ -105,11 +105,14 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("session-signer").daemon().factory());
+  // Only the commit listener uses it.
+  private long configurationNumber;
 
   private SessionService(
       NodeContext context, int organizationId, LedgerView ledger, Sources sources) {
     this.ledger = ledger;
     this.organizationId = organizationId;
+    configurationNumber = ledger.getConfiguration().getNumber();
     collector = sources.collector();
     authenticator =
         new Authenticator(context.getClock(), sources.blocks(), new Budget(CACHE_BUDGET_BYTES));
@@ -312,6 +315,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     }
     request.session().recordRequest(request);
     if (!ledger.isReady()) {
+      startTransition();
       handler.sendFailure(
           request, Failure.Code.UNAVAILABLE, "the peer is catching up with the network");
     } else if (request.countItems() > MAX_ITEMS_PER_REQUEST) {
@@ -371,7 +375,16 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             + Long.toUnsignedString(request.message().getMinHeight()));
   }
 
+  private void startTransition() {
+    queue.startTransition();
+    readQueue.startTransition();
+  }
+
   private void handleCommit(CommittedBlock block) {
+    if (!ledger.isReady() || ledger.getConfiguration().getNumber() != configurationNumber) {
+      configurationNumber = ledger.getConfiguration().getNumber();
+      startTransition();
+    }
     // Claims go first: a request that waits for this height must not meet them.
     claims.releaseClaims(block);
     reservations.recordBlock(block.height(), block.transactions());

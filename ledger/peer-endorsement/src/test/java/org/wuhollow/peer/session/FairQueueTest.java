@@ -51,6 +51,21 @@ class FairQueueTest {
   }
 
   @Test
+  void letsRequestsWaitLongerOnlyDuringATransition() throws Exception {
+    queue.startTransition();
+    queue.offer(createRequest(1));
+    nowNanos += 2_500 * MILLISECOND;
+    assertThat(queue.offer(createRequest(1))).isEmpty();
+    nowNanos += MILLISECOND;
+    assertThat(queue.offer(createRequest(1))).hasSize(1);
+
+    nowNanos += 7_000 * MILLISECOND;
+    queue.offer(createRequest(2));
+    nowNanos += 501 * MILLISECOND;
+    assertThat(queue.offer(createRequest(2))).hasSize(1);
+  }
+
+  @Test
   void skipsAnOrganizationThatHasItsWorkersOrIsInCpuDebt() throws Exception {
     queue.offer(createRequest(3));
     queue.recordService(queue.take(), 1_000 * MILLISECOND, 0);

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.wuhollow.client.internal.runtime.EventLoop;
 
 /**
@@ -15,6 +16,7 @@ public final class AdmissionQueue<T> {
   private static final long MAX_WAIT_MS = 500;
   // While some are refused, a longer wait would add latency and bursts but no throughput.
   private static final long MAX_WAIT_WHILE_SHEDDING_MS = 100;
+  private static final long DEFERRAL_CHECK_INTERVAL_MS = 100;
   // An eighth of the limit is 0.4 s of the completion rate, so a backlog adds at most that delay.
   private static final int BACKLOG_LIMIT_DIVISOR = 8;
 
@@ -24,19 +26,28 @@ public final class AdmissionQueue<T> {
   private final GradientLimit limit;
   private final Consumer<T> admitter;
   private final Consumer<T> refuser;
+  private final LongPredicate defersRefusal;
   private final Deque<Waiter<T>> waiters = new ArrayDeque<>();
   private final SequencedSet<T> backlog = new LinkedHashSet<>();
   private long sheddingEndMs;
   private boolean isTimerSet;
   private boolean isServing;
 
-  /** The {@code admitter} acquires from {@code limit}, unless its item has ended meanwhile. */
+  /**
+   * The {@code admitter} acquires from {@code limit}, unless its item has ended meanwhile. An
+   * overdue item stays for as long as {@code defersRefusal} accepts its wait in milliseconds.
+   */
   public AdmissionQueue(
-      EventLoop loop, GradientLimit limit, Consumer<T> admitter, Consumer<T> refuser) {
+      EventLoop loop,
+      GradientLimit limit,
+      Consumer<T> admitter,
+      Consumer<T> refuser,
+      LongPredicate defersRefusal) {
     this.loop = loop;
     this.limit = limit;
     this.admitter = admitter;
     this.refuser = refuser;
+    this.defersRefusal = defersRefusal;
   }
 
   public void addItem(T item) {
@@ -92,14 +103,16 @@ public final class AdmissionQueue<T> {
 
   private void refuseOverdueWaiters() {
     long nowMs = loop.getTimeMs();
-    while (!waiters.isEmpty() && nowMs >= getNextDeadlineMs()) {
+    while (!waiters.isEmpty()
+        && nowMs >= getNextDeadlineMs()
+        && !defersRefusal.test(nowMs - waiters.element().arrivalTimeMs())) {
       sheddingEndMs = nowMs + MAX_WAIT_MS;
       refuser.accept(waiters.remove().item());
     }
     if (!waiters.isEmpty() && !isTimerSet) {
       isTimerSet = true;
       loop.schedule(
-          getNextDeadlineMs() - nowMs,
+          nowMs < getNextDeadlineMs() ? getNextDeadlineMs() - nowMs : DEFERRAL_CHECK_INTERVAL_MS,
           () -> {
             isTimerSet = false;
             serveWaiters();

@@ -119,6 +119,15 @@ final class ReadService {
     new StatusCall(topology, follower, nextPeerIndex++, locator, call).start();
   }
 
+  private void handlePeerFailure(OpenCall<?> call, Failure failure) {
+    if (failure.getCode() == Failure.Code.OVERLOADED
+        && topology.getQueryGroup().defersRefusal(loop.getTimeMs() - call.getStartTimeMs())) {
+      call.setProgress(failure.getMessage());
+    } else {
+      call.handleFailure(failure, 0);
+    }
+  }
+
   private PeerCall.Route createContractRoute(ContractCall contractCall, int peerIndex) {
     return topology
         .createQueryRoute(peerIndex)
@@ -270,7 +279,7 @@ final class ReadService {
     @Override
     protected void onRetry(Failure failure) {
       follower.refreshInBackground();
-      items.forEach(item -> item.query().call().handleFailure(failure, 0));
+      items.forEach(item -> handlePeerFailure(item.query().call(), failure));
     }
   }
 
@@ -367,7 +376,7 @@ final class ReadService {
     @Override
     protected void onRetry(Failure failure) {
       follower.refreshInBackground();
-      call.handleFailure(failure, 0);
+      handlePeerFailure(call, failure);
     }
   }
 }

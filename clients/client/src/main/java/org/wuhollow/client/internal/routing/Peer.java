@@ -22,6 +22,8 @@ public final class Peer extends Node {
   // Otherwise one high value keeps a client with few requests at another signer for minutes.
   private static final long UTILIZATION_LIFETIME_MS = 5_000;
   private static final long MIN_SILENCE_BEFORE_PING_MS = 50;
+  // Longer than a peer's own transition, after which it can refuse what is still queued.
+  private static final long TRANSITION_DURATION_MS = 15_000;
 
   /** Observes everything that a peer sends, and the loss of its session. */
   public interface Listener {
@@ -38,6 +40,9 @@ public final class Peer extends Node {
   private boolean isPingOpen;
   private boolean isBehind;
   private boolean isConnected;
+  private boolean isInOutage;
+  private long configurationNumber = -1;
+  private long transitionEndMs = Long.MIN_VALUE;
 
   Peer(
       EventLoop loop,
@@ -53,13 +58,18 @@ public final class Peer extends Node {
             response -> {
               lastMessageTimeMs = loop.getTimeMs();
               isConnected = true;
+              detectTransition(response);
               if (response.hasEndorse() || response.hasQuery()) {
                 recordUtilization(response);
               }
               listener.onMessage(this, response);
             },
             () -> {
+              if (isConnected) {
+                startTransition();
+              }
               isConnected = false;
+              isInOutage = true;
               recordFailure();
               score.clearSamples();
               listener.onDisconnect(this);
@@ -115,6 +125,28 @@ public final class Peer extends Node {
           handler.accept(response);
         });
     return measurement;
+  }
+
+  /**
+   * Returns whether the peer has lately stopped, returned or installed a configuration. It or its
+   * siblings then run code for the first time, and are slow until that is compiled.
+   */
+  boolean isInTransition() {
+    return loop.getTimeMs() < transitionEndMs;
+  }
+
+  private void detectTransition(SessionResponse response) {
+    if (isInOutage
+        || (configurationNumber >= 0 && response.getConfigurationNumber() > configurationNumber)) {
+      startTransition();
+    }
+    // A restarted peer answers with this code until it has caught up.
+    isInOutage &= response.getFailure().getCode() == Failure.Code.UNAVAILABLE;
+    configurationNumber = Math.max(configurationNumber, response.getConfigurationNumber());
+  }
+
+  private void startTransition() {
+    transitionEndMs = loop.getTimeMs() + TRANSITION_DURATION_MS;
   }
 
   /** Returns whether the peer has sent a message on the current stream. */

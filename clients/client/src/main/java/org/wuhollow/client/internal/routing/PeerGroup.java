@@ -27,6 +27,7 @@ public final class PeerGroup {
   private static final int MIN_REQUESTS_BEFORE_SECOND_CONNECTION = 256;
   private static final double MAX_REFUSED_FRACTION = 0.1;
   private static final long REFUSAL_MEMORY_MS = 10_000;
+  private static final long MAX_DEFERRED_AGE_MS = 10_000;
 
   private final EventLoop loop;
   private final String name;
@@ -104,6 +105,14 @@ public final class PeerGroup {
 
   public boolean isOverloaded() {
     return throttle.isOverloaded(loop.getTimeMs());
+  }
+
+  /**
+   * Returns whether a call of this age waits instead of being refused as overload, because a
+   * {@linkplain Peer#isInTransition transition} is the likely cause, and ends within seconds.
+   */
+  public boolean defersRefusal(long ageMs) {
+    return ageMs < MAX_DEFERRED_AGE_MS && peers.stream().anyMatch(Peer::isInTransition);
   }
 
   /** Records that a peer has refused an endorsement for load. One such peer is no overload. */

@@ -49,6 +49,8 @@ public final class OperationCoordinator {
       Math.min(Runtime.getRuntime().maxMemory() / 16, 64 << 20);
   private static final int MAX_WINDOW_SIZE = 1_000;
   private static final Duration RETRY_WINDOW = Duration.ofMillis(10);
+  private static final String LIMIT_MESSAGE =
+      "the network is overloaded, and the client's limit is reached";
   private static final RetryCause NO_RESPONSE =
       new RetryCause(RetryCause.Kind.UNAVAILABLE, "no peer has answered", 0);
 
@@ -85,7 +87,13 @@ public final class OperationCoordinator {
     this.executionWindow = loop.createWindow(MAX_WINDOW_SIZE, batch -> startRounds(batch, 0));
     this.retryWindow = loop.createWindow(MAX_WINDOW_SIZE, batch -> startRounds(batch, 0));
     this.cancellationWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startCancellations);
-    this.admission = new AdmissionQueue<>(loop, limit, this::admitOperation, this::refuseOperation);
+    this.admission =
+        new AdmissionQueue<>(
+            loop,
+            limit,
+            this::admitOperation,
+            this::refuseOperation,
+            ageMs -> topology.getOwnGroup().defersRefusal(ageMs));
     this.retryScheduler = new RetryScheduler(topology, heightWaiter, random);
     this.tracker = new StatusTracker(topology, follower, this::handleVerdict);
     this.submitter = new BundleSubmitter(topology, tracker, random, this::startCancellations);
@@ -201,9 +209,20 @@ public final class OperationCoordinator {
     admission.serveWaiters();
   }
 
+  private void throttleOperation(MutableOperation operation) {
+    if (topology.getOwnGroup().defersRefusal(loop.getTimeMs() - operation.request.startTimeMs())) {
+      roundListener.retry(
+          operation,
+          new RetryCause(
+              RetryCause.Kind.LIMIT_REACHED, LIMIT_MESSAGE, topology.getOrganizationId()));
+    } else {
+      refuseOperation(operation);
+    }
+  }
+
   private void refuseOperation(MutableOperation operation) {
     if (!operation.isDone()) {
-      String message = "not settled: the network is overloaded, and the client's limit is reached";
+      String message = "not settled: " + LIMIT_MESSAGE;
       reportOutcome(
           operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
     }
@@ -244,7 +263,7 @@ public final class OperationCoordinator {
         if (topology.getOwnGroup().tryStartEndorsement()) {
           new SignedRound(context, roundListener, delegations, group, peerIndex).start(collector);
         } else {
-          group.forEach(operation -> refuseOperation((MutableOperation) operation));
+          group.forEach(operation -> throttleOperation((MutableOperation) operation));
         }
       }
     }

@@ -10,7 +10,7 @@ final class OverloadDeadline {
   private OverloadDeadline() {}
 
   static boolean isExceeded(long ageMs, PeerGroup awaitedGroup) {
-    return ageMs > DEADLINE_MS && awaitedGroup.isOverloaded();
+    return ageMs > DEADLINE_MS && awaitedGroup.isOverloaded() && !awaitedGroup.defersRefusal(ageMs);
   }
 
   static String describeCause(PeerGroup awaitedGroup) {

@@ -35,14 +35,22 @@ final class RetryScheduler {
 
   /** {@code retryCount} includes the retry in question. */
   boolean hasBudget(RetryCause cause, int retryCount, int orderedCount, long startTimeMs) {
-    return orderedCount < MAX_ORDERED_ATTEMPT_COUNT
+    long ageMs = loop.getTimeMs() - startTimeMs;
+    // Between slow peers, debits change their table more often.
+    return (orderedCount < MAX_ORDERED_ATTEMPT_COUNT || isDeferred(cause, ageMs))
         && switch (cause.kind()) {
           case CONFLICT -> retryCount <= MAX_CONFLICT_RETRY_COUNT;
           case OVERLOADED ->
-              retryCount == 1 && loop.getTimeMs() - startTimeMs <= MAX_OVERLOAD_RETRY_AGE_MS;
-          case LIMIT_REACHED -> false;
+              (retryCount == 1 && ageMs <= MAX_OVERLOAD_RETRY_AGE_MS) || isDeferred(cause, ageMs);
+          case LIMIT_REACHED -> isDeferred(cause, ageMs);
           default -> true;
         };
+  }
+
+  /** A collector's client learns of a new configuration only from its own peers. */
+  private boolean isDeferred(RetryCause cause, long ageMs) {
+    return topology.getOwnGroup().defersRefusal(ageMs)
+        || topology.getGroup(cause.organizationId()).defersRefusal(ageMs);
   }
 
   /** Runs {@code retry} when it is due, or {@code backlogRetry} instead after a long outage. */

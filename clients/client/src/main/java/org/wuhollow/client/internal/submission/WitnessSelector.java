@@ -118,7 +118,8 @@ final class WitnessSelector {
         endorsers.toList().stream().filter(id -> id != topology.getOrganizationId()).toList();
     for (int id : ids) {
       PeerGroup group = topology.getGroup(id);
-      if (group.getEndorsementLimit().isReached()
+      // In a transition, requests wait in order at the peers.
+      if ((group.getEndorsementLimit().isReached() && !group.defersRefusal(0))
           || !admissionsById.computeIfAbsent(id, unused -> group.tryStartEndorsement())) {
         String message =
             "organization "

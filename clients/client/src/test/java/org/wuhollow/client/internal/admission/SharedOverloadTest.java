@@ -66,7 +66,7 @@ class SharedOverloadTest {
     final Member member;
     final GradientLimit limit = new GradientLimit();
     final AdmissionQueue<Long> queue =
-        new AdmissionQueue<>(loop, limit, this::admitRequest, this::refuseRequest);
+        new AdmissionQueue<>(loop, limit, this::admitRequest, this::refuseRequest, _ -> false);
 
     Client(Member member) {
       this.member = member;
