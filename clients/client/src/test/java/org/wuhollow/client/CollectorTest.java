@@ -5,6 +5,7 @@ import static org.wuhollow.client.FakeNetwork.createIncrement;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -32,7 +33,7 @@ class CollectorTest extends SimulatedClientTest {
   private final List<LedgerClient> clients =
       IntStream.range(0, CLIENT_COUNT)
           .mapToObj(seed -> network.openClient(TestConfigurations.GENESIS, 1, seed))
-          .toList();
+          .collect(Collectors.toCollection(ArrayList::new));
   private final SplittableRandom random = new SplittableRandom(1);
   private int keyCount;
 
@@ -54,7 +55,7 @@ class CollectorTest extends SimulatedClientTest {
     for (int index = 0; index < durationMs * ratePerSecond / 1_000; index++) {
       loop.advanceTime(startTimeMs + index * 1_000L / ratePerSecond - loop.getTimeMs());
       Operation operation = createIncrement("key" + keyCount++, "guard", "" + random.nextInt(1, 7));
-      futures.add(network.submit(clients.get(random.nextInt(CLIENT_COUNT)), operation));
+      futures.add(network.submit(clients.get(random.nextInt(clients.size())), operation));
     }
     return futures;
   }
@@ -89,6 +90,47 @@ class CollectorTest extends SimulatedClientTest {
     assertThat(network.getPeer(21).countOpenSessions()).isEqualTo(2);
     assertThat(standby.collectedCount).isZero();
     assertEachKeyIncrementedOnce();
+  }
+
+  @Test
+  void roundsSlowDownWithTheClients() {
+    addBusyClients();
+
+    assertAllCommitted(runLoad(2_000, 2_000), 600);
+
+    // The direct path's window of 20 ms would give at least 100.
+    assertThat(ledger.orderedBundles.size()).isLessThan(80);
+  }
+
+  /** Leaves 70 clients, with a window of about 100 ms. */
+  private void addBusyClients() {
+    for (int seed = CLIENT_COUNT; seed < 70; seed++) {
+      clients.add(network.openClient(TestConfigurations.GENESIS, 1, seed));
+      loop.await(clients.getLast().connect());
+    }
+    runLoad(3_000, 2_000);
+    ledger.orderedBundles.clear();
+  }
+
+  @Test
+  void retriesAfterOverloadWaitForTheWindow() {
+    addBusyClients();
+    List<Integer> requestSizes = new ArrayList<>();
+    collector.requestFilter =
+        request -> {
+          requestSizes.add(request.getCollect().getEndorse().getProposalsCount());
+          return request;
+        };
+    network
+        .getPeers(2)
+        .forEach(
+            peer ->
+                peer.scriptedFailures.addAll(Collections.nCopies(400, Failure.Code.OVERLOADED)));
+
+    runLoad(2_000, 2_000);
+
+    // The short window of other retries would give about 1,200.
+    assertThat(requestSizes.stream().filter(size -> size > 0).count()).isLessThan(1_050);
   }
 
   @ParameterizedTest

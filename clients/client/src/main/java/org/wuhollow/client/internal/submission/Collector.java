@@ -139,10 +139,14 @@ public final class Collector implements AutoCloseable {
 
   private void flushUpdates() {
     int credit = load.computeCredit();
-    int windowMs = load.computeClientWindowMs(loop.getTimeMs() < overloadEndMs);
+    int windowMs = load.computeClientWindowMs(isOverloaded());
     List<CollectorSession> flushed = updatedSessions;
     updatedSessions = new ArrayList<>();
     flushed.forEach(session -> session.flushUpdate(topology, credit, windowMs));
+  }
+
+  private boolean isOverloaded() {
+    return loop.getTimeMs() < overloadEndMs;
   }
 
   private void admitRound(CollectorSession session, CollectRequest request, long minHeight) {
@@ -168,7 +172,8 @@ public final class Collector implements AutoCloseable {
         minHeight,
         () -> round.operations().stream().anyMatch(operation -> !operation.isDone()),
         () -> {
-          window.setInterval(Duration.ofMillis(load.updateWindow(topology.getConfiguration())));
+          window.setInterval(
+              Duration.ofMillis(load.updateWindow(topology.getConfiguration(), isOverloaded())));
           window.add(round);
         });
   }

@@ -23,6 +23,8 @@ final class CollectorLoad {
   private static final int WINDOW_MS_PER_CLIENT = 3;
   // A busy network needs fewer signatures, and each request costs its endorsers one.
   private static final int NETWORK_RATE_PER_WINDOW_MS = 300;
+  // A round costs two messages for each endorsing member, so it slows down with the clients.
+  private static final int ROUNDS_PER_CLIENT_WINDOW = 3;
 
   private final EventLoop loop;
   private final LoadAdvice advice;
@@ -79,8 +81,11 @@ final class CollectorLoad {
   }
 
   /** Returns the collector's own bundling window, and adapts the limit's target to it. */
-  long updateWindow(NetworkConfiguration configuration) {
-    long windowMs = advice.computeWindowMs(operationCount);
+  long updateWindow(NetworkConfiguration configuration, boolean isOverloaded) {
+    long windowMs =
+        Math.max(
+            advice.computeWindowMs(operationCount),
+            computeClientWindowMs(isOverloaded) / ROUNDS_PER_CLIENT_WINDOW);
     advice.updateTarget(limit, credits.isShedding(loop.getTimeMs()), windowMs, configuration);
     return windowMs;
   }

@@ -198,10 +198,13 @@ public final class OperationCoordinator {
       windowMs = nextWindowMs;
       executionWindow.setInterval(Duration.ofMillis(windowMs));
     }
-    // An endorser keeps a key's turn only briefly.
-    boolean isRetry =
-        !operation.lastCause.equals(NO_RESPONSE) && windowMs > RETRY_WINDOW.toMillis();
-    (isRetry ? retryWindow : executionWindow).add(operation);
+    // An endorser keeps a key's turn only briefly. But in overload, the short window would split a
+    // refused round into small requests, with a signature for each operation.
+    boolean isUrgent =
+        !operation.lastCause.equals(NO_RESPONSE)
+            && !operation.lastCause.isOverload()
+            && windowMs > RETRY_WINDOW.toMillis();
+    (isUrgent ? retryWindow : executionWindow).add(operation);
   }
 
   private void applyCredit(int credit) {
