@@ -3,22 +3,19 @@
 import pickle
 import struct
 import unittest
-from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from promise_check.checks import CHECKS
-from promise_check.checks.limits import list_approved_entries
+from promise_check.checks.limits import list_approved_entries, list_voiding_enrollments
 from promise_check.ledger import Entry, Ledger
 from promise_check.markers import MarkerScanner, compute_marker_readers
 from promise_check.network import BANK, CLERK, CONFINED_IDENTITY, MEMBERS, format_cents, parse_cents
 from promise_check.records import Json, Record, get_position, load_records
 
 SERIALIZED_RECORDS = pickle.dumps(load_records(Path(__file__).with_name("recorded-run.jsonl.xz")))
-# The recorded build committed one approval after its requester was enrolled again.
-RECORDED_VIOLATION_COUNTS = Counter(approvals=1)
 
 Mutation = Callable[["Run"], None]
 MUTATIONS: list[tuple[str, Mutation]] = []
@@ -281,6 +278,15 @@ def forge_approval(run: Run) -> None:
     run.records[:] = [item for item in run.records if (item.kind, item.key) != ("approve", key)]
 
 
+@violates("approvals")
+def approve_void_request(run: Run) -> None:
+    entries = list_approved_entries(run.ledger)
+    key = next(entry.key for entry in entries if list_voiding_enrollments(run.ledger, entry))
+    for approval in run.ledger.list_records("approve"):
+        if approval.key == key:
+            approval.start = run.records[-1].end
+
+
 @violates("outages")
 def commit_without_quorum(run: Run) -> None:
     arguments = {"nodes": [], "outage": "quorum"}
@@ -313,11 +319,11 @@ def find_no_marker_at_readers(run: Run) -> None:
 
 
 class CheckTest(unittest.TestCase):
-    def test_recorded_run_has_only_its_known_violation(self) -> None:
+    def test_recorded_run_passes_every_check(self) -> None:
         ledger = Run().ledger
         for name, check in CHECKS.items():
             with self.subTest(name):
-                self.assertEqual(RECORDED_VIOLATION_COUNTS[name], len(list(check(ledger))))
+                self.assertEqual([], list(check(ledger)))
 
     def test_every_check_has_a_seeded_violation(self) -> None:
         self.assertEqual(set(CHECKS), {name for name, _ in MUTATIONS})
@@ -327,8 +333,7 @@ class CheckTest(unittest.TestCase):
             with self.subTest(check=name, mutation=mutate.__name__):
                 run = Run()
                 mutate(run)
-                violations = list(CHECKS[name](Ledger(run.records)))
-                self.assertGreater(len(violations), RECORDED_VIOLATION_COUNTS[name])
+                self.assertIsNotNone(next(CHECKS[name](Ledger(run.records)), None))
 
     def test_scanner_finds_each_encoding_at_each_alignment(self) -> None:
         cents = 2**45 + 300

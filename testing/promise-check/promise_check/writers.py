@@ -333,7 +333,10 @@ class Writer:
         )
         call = self.client.create_call(TRADER, *operations, identity=CLERK)
         answer = self.settle_call(call)
-        if answer.status == 428:
+        if answer.status == 428 and self.random.random() < 0.2:
+            self.change_limits(CLERK)
+            self.decide_request("approve", "admin", answer)
+        elif answer.status == 428:
             actions: list[Callable[[], object]] = [
                 partial(self.decide_request, "approve", identity, answer)
                 for identity in ("admin", MANAGER, OPERATOR, CLERK)

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from ..ledger import Entry, Ledger
 from ..model import NO_LIMITS, Limits
 from ..network import parse_cents
-from ..records import Json, Position
+from ..records import Json, Position, Record
 
 
 def get_limits(ledger: Ledger, member: str, identity: str, position: Position) -> Limits:
@@ -43,25 +43,48 @@ def check_limits(ledger: Ledger) -> Iterator[str]:
             yield f"{identity} needs an approval under {limits}: {entry}"
 
 
-def check_approvals(ledger: Ledger) -> Iterator[str]:
-    """The approver sent an approval, of a request from after the requester's last enrollment."""
-    requests = [
-        (change["key"].split("/")[-1], entry.position)
-        for entry in ledger.valid_entries
-        if entry.content["function"] == "request_approval"
-        for change in entry.content["changes"]
+def list_approvals(ledger: Ledger, entry: Entry) -> list[Record]:
+    return [
+        approval
+        for approval in ledger.list_records("approve")
+        if (approval.key, approval.identity) == (entry.key, entry.content["identity"])
     ]
+
+
+def find_request(ledger: Ledger, entry: Entry) -> Entry | None:
+    """Returns the last transaction before `entry` that stored the request which it approves."""
+    keys = tuple(f"/{approval.name}" for approval in list_approvals(ledger, entry))
+    for request in reversed(ledger.valid_entries):
+        if request.position < entry.position and request.content["function"] == "request_approval":
+            if any(change["key"].endswith(keys) for change in request.content["changes"]):
+                return request
+    return None
+
+
+def list_voiding_enrollments(ledger: Ledger, entry: Entry) -> list[Entry]:
+    """Returns the requester's enrollments between its request and the approval `entry`."""
+    request = find_request(ledger, entry)
+    return [
+        ledger.entries_by_position[position]
+        for position, _ in ledger.store.versions["limits"][entry.member, entry.writes[0].identity]
+        if request and request.position < position < entry.position
+    ]
+
+
+def check_approvals(ledger: Ledger) -> Iterator[str]:
+    """The approver sent an approval of a stored request, before that was confirmed to be void.
+
+    An approval that races with the requester's enrollment can commit after it, which is a known
+    issue. count_cases counts those.
+    """
     for entry in list_approved_entries(ledger):
-        approval_ids = {
-            approval.name
-            for approval in ledger.list_records("approve")
-            if (approval.key, approval.identity) == (entry.key, entry.content["identity"])
-        }
-        limits = get_limits(ledger, entry.member, entry.writes[0].identity, entry.position)
-        if not any(
-            approval_id in approval_ids and limits.enrollment < position < entry.position
-            for approval_id, position in requests
-        ):
-            yield f"{entry.content['identity']} approved no pending request: {entry}"
-        elif not is_permitted(limits, entry.operations):
+        if not (request := find_request(ledger, entry)):
+            yield f"{entry.content['identity']} approved no stored request: {entry}"
+            continue
+        limits = get_limits(ledger, entry.member, entry.writes[0].identity, request.position)
+        if not is_permitted(limits, entry.operations):
             yield f"the request exceeds {limits}: {entry}"
+        start = min(approval.start for approval in list_approvals(ledger, entry))
+        for enrollment in list_voiding_enrollments(ledger, entry):
+            if any(write.status == 200 and write.end < start for write in enrollment.writes):
+                yield f"approved at time {start:.2f}, after the confirmation of {enrollment}: {entry}"

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from ..ledger import OUTCOMES_BY_FLAG, Ledger
-from .limits import list_approved_entries
+from .limits import list_approved_entries, list_voiding_enrollments
 
 REQUEST_KINDS = ("write", "approve", "decline", "cancel", "reference", "query", "report", "block")
 REQUIRED_COUNTS = (
@@ -81,6 +81,9 @@ def count_cases(ledger: Ledger) -> Counter[str]:
             outcome = "valid" if entry.flag == "VALID" else OUTCOMES_BY_FLAG[entry.flag]
             counts[f"{outcome} {name}"] += 1
     counts["valid approval"] = len(list_approved_entries(ledger))
+    counts["approval that raced with an enrollment (known issue)"] = sum(
+        bool(list_voiding_enrollments(ledger, entry)) for entry in list_approved_entries(ledger)
+    )
     counts["valid before the activation"] = sum(
         entry.position[0] <= ledger.activation.height for entry in ledger.valid_entries
     )
