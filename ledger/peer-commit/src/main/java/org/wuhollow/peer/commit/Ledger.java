@@ -1,5 +1,6 @@
 package org.wuhollow.peer.commit;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -32,6 +33,7 @@ import org.wuhollow.protocol.OrderedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.storage.DamagedLogException;
 
@@ -169,7 +171,7 @@ public final class Ledger implements LedgerView, AutoCloseable {
         listener.onReplayStart(ledger);
       }
       ledger.storage.stateStore().awaitVerificationIfSmall();
-      ledger.replayLog();
+      ledger.replayLog(/* trustsStoredFlags= */ !shouldCreateState);
       ledger.storage.stateStore().addVerificationListener(ledger::stopWithError);
       return ledger;
     } catch (IOException | RuntimeException e) {
@@ -179,7 +181,11 @@ public final class Ledger implements LedgerView, AutoCloseable {
     }
   }
 
-  private void replayLog() throws IOException {
+  /**
+   * With {@code trustsStoredFlags}, endorsements that the flags show as valid are not verified
+   * again. The flags come from the same disk as the state that the replay continues.
+   */
+  private void replayLog(boolean trustsStoredFlags) throws IOException {
     long lastHeight = storage.blockLog().getLastHeight();
     if (lastHeight > getHeight()) {
       LOG.info("Replaying blocks {} to {}", getHeight() + 1, lastHeight);
@@ -187,7 +193,12 @@ public final class Ledger implements LedgerView, AutoCloseable {
     ChainVerifier verifier = createChainVerifier();
     try {
       while (verifier.getHeight() < lastHeight) {
-        submitBlock(verifier.verifyNextBlock(readBlock(verifier.getHeight() + 1).getBlock()));
+        StoredBlock stored = readBlock(verifier.getHeight() + 1);
+        VerifiedBlock block = verifier.verifyNextBlock(stored.getBlock());
+        submitBlock(
+            trustsStoredFlags && !hasBadEndorsement(stored)
+                ? block.withValidEndorsements()
+                : block);
       }
       awaitCommit();
     } catch (InvalidBlockException e) {
@@ -207,6 +218,11 @@ public final class Ledger implements LedgerView, AutoCloseable {
     if (failure.get() != null) {
       throw describeStop();
     }
+  }
+
+  private static boolean hasBadEndorsement(StoredBlock block) {
+    return Bytes.contains(
+        block.getFlags().toByteArray(), (byte) ValidityFlag.BAD_ENDORSEMENT_VALUE);
   }
 
   /** Returns a verifier for the blocks after the head. No submitted block may be in flight. */

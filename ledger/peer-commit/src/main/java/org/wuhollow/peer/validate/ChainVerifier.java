@@ -66,7 +66,8 @@ public final class ChainVerifier {
               block,
               isUpdate ? List.of() : listBundles(block),
               configuration,
-              isUpdate ? configuration.applyUpdate(block.getPayloads(0)) : configuration);
+              isUpdate ? configuration.applyUpdate(block.getPayloads(0)) : configuration,
+ /* hasValidEndorsements= */ false);
       tip = new Tip(height, verified.blockHash(), verified.nextConfiguration());
       return verified;
     } catch (MalformedDataException | ConfigurationException e) {

@@ -43,6 +43,7 @@ final class StatelessValidator {
   private final long timeMs;
   private final long horizon;
   private final long maxExpiryHeight;
+  private final boolean hasValidEndorsements;
   private final EndorsementVerifier endorsementVerifier;
 
   StatelessValidator(
@@ -54,6 +55,7 @@ final class StatelessValidator {
     limits = configuration.getLimits();
     height = block.height();
     timeMs = block.timeMs();
+    hasValidEndorsements = block.hasValidEndorsements();
     this.horizon = horizon;
     this.maxExpiryHeight = maxExpiryHeight;
     this.endorsementVerifier = endorsementVerifier;
@@ -67,7 +69,7 @@ final class StatelessValidator {
       return;
     }
     List<Hash> ids = bundle.hashEntries(configuration.getNetworkId());
-    if (!verifyEndorsements(bundle)) {
+    if (!verifyEndorsements(bundle, !ids.isEmpty())) {
       rejectBundle(bytes, ValidityFlag.BAD_ENDORSEMENT, slice);
       return;
     }
@@ -121,7 +123,11 @@ final class StatelessValidator {
         && bundle.createResultReader(0).getRemaining() == 0;
   }
 
-  private boolean verifyEndorsements(BundleView bundle) {
+  private boolean verifyEndorsements(BundleView bundle, boolean hasTransactions) {
+    // A bundle without transactions leaves no flag, so its endorsements can be invalid regardless.
+    if (hasValidEndorsements && hasTransactions) {
+      return true;
+    }
     for (Endorsement endorsement : bundle.getEndorsements()) {
       if (!endorsementVerifier.verifyRoot(
           configuration,

@@ -12,6 +12,7 @@ import org.wuhollow.protocol.Block;
  * @param bundles in block order; empty for a configuration block
  * @param configuration the configuration in force at the block
  * @param nextConfiguration the configuration in force after the block
+ * @param hasValidEndorsements whether this peer has already verified every endorsement's signature
  */
 public record VerifiedBlock(
     long height,
@@ -20,7 +21,13 @@ public record VerifiedBlock(
     Block block,
     List<ByteString> bundles,
     NetworkConfiguration configuration,
-    NetworkConfiguration nextConfiguration) {
+    NetworkConfiguration nextConfiguration,
+    boolean hasValidEndorsements) {
+  public VerifiedBlock withValidEndorsements() {
+    return new VerifiedBlock(
+        height, timeMs, blockHash, block, bundles, configuration, nextConfiguration, true);
+  }
+
   public boolean isConfigurationBlock() {
     return configuration.getNumber() != nextConfiguration.getNumber();
   }

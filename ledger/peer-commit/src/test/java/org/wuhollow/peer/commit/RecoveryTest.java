@@ -129,6 +129,38 @@ class RecoveryTest {
   }
 
   @Test
+  void replayVerifiesEndorsementsOnlyInBlocksWithABadOne() throws Exception {
+    try (TestLedger ledger = openFaultyLedger()) {
+      ledger.commit(new TestTransaction(1, 5).addWrite("open/a", 1).setEndorsers(1, 2));
+      ledger.reopen();
+      assertThat(ledger.readInteger("open/a")).isEqualTo(1);
+      assertThat(ledger.countEndorsementVerifications()).isZero();
+
+      var transaction = new TestTransaction(2, 5).addWrite("open/a", 2).setEndorsers(1, 2);
+      byte[] forged = chain.endorse(List.of(transaction)).encode().toByteArray();
+      forged[forged.length - 40] ^= 1;
+      chain.appendBundles(List.of(ByteString.copyFrom(forged)));
+      ledger.catchUp();
+      ledger.reopen();
+
+      assertThat(ledger.getFlags(2)).containsExactly(ValidityFlag.BAD_ENDORSEMENT);
+      assertThat(ledger.countEndorsementVerifications()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void rebuildVerifiesEveryEndorsement() throws Exception {
+    try (TestLedger ledger = openFaultyLedger()) {
+      ledger.commit(new TestTransaction(1, 5).addWrite("open/a", 1).setEndorsers(1, 2));
+      ledger.close();
+      storeFactory.discard();
+      ledger.reopen();
+
+      assertThat(ledger.countEndorsementVerifications()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void fullDiskPublishesNothingAndNeedsNoRepair() throws Exception {
     try (TestLedger ledger = openFaultyLedger()) {
       ledger.commit(new TestTransaction(1, 5).addWrite("open/a", 1));

@@ -185,7 +185,8 @@ class DecoderFuzzTest {
                       Block.getDefaultInstance(),
                       List.of(),
                       configuration,
-                      configuration);
+                      configuration,
+ /* hasValidEndorsements= */ false);
               var validator = new StatelessValidator(verified, 0, 0, new EndorsementVerifier());
               var slice = new Slice();
               validator.validateBundle(updated.endorse(List.of(transaction)).encode(), slice);
