@@ -13,6 +13,9 @@ final class TableVerifier implements AutoCloseable {
   private static final long WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long PAUSE_NANOS = 9 * WORK_NANOS;
 
+  /** Applies during {@link VersionCacheManager#COLD_START_DURATION}. */
+  private static final long COLD_PAUSE_NANOS = 49 * WORK_NANOS;
+
   /** Tables up to this total size are read without pauses, so that a start can wait for them. */
   private static final long MAX_SMALL_STORE_BYTES = 16 << 20;
 
@@ -72,6 +75,7 @@ final class TableVerifier implements AutoCloseable {
 
   private void readRows(RunSet runs) throws InterruptedException {
     long resumeNanos = System.nanoTime();
+    long coldEndNanos = resumeNanos + VersionCacheManager.COLD_START_DURATION.toNanos();
     for (Run run : runs.getNonEmptyRuns()) {
       Cursor rows = run.createCursor(Cursor.FIRST_KEY, 0);
       for (long rowCount = 0; rows.advance(); rowCount++) {
@@ -81,7 +85,8 @@ final class TableVerifier implements AutoCloseable {
         if (!isSmall
             && rowCount % ROWS_PER_CLOCK_READ == 0
             && System.nanoTime() - resumeNanos > WORK_NANOS) {
-          if (closeRequest.await(PAUSE_NANOS, TimeUnit.NANOSECONDS)) {
+          long pauseNanos = resumeNanos - coldEndNanos < 0 ? COLD_PAUSE_NANOS : PAUSE_NANOS;
+          if (closeRequest.await(pauseNanos, TimeUnit.NANOSECONDS)) {
             return;
           }
           resumeNanos = System.nanoTime();

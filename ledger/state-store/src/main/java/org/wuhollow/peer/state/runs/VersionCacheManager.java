@@ -27,7 +27,7 @@ final class VersionCacheManager implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(VersionCacheManager.class);
 
   /** A restarted peer needs all its CPU time to catch up and to compile its code. */
-  private static final Duration FILL_DELAY_AFTER_RESTART = Duration.ofSeconds(60);
+  static final Duration COLD_START_DURATION = Duration.ofSeconds(60);
 
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
 
@@ -60,7 +60,7 @@ final class VersionCacheManager implements AutoCloseable {
   VersionCacheManager(RunCatalog catalog) {
     this.catalog = catalog;
     boolean isFillDelayed = estimateKeyCount() > FILL_STEP_ROWS && getDurableHeight() > 0;
-    executor.execute(() -> maintainCache(isFillDelayed ? FILL_DELAY_AFTER_RESTART : Duration.ZERO));
+    executor.execute(() -> maintainCache(isFillDelayed ? COLD_START_DURATION : Duration.ZERO));
   }
 
   /** Calls {@code reader} unless there is no cache. Never waits. */
