@@ -18,6 +18,14 @@ final class RecentEntries<E extends RunEntry<E>> {
   private static final long MAX_TABLE_TRANSACTIONS = 1 << 19;
 
   static final long MAX_TABLE_BLOCKS = 1 << 13;
+
+  /**
+   * Reaching both of these seals a table too. Under high load the limits above come first, so the
+   * peak rate causes no more runs.
+   */
+  private static final int EARLY_SEAL_TRANSACTIONS = 1 << 16;
+
+  private static final int EARLY_SEAL_BLOCKS = 256;
   private static final int MAX_SEALED_TABLES = 4;
 
   /** A table that no longer changes. */
@@ -58,7 +66,9 @@ final class RecentEntries<E extends RunEntry<E>> {
     // Sealing early avoids a last doubling of the table.
     if (table.getSize() + 2 * entries.getSize() >= MAX_TABLE_ENTRIES
         || tableTransactionCount >= MAX_TABLE_TRANSACTIONS
-        || height - sealedHeight >= MAX_TABLE_BLOCKS) {
+        || height - sealedHeight >= MAX_TABLE_BLOCKS
+        || (tableTransactionCount >= EARLY_SEAL_TRANSACTIONS
+            && height - sealedHeight >= EARLY_SEAL_BLOCKS)) {
       sealThrough(height);
     }
     notifyAll();

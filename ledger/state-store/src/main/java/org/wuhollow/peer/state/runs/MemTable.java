@@ -88,10 +88,6 @@ final class MemTable {
     return byteCount <= arena.length - sizeBytes && changeCount <= keyOffsets.length - keyCount;
   }
 
-  boolean isAlmostFull() {
-    return !hasCapacity(arena.length / 8, keyOffsets.length / 8);
-  }
-
   /** Adds the change at {@code index} as a version of its key. */
   void put(ChangeBatch changes, int index, long hash, long deletionVersion) {
     int keyLength = changes.getKeyLength(index);

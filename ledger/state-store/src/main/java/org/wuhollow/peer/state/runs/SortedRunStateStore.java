@@ -17,6 +17,12 @@ import org.wuhollow.peer.state.StateStoreFactory;
  * its savepoint, and no call of {@link #apply} spans two of them.
  */
 final class SortedRunStateStore implements StateStore {
+  /**
+   * A memtable with this many blocks is flushed once it is a quarter full, which shortens the replay
+   * after a crash. Under high load it is full sooner, so the peak rate causes no more flushes.
+   */
+  private static final int EARLY_FLUSH_BLOCKS = 256;
+
   private final RunCatalog catalog;
   private final VersionCacheManager cacheManager;
   private final BackgroundWriter backgroundWriter;
@@ -32,7 +38,7 @@ final class SortedRunStateStore implements StateStore {
 
   private long height;
   private byte[] savepoint;
-  private boolean hasUnflushedSavepoint;
+  private int unflushedBlockCount;
 
   SortedRunStateStore(RunCatalog catalog) {
     this.catalog = catalog;
@@ -75,16 +81,19 @@ final class SortedRunStateStore implements StateStore {
     }
 
     savepoint = newSavepoint.clone();
-    hasUnflushedSavepoint = true;
-    if (spareMemTable == null && memTable.isAlmostFull()) {
+    unflushedBlockCount++;
+    if (spareMemTable == null && memTable.getSizeBytes() >= memTableBytes / 8) {
       spareMemTable = backgroundWriter.allocateMemTable(memTableBytes);
+    }
+    if (unflushedBlockCount >= EARLY_FLUSH_BLOCKS && memTable.getSizeBytes() >= memTableBytes / 4) {
+      startFlush();
     }
   }
 
   @Override
   public void applyRows(StateStoreFactory.RowSource rows, long rowCount, byte[] newSavepoint)
       throws IOException {
-    if (hasUnflushedSavepoint || !backgroundWriter.listFrozenMemTables().isEmpty()) {
+    if (unflushedBlockCount > 0 || !backgroundWriter.listFrozenMemTables().isEmpty()) {
       throw new IllegalStateException("applyRows needs a store without unflushed changes");
     }
     try (RunWriter writer =
@@ -110,10 +119,10 @@ final class SortedRunStateStore implements StateStore {
 
   @Override
   public void startFlush() {
-    if (hasUnflushedSavepoint) {
+    if (unflushedBlockCount > 0) {
       backgroundWriter.scheduleFlush(MemTableView.of(memTable), height, savepoint);
       memTable = new MemTable(0, 0);
-      hasUnflushedSavepoint = false;
+      unflushedBlockCount = 0;
     }
   }
 

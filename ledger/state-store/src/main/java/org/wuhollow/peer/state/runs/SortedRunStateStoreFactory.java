@@ -23,7 +23,7 @@ public final class SortedRunStateStoreFactory implements StateStoreFactory {
 
   private static final String MARKER_NAME = MARKER_PREFIX + "runs-2";
 
-  /** Bounds what a start after a crash replays, which is usually one memtable and at most three. */
+  /** Bounds what a start after a crash replays, which is at most three memtables. */
   private static final int MAX_MEMTABLE_BYTES = (32 << 20) - 64;
 
   /** Durable tables that no manifest names yet. */

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.peer.state.ChangeBatch;
@@ -120,6 +121,35 @@ class SortedRunStateStoreTest {
             Manifest.readFile(fileSystem, DIRECTORY.resolve(Manifest.FILE_NAME), Manifest::decode)
                 .runs())
         .hasSize(1);
+  }
+
+  /** The memtable has 1 MiB, and each block writes one value. */
+  @ParameterizedTest
+  @CsvSource({"2000, 256, 256", "800, 300, 328"})
+  @Timeout(90)
+  void memTableIsFlushedEarlyWithEnoughBlocksAndBytes(int valueBytes, long minHeight, long maxHeight)
+      throws Exception {
+    var largeFactory =
+        new SortedRunStateStoreFactory(
+            fileSystem, DIRECTORY, 64 << 20, 64 << 20, StateModel::decodeSavepoint);
+    var entry = new StateEntry(1, OrganizationSet.EMPTY, ByteString.copyFrom(new byte[valueBytes]));
+    try (StateStore store = largeFactory.create(_ -> {}, StateModel.encodeSavepoint(0))) {
+      for (int height = 1; height <= 400; height++) {
+        store.apply(
+            ChangeBatch.copyOf(List.of(new StateChange(createKey(height), entry))),
+            StateModel.encodeSavepoint(height));
+      }
+      while (readDurableHeight() == 0) {
+        Thread.sleep(5);
+      }
+      assertThat(readDurableHeight()).isBetween(minHeight, maxHeight);
+    }
+  }
+
+  private long readDurableHeight() {
+    return StateModel.decodeSavepoint(
+        Manifest.readFile(fileSystem, DIRECTORY.resolve(Manifest.FILE_NAME), Manifest::decode)
+            .savepoint());
   }
 
   @Test
