@@ -215,6 +215,8 @@ public final class StateStoreBenchmark {
   private void timeReads(StateStore store) {
     try (StateSnapshot snapshot = store.createSnapshot()) {
       timeRead("get_us", key -> Objects.requireNonNull(snapshot.get(new StateKey(key))));
+      timeRead(
+          "get_absent_us", key -> snapshot.get(new StateKey(key.substring(0, key.size() - 1))));
       timeRead("scan_10_rows_us", key -> snapshot.scan(key, END_KEY, 10));
       timeRead(
           "scan_empty_us",

@@ -67,7 +67,7 @@ public final class ChainVerifier {
               isUpdate ? List.of() : listBundles(block),
               configuration,
               isUpdate ? configuration.applyUpdate(block.getPayloads(0)) : configuration,
- /* hasValidEndorsements= */ false);
+              /* hasValidEndorsements= */ false);
       tip = new Tip(height, verified.blockHash(), verified.nextConfiguration());
       return verified;
     } catch (MalformedDataException | ConfigurationException e) {

@@ -186,7 +186,7 @@ class DecoderFuzzTest {
                       List.of(),
                       configuration,
                       configuration,
- /* hasValidEndorsements= */ false);
+                      /* hasValidEndorsements= */ false);
               var validator = new StatelessValidator(verified, 0, 0, new EndorsementVerifier());
               var slice = new Slice();
               validator.validateBundle(updated.endorse(List.of(transaction)).encode(), slice);

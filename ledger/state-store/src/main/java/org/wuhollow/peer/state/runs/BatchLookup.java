@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ArrayView;
+import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.state.EncodedRow;
 import org.wuhollow.peer.state.ProbeBatch;
 
@@ -146,6 +147,19 @@ final class BatchLookup {
         keepPending(i, 0);
       }
     }
+  }
+
+  /**
+   * Follows the memtables. Without this proof, an absent key costs a cache miss in each run's
+   * filter and a search of the base.
+   */
+  boolean isProvenAbsent(byte[] key, VersionCacheManager cacheManager, long endVersion) {
+    ownKeys.clear();
+    int index = ownKeys.addStateKey(key, 0, key.length);
+    batchIndexes[0] = index;
+    pendingCount = 1;
+    cacheManager.readCache(versionCache -> searchVersionCache(ownKeys, versionCache, endVersion));
+    return pendingCount == 0 && ownKeys.getVersion(index) == Versions.ABSENT;
   }
 
   /** Sets the results of all remaining keys. */

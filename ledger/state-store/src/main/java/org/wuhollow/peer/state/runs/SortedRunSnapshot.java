@@ -139,6 +139,9 @@ final class SortedRunSnapshot implements StateSnapshot {
         return row;
       }
     }
+    if (key.length > 0 && LOOKUPS.get().isProvenAbsent(key, cacheManager, endVersion)) {
+      return null;
+    }
     for (Run run : runs) {
       EncodedRow row = run.findTable(key, 0, key.length).findRow(key, hash);
       if (row != null) {

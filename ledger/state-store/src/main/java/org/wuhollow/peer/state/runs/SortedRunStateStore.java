@@ -18,8 +18,9 @@ import org.wuhollow.peer.state.StateStoreFactory;
  */
 final class SortedRunStateStore implements StateStore {
   /**
-   * A memtable with this many blocks is flushed once it is a quarter full, which shortens the replay
-   * after a crash. Under high load it is full sooner, so the peak rate causes no more flushes.
+   * A memtable with this many blocks is flushed once it is a quarter full, which shortens the
+   * replay after a crash. Under high load it is full sooner, so the peak rate causes no more
+   * flushes.
    */
   private static final int EARLY_FLUSH_BLOCKS = 256;
 

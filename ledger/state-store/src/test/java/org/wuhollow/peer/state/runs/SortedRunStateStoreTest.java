@@ -127,8 +127,8 @@ class SortedRunStateStoreTest {
   @ParameterizedTest
   @CsvSource({"2000, 256, 256", "800, 300, 328"})
   @Timeout(90)
-  void memTableIsFlushedEarlyWithEnoughBlocksAndBytes(int valueBytes, long minHeight, long maxHeight)
-      throws Exception {
+  void memTableIsFlushedEarlyWithEnoughBlocksAndBytes(
+      int valueBytes, long minHeight, long maxHeight) throws Exception {
     var largeFactory =
         new SortedRunStateStoreFactory(
             fileSystem, DIRECTORY, 64 << 20, 64 << 20, StateModel::decodeSavepoint);
