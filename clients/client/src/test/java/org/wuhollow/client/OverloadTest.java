@@ -5,6 +5,7 @@ import static org.wuhollow.client.FakeNetwork.createIncrement;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -170,6 +171,30 @@ class OverloadTest extends SimulatedClientTest {
 
     assertAllCommitted(
         network.runLoad(client, 12_000, 4_000, index -> createIncrement("m" + index)), 3_000);
+  }
+
+  @Test
+  void memberThatRefusesAndReconnectsDelaysOnlyTheOperationsThatNeedIt() {
+    network.getPeers(1).forEach(peer -> peer.serviceTimePerProposalMs = 1);
+    network.getPeers(2).forEach(peer -> peer.requestFailure = Failure.Code.OVERLOADED);
+    for (int timeMs = 2_000; timeMs < 30_000; timeMs += 5_000) {
+      loop.schedule(timeMs, () -> network.getPeer(22).kill());
+      loop.schedule(timeMs + 200, () -> network.getPeer(22).restart());
+    }
+
+    List<Completion> completions =
+        network.runLoad(
+            client,
+            15_000,
+            600,
+            index -> createIncrement("k" + index, "guard", index % 3 == 0 ? "2" : "4"));
+
+    assertAllCommitted(
+        IntStream.range(0, completions.size())
+            .filter(index -> index % 3 != 0)
+            .mapToObj(completions::get)
+            .toList(),
+        500);
   }
 
   private List<Completion> runGuardedLoad(String keyPrefix, int operationCount) {

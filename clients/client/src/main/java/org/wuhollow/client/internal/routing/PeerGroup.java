@@ -107,6 +107,11 @@ public final class PeerGroup {
     return throttle.isOverloaded(loop.getTimeMs());
   }
 
+  /** Returns whether the organization has endorsed since its last overload, which has ended. */
+  public boolean hasRecovered() {
+    return throttle.hasRecovered(loop.getTimeMs());
+  }
+
   /**
    * Returns whether a call of this age waits instead of being refused as overload, because a
    * {@linkplain Peer#isInTransition transition} is the likely cause, and ends within seconds.

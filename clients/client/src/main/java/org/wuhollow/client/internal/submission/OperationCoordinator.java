@@ -326,17 +326,19 @@ public final class OperationCoordinator {
 
   private void retryOperation(MutableOperation operation, RetryCause cause) {
     operation.recordRetry(cause, loop.getTimeMs());
+    operation.foreignOverloadCount += retryScheduler.isForeignOverload(cause) ? 1 : 0;
+    var retries = new RetryScheduler.Retries(operation.retryCount, operation.foreignOverloadCount);
     if (operation.state == OperationState.TIMED_OUT) {
       reportTimeout(operation);
     } else if (!retryScheduler.hasBudget(
-        cause, operation.retryCount, operation.orderedCount, operation.request.startTimeMs())) {
+        cause, retries, operation.orderedCount, operation.request.startTimeMs())) {
       String reason = "not settled after " + operation.retryCount + " attempts";
       reportOutcome(operation, cause.toOutcome(reason, operation.orderedCount));
     } else {
       retryScheduler.scheduleRetry(
           operation,
           cause,
-          operation.retryCount,
+          retries,
           () -> admitOperation(operation),
           () -> admission.addToBacklog(operation));
     }
@@ -534,6 +536,7 @@ public final class OperationCoordinator {
 
     int orderedCount;
     int retryCount;
+    int foreignOverloadCount;
     int missingHolderBlockCount;
     boolean hasConflicted;
     boolean isRejectionContended;

@@ -17,6 +17,10 @@ final class RetryScheduler {
   private static final int MAX_IMMEDIATE_RETRY_COUNT = 8;
   // Leaves time for one more answer within the second in which overload must be reported.
   private static final long MAX_OVERLOAD_RETRY_AGE_MS = 300;
+  // Each such retry is executed by the own peers again. An organization that stays in transition
+  // and refuses everything must not multiply their load, which would delay unrelated operations.
+  private static final int MAX_FOREIGN_OVERLOAD_COUNT = 5;
+  private static final Backoff FOREIGN_OVERLOAD_BACKOFF = new Backoff(500, 4_000);
   // After a longer outage, the operations that waited would be a burst.
   private static final long MAX_BRIEF_OUTAGE_MS = 1_000;
 
@@ -33,8 +37,22 @@ final class RetryScheduler {
     topology.addPeerListener(keyTurns);
   }
 
-  /** {@code retryCount} includes the retry in question. */
-  boolean hasBudget(RetryCause cause, int retryCount, int orderedCount, long startTimeMs) {
+  /**
+   * An operation's retries, including the one in question.
+   *
+   * @param foreignOverloadCount those that the overload of another organization has caused
+   */
+  record Retries(int totalCount, int foreignOverloadCount) {}
+
+  boolean isForeignOverload(RetryCause cause) {
+    return cause.isOverload() && cause.organizationId() != topology.getOrganizationId();
+  }
+
+  boolean hasBudget(RetryCause cause, Retries retries, int orderedCount, long startTimeMs) {
+    int retryCount = retries.totalCount();
+    if (retries.foreignOverloadCount() > MAX_FOREIGN_OVERLOAD_COUNT) {
+      return false;
+    }
     long ageMs = loop.getTimeMs() - startTimeMs;
     // Between slow peers, debits change their table more often.
     return (orderedCount < MAX_ORDERED_ATTEMPT_COUNT || isDeferred(cause, ageMs))
@@ -57,9 +75,10 @@ final class RetryScheduler {
   void scheduleRetry(
       OpenOperation operation,
       RetryCause cause,
-      int retryCount,
+      Retries retries,
       Runnable retry,
       Runnable backlogRetry) {
+    int retryCount = retries.totalCount();
     boolean isImmediate =
         cause.kind() == RetryCause.Kind.REROUTE
             || cause.kind() == RetryCause.Kind.DELEGATION_REFUSED;
@@ -74,9 +93,24 @@ final class RetryScheduler {
           cause,
           retryCount,
           () -> (loop.getTimeMs() < briefEndMs ? retry : backlogRetry).run());
+    } else if (isForeignOverload(cause) && retries.foreignOverloadCount() > 1) {
+      long maxDelayMs = FOREIGN_OVERLOAD_BACKOFF.getDelayMs(retries.foreignOverloadCount() - 2);
+      awaitEndOfOverload(cause.organizationId(), loop.getTimeMs() + maxDelayMs, retry);
     } else {
       loop.schedule(Backoff.RETRY.drawDelayMs(retryCount - 1, random), retry);
     }
+  }
+
+  private void awaitEndOfOverload(int organizationId, long deadlineMs, Runnable callback) {
+    loop.schedule(
+        FOREIGN_OVERLOAD_BACKOFF.drawDelayMs(0, random),
+        () -> {
+          if (loop.getTimeMs() < deadlineMs && !topology.getGroup(organizationId).hasRecovered()) {
+            awaitEndOfOverload(organizationId, deadlineMs, callback);
+          } else {
+            callback.run();
+          }
+        });
   }
 
   /** Waiting for an organization costs no signature and takes no capacity from other operations. */
