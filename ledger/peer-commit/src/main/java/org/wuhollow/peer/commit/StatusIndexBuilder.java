@@ -15,6 +15,12 @@ final class StatusIndexBuilder {
   /** Height offsets have 16 bits in memory. */
   private static final int MAX_BLOCK_COUNT = 1 << 16;
 
+  /**
+   * With this many blocks, a quarter of the entries suffices, since a start after a crash decodes
+   * the unsealed blocks again. Under high load the file is full sooner.
+   */
+  private static final int EARLY_SEAL_BLOCKS = 256;
+
   private final long firstHeight;
   private long[] idPrefixes = new long[256];
   private int[] positions = new int[256];
@@ -33,8 +39,9 @@ final class StatusIndexBuilder {
   }
 
   boolean isFull(long lastHeight, LedgerSettings settings) {
-    return entryCount >= settings.maxIndexFileEntries()
-        || lastHeight - firstHeight + 1 >= Math.min(settings.maxIndexFileBlocks(), MAX_BLOCK_COUNT);
+    long blockCount = lastHeight - firstHeight + 1;
+    return entryCount >= settings.maxIndexFileEntries() / (blockCount < EARLY_SEAL_BLOCKS ? 1 : 4)
+        || blockCount >= Math.min(settings.maxIndexFileBlocks(), MAX_BLOCK_COUNT);
   }
 
   void addEntry(Hash id, long height, int index) {
