@@ -170,6 +170,8 @@ public final class Ledger implements LedgerView, AutoCloseable {
       if (ledger.getBlockLog().getLastHeight() > ledger.getHeight()) {
         listener.onReplayStart(ledger);
       }
+      // After the listener, since restarted orderers wait for it, and this takes seconds.
+      ledger.storage.loadRecentDecisions();
       ledger.storage.stateStore().awaitVerificationIfSmall();
       ledger.replayLog(/* trustsStoredFlags= */ !shouldCreateState);
       ledger.storage.stateStore().addVerificationListener(ledger::stopWithError);

@@ -24,14 +24,15 @@ import org.wuhollow.storage.StateFileIndex;
 import org.wuhollow.storage.StateFileReader;
 
 /**
- * A ledger's log, store and indexes. On opening, all but the log stand at {@code savepointHead},
- * and the log's later blocks remain to be replayed.
+ * A ledger's log, store and indexes. After {@link #loadRecentDecisions}, all but the log stand at
+ * {@code savepointHead}, and the log's later blocks remain to be replayed.
  */
 record LedgerStorage(
     BlockLog blockLog,
     BlockHashFile blockHashes,
     StateStore stateStore,
     ConfigurationHistory configurations,
+    StoredDecisions decisions,
     DuplicateIndex duplicateIndex,
     StatusIndex statusIndex,
     ChainHead savepointHead) {
@@ -63,11 +64,15 @@ record LedgerStorage(
               environment.settings().maxIndexFileEntries(),
               onFatalError);
       opened.push(duplicateIndex);
-      var storage =
-          new LedgerStorage(
-              blockLog, blockHashes, store, configurations, duplicateIndex, statusIndex, head);
-      storage.loadRecentDecisions(decisions);
-      return storage;
+      return new LedgerStorage(
+          blockLog,
+          blockHashes,
+          store,
+          configurations,
+          decisions,
+          duplicateIndex,
+          statusIndex,
+          head);
     } catch (IOException | RuntimeException e) {
       opened.forEach(resource -> closeAfterFailure(resource, e));
       throw e;
@@ -95,7 +100,7 @@ record LedgerStorage(
   }
 
   /** Loads the decisions of the window, and those that the status index has not sealed. */
-  private void loadRecentDecisions(StoredDecisions decisions) throws IOException {
+  void loadRecentDecisions() throws IOException {
     long lastHeight = savepointHead.height();
     long sealedHeight = Math.min(statusIndex.getSealedHeight(), lastHeight);
     long firstHeight = Math.min(sealedHeight + 1, configurations.getFirstWindowHeight(lastHeight));

@@ -6,7 +6,10 @@ import java.io.IOException;
 public interface ReplayListener {
   ReplayListener NONE = new ReplayListener() {};
 
-  /** {@code ledger} is at its savepoint, which matches the log and the network. */
+  /**
+   * {@code ledger} is at its savepoint, which matches the log and the network. It knows no
+   * transaction's status yet.
+   */
   default void onReplayStart(Ledger ledger) throws IOException {}
 
   /** The ledger closes after this call. */
