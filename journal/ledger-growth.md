@@ -79,3 +79,14 @@ Each value is the median of three starts of a peer process after a clean stop, w
 260 on 20 cores, so elapsed times vary by a factor of 4; the last and quietest starts took 5.7 to 7.2 s.
 The state is a million keys at every length, and blocks hold 300 transactions with real endorsements and
 no client signatures. Status times are per ID, in session requests of 100.
+
+## Figures that the manual had until release 0.3.0
+
+Single runs on a shared machine.
+
+| Transactions, on a million keys | 1.2 million | 12 million |
+|---|---|---|
+| Start, CPU s | 10.7 | 10.4 |
+| Live heap, MiB | 21 | 24 |
+| Status by ID alone: recent; oldest; absent, µs | 37; 175; 62 | 52; 277; 136 |
+| Status with `expiry_height`, measured first, µs | 114; 209; 91 | 193; 318; 118 |
