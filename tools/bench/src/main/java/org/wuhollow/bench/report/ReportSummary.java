@@ -13,6 +13,9 @@ import org.wuhollow.bench.report.RunStatistics.Series;
 public final class ReportSummary {
   private static final int OVERLOAD_WINDOW_S = 5;
 
+  /** Classes of {@code stages} that only the report's files show. */
+  private static final List<String> PERCENTILE_CLASSES = List.of("median", "slowest_percent");
+
   private ReportSummary() {}
 
   public static ObjectNode summarize(Report report) {
@@ -58,7 +61,9 @@ public final class ReportSummary {
       switch (field.getKey()) {
         case "organizations", "functions", "run", "phases", "windows" -> {}
         case "stages" ->
-            flattenStages(field.getValue()).properties().forEach(row -> appendField(text, row));
+            flattenStages(json.withObjectProperty("stages").remove(PERCENTILE_CLASSES))
+                .properties()
+                .forEach(row -> appendField(text, row));
         case "failure_reasons" -> {
           for (var reason : field.getValue().properties()) {
             text.append("%10s  %s%n".formatted(reason.getValue(), reason.getKey()));
