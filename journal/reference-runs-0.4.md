@@ -72,3 +72,8 @@ The second cluster took 222 core-hours. The farm lost two of its machines.
 **Question.** Where does the time go at 12,000 tx/s and at capacity: which stage delays the median and the slowest operations, which machines get each block last,
 and how much do they compute, send and wait? And what do two lying orderers, and each phase after a power loss, cost? Queues on separate 2-core machines and the round trips between sites
 decide all of these, so the reference setup is the smallest cluster that can say.
+
+## Fourth cluster
+
+**Question.** Does an upgrade by the manual, one node at a time, still refuse operations now that clients wait for cold peers? One machine showed no refusal, but has neither 2-core peers nor the 14 members' load.
+And how much do 14 peers of 8 cores carry? They need 112 cores. The two networks run side by side, each at the size that its target names.
