@@ -21,10 +21,11 @@ import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SubmitRequest;
 import org.wuhollow.protocol.SubmitResponse;
+import org.wuhollow.protocol.ValidityFlag;
 
 /**
  * The reference setup in simulated time: 14 organizations of four {@link CpuBoundPeer}s at four
- * sites. Every transaction is valid. journal/sdk-load-control.md has the calibration.
+ * sites. Only debits can conflict. journal/sdk-load-control.md has the calibration.
  */
 final class CpuBoundNetwork {
   static final int ORGANIZATION_COUNT = 14;
@@ -42,6 +43,8 @@ final class CpuBoundNetwork {
     final int organizationId;
     final List<Runnable> orderingCallbacks = new ArrayList<>(1);
     long height;
+    ValidityFlag flag = ValidityFlag.VALID;
+    ModelDebits.Debit debit;
 
     Transaction(int organizationId) {
       this.organizationId = organizationId;
@@ -56,6 +59,8 @@ final class CpuBoundNetwork {
   /** The number of real operations that one simulated operation stands for. */
   final int operationWeight;
 
+  final ModelDebits debits = new ModelDebits();
+  boolean hasDebits;
   int maxBlockTransactionCount = 8_000;
 
   private final Queue<ByteString> orderedBundles = new ArrayDeque<>();
@@ -88,12 +93,16 @@ final class CpuBoundNetwork {
     int bundleCount = 0;
     int bareHashCount = 0;
     for (; !orderedBundles.isEmpty() && totalCount < maxBlockTransactionCount; bundleCount++) {
-      for (BundleEntry entry : Bundle.decode(orderedBundles.remove()).entries()) {
+      Bundle bundle = Bundle.decode(orderedBundles.remove());
+      for (BundleEntry entry : bundle.entries()) {
         if (entry instanceof BundleEntry.Transaction content) {
           Transaction transaction =
               transactionsById.get(content.computeId(CONFIGURATION.getNetworkId()).toByteString());
           if (transaction.height == 0) {
             transaction.height = height + 1;
+            if (transaction.debit != null) {
+              transaction.flag = debits.validateDebit(transaction.debit, bundle, height + 1);
+            }
             transaction.orderingCallbacks.forEach(Runnable::run);
             transaction.orderingCallbacks.clear();
           }

@@ -6,6 +6,7 @@ import static org.wuhollow.client.CpuBoundNetwork.ORGANIZATION_COUNT;
 import static org.wuhollow.client.HarvestLoad.computePercentileMs;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,7 @@ import org.wuhollow.client.HarvestLoad.Result;
 class CpuBoundOverloadTest {
   private static final int OPERATION_WEIGHT = 10;
   private static final long SEED = 100;
+  private static final int DEBIT_DURATION_S = 40;
 
   @ParameterizedTest
   @CsvSource({"1, 75000", "72, 60000"})
@@ -60,6 +62,27 @@ class CpuBoundOverloadTest {
     HarvestLoad load = startLoad(1, 100);
     scheduleSpeedFactor(load, 0, 0.25);
     assertNothingRefused(load, 12_000, 1_000);
+  }
+
+  /** Three clients stand for the collectors of one member, which debit the same accounts. */
+  @Test
+  void clientsOfOneMemberKeepTheirDebitsTogetherAmongSlowPeers() {
+    HarvestLoad load = startLoad(3, 70_000);
+    load.network.hasDebits = true;
+    var random = new SplittableRandom(SEED);
+    for (int second = 0; second < DEBIT_DURATION_S; second++) {
+      for (CpuBoundPeer peer : load.network.peers.values()) {
+        double factor = random.nextInt(10) == 0 ? 0.55 : 1;
+        load.loop.schedule(
+            1_000L * second + random.nextInt(1_000), () -> peer.speedFactor = factor);
+      }
+    }
+
+    load.offerLoad(70_000, DEBIT_DURATION_S);
+    load.awaitResults();
+
+    ModelDebits debits = load.network.debits;
+    assertThat(debits.conflictCount).isBetween(1, debits.orderedCount / 10);
   }
 
   private static HarvestLoad startLoad(int clientsPerOrganization, int ratePerSecond) {

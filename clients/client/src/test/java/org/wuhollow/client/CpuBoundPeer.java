@@ -22,7 +22,6 @@ import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.StatusResponse;
 import org.wuhollow.protocol.TransactionStatus;
-import org.wuhollow.protocol.ValidityFlag;
 
 /**
  * A peer whose validation and request workers share two cores. It mirrors the real peer's
@@ -305,7 +304,7 @@ final class CpuBoundPeer {
                       TransactionStatus.newBuilder()
                           .setTransactionId(id)
                           .setState(TransactionStatus.State.DECIDED)
-                          .setFlag(ValidityFlag.VALID)
+                          .setFlag(transaction.flag)
                           .setHeight(transaction.height));
       if (transaction.height == 0) {
         transaction.orderingCallbacks.add(notifier);

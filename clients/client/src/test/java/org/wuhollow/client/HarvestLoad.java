@@ -16,8 +16,8 @@ final class HarvestLoad {
   private static final int[] SHARES_PER_MILLE = {
     232, 117, 93, 81, 79, 129, 98, 83, 34, 22, 18, 5, 6, 3
   };
-  private static final int FIRST_BANK_ID = 9;
-  private static final int FIRST_WAREHOUSE_ID = 12;
+  static final int FIRST_BANK_ID = 9;
+  static final int FIRST_WAREHOUSE_ID = 12;
 
   /** {@code refusal} is the message of a refused operation, or null for a committed one. */
   record Result(int organizationId, long startTimeMs, long latencyMs, String refusal) {

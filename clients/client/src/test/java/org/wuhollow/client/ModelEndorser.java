@@ -55,6 +55,7 @@ final class ModelEndorser {
     } else {
       for (SignedProposal signed : request.getProposalsList()) {
         leafHashes.add(Hash.fromBytes(signed.getExpectedLeafHash()));
+        network.debits.recordEndorsement(leafHashes.getLast(), peerId, height);
         response.addOutcomes(ProposalOutcome.getDefaultInstance());
       }
     }
@@ -98,16 +99,22 @@ final class ModelEndorser {
       Hash id =
           Proposal.computeTransactionId(
               NETWORK_ID, Hash.fromBytes(signed.getNonce()), signed.getProposal());
-      network.transactionsById.put(
-          id.toByteString(), new CpuBoundNetwork.Transaction(proposal.organizationId()));
+      var transaction = new CpuBoundNetwork.Transaction(proposal.organizationId());
+      network.transactionsById.put(id.toByteString(), transaction);
       Authorization authorization = new Authorization.Direct(signed.getSignature());
       if (!signed.getDelegation().isEmpty()) {
         authorization = Authorization.decode(signed.getDelegation());
         delegatedIds.add(id);
       }
-      ByteString result = createResult(proposal, height).encode();
-      response.addOutcomes(ProposalOutcome.newBuilder().setResult(result));
+      ByteString result = createResult(proposal, height, transaction).encode();
+      ProposalOutcome.Builder outcome = response.addOutcomesBuilder().setResult(result);
       leafHashes.add(BundleEntry.computeLeafHash(id, authorization, result));
+      if (transaction.debit != null) {
+        network.debits.recordExecution(leafHashes.getLast(), transaction.debit);
+        if (signed.getHasConflicted()) {
+          outcome.addRecentDebits(network.debits.getRecentDebit(transaction.debit));
+        }
+      }
     }
     if (!request.getSession().isEmpty()) {
       SessionSignature session = SessionSignature.decode(delegatedIds.size(), request.getSession());
@@ -117,16 +124,22 @@ final class ModelEndorser {
   }
 
   /** The key seeds the choice of the required organizations, so a retry needs the same ones. */
-  private TransactionResult createResult(Proposal proposal, long height) {
+  private TransactionResult createResult(
+      Proposal proposal, long height, CpuBoundNetwork.Transaction transaction) {
     String counterKey = proposal.arguments().getFirst().orElseThrow().toStringUtf8();
     SplittableRandom random = new SplittableRandom(Long.parseLong(counterKey));
     OrganizationSet required =
         HarvestLoad.drawRequiredOrganizations(proposal.organizationId(), random);
     long ageBlocks =
         (long) (random.nextExponential() * MEAN_KEY_AGE_BLOCKS / network.operationWeight);
+    if (network.hasDebits) {
+      transaction.debit = ModelDebits.drawDebit(proposal.organizationId(), required, random);
+    }
     KeyEntry entry =
         new KeyEntry(
-            StateKeys.create(TestConfigurations.CONTRACT_ID, "counter/" + counterKey),
+            StateKeys.create(
+                TestConfigurations.CONTRACT_ID,
+                transaction.debit == null ? "counter/" + counterKey : transaction.debit.key()),
             ageBlocks < height ? Versions.of(height - ageBlocks, 0) : Versions.ABSENT,
             new Change.Write(ByteString.EMPTY, null));
     return new TransactionResult(

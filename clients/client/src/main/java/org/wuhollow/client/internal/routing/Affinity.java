@@ -7,5 +7,7 @@ public enum Affinity {
   /** It spills over only from a slow node. Its key claims are useful, but no conflict is known. */
   PREFERRED,
   /** It spills over only from a node that is slower than a full queue. It needs its key claims. */
-  PINNED
+  PINNED,
+  /** As {@link #PINNED}. Its hedge or failover goes where the client's later debits go. */
+  DEBIT
 }

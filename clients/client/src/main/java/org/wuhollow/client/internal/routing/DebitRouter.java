@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.wuhollow.client.internal.runtime.EventLoop;
+import org.wuhollow.core.rate.DecayingRate;
 import org.wuhollow.core.transaction.Reservation;
 
 /**
@@ -17,6 +18,19 @@ public final class DebitRouter {
   /** For this long, conflicts and delays can be effects of the last move. */
   private static final long SETTLING_TIME_MS = 3_000;
 
+  /** The operations that have conflicted at the previous peer are retried within this time. */
+  private static final long JOIN_DELAY_MS = 1_000;
+
+  /** Two clients that each lose some accounts to the other must not swap their peers. */
+  private static final long LATER_PEER_JOIN_DELAY_MS = 1_500;
+
+  /** A slower client wins few accounts, so nobody joins it, and it need not wait. */
+  private static final double MIN_WINNING_PROPOSALS_PER_SECOND = 20;
+
+  /** Near saturation every peer is slow now and then, and moves cost more than they gain. */
+  private static final long FREQUENT_MOVE_INTERVAL_MS = 10_000;
+
+  private static final long PINNED_TIME_MS = 30_000;
   private static final long IDLE_TIMEOUT_MS = 60_000;
   private static final long SLOT_MS = 1_000;
 
@@ -28,15 +42,17 @@ public final class DebitRouter {
   private final List<Peer> peers;
   private final int memberId;
   private final Consumer<Peer> prober;
+  private final DecayingRate proposalRate = new DecayingRate(SETTLING_TIME_MS);
   private int index;
-  private long settledTimeMs;
+  private long moveTimeMs = Long.MIN_VALUE;
+  private long pinnedEndMs = Long.MIN_VALUE;
   private long idleTimeMs;
   private long lastSlot;
   // The current peer's utilization before the debits moved there, and the least that they added.
   private int arrivalPercent;
   private int ownPercent;
   private int rivalIndex = -1;
-  private long rivalExpiryMs;
+  private long rivalStartMs;
 
   /** {@code memberId} is the client's own organization. */
   DebitRouter(EventLoop loop, NodeSelector<Peer> selector, int memberId, Consumer<Peer> prober) {
@@ -54,7 +70,8 @@ public final class DebitRouter {
   }
 
   /** Returns the index of the peer for a request with debits. */
-  int selectIndex() {
+  int selectIndex(int proposalCount) {
+    proposalRate.add(proposalCount, loop.getTimeMs());
     if (loop.getTimeMs() >= idleTimeMs) {
       index = 0;
       ownPercent = 0;
@@ -64,7 +81,10 @@ public final class DebitRouter {
       return 0;
     }
     Peer peer =
-        selector.selectNode(index, isSettling() ? Affinity.PINNED : Affinity.PREFERRED, List.of());
+        selector.selectNode(
+            index,
+            isSettling() || loop.getTimeMs() < pinnedEndMs ? Affinity.PINNED : Affinity.PREFERRED,
+            List.of());
     if (peer != null && peers.indexOf(peer) != index) {
       moveTo(peers.indexOf(peer));
     } else {
@@ -78,20 +98,25 @@ public final class DebitRouter {
    * account. That table wins for as long as another client uses it, so this one must join.
    */
   public void recordWinningTable(long tableId) {
+    long nowMs = loop.getTimeMs();
     int winnerIndex = 0;
     while (winnerIndex < peers.size()
         && !Reservation.isTableOf(tableId, peers.get(winnerIndex).getDefinition().getId())) {
       winnerIndex++;
     }
-    if (winnerIndex == peers.size() || winnerIndex == getIndex() || isSettling()) {
+    if (winnerIndex == peers.size()
+        || winnerIndex == getIndex()
+        || nowMs < moveTimeMs + JOIN_DELAY_MS) {
       return;
     }
     // A single debit of another client causes only one conflict.
-    if (winnerIndex == rivalIndex && loop.getTimeMs() < rivalExpiryMs) {
-      moveTo(winnerIndex);
-    } else {
+    if (winnerIndex != rivalIndex || nowMs >= rivalStartMs + SETTLING_TIME_MS) {
       rivalIndex = winnerIndex;
-      rivalExpiryMs = loop.getTimeMs() + SETTLING_TIME_MS;
+      rivalStartMs = nowMs;
+    } else if (winnerIndex < index
+        || nowMs > rivalStartMs + LATER_PEER_JOIN_DELAY_MS
+        || proposalRate.getPerSecond(nowMs) < MIN_WINNING_PROPOSALS_PER_SECOND) {
+      moveTo(winnerIndex);
     }
   }
 
@@ -123,15 +148,20 @@ public final class DebitRouter {
   }
 
   private boolean isSettling() {
-    return loop.getTimeMs() < settledTimeMs;
+    return loop.getTimeMs() < moveTimeMs + SETTLING_TIME_MS;
   }
 
   private void moveTo(int newIndex) {
+    long nowMs = loop.getTimeMs();
+    if (!peers.get(index).breaker.isOpen()) {
+      boolean isFrequent = nowMs < pinnedEndMs + FREQUENT_MOVE_INTERVAL_MS;
+      pinnedEndMs = nowMs + (isFrequent ? PINNED_TIME_MS : SETTLING_TIME_MS);
+    }
     index = newIndex;
     arrivalPercent = peers.get(newIndex).getUtilizationPercent();
     ownPercent = 100;
     rivalIndex = -1;
-    settledTimeMs = loop.getTimeMs() + SETTLING_TIME_MS;
-    idleTimeMs = loop.getTimeMs() + IDLE_TIMEOUT_MS;
+    moveTimeMs = nowMs;
+    idleTimeMs = nowMs + IDLE_TIMEOUT_MS;
   }
 }

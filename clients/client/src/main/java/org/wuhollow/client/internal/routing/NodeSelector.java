@@ -45,7 +45,7 @@ final class NodeSelector<N extends Node> {
   @Nullable N selectNode(int startIndex, Affinity affinity, Collection<N> excludedNodes) {
     long maxLatencyMs =
         getMaxNormalLatencyMs()
-            + (affinity == Affinity.PINNED
+            + (affinity == Affinity.PINNED || affinity == Affinity.DEBIT
                 ? FULL_QUEUE_MS + findMinimum(Node::getLatencyMs, excludedNodes)
                 : 0);
     long maxCostMs = findMinimum(Node::getCostMs, excludedNodes) + toleranceMs;

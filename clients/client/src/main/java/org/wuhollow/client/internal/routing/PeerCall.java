@@ -177,7 +177,8 @@ public final class PeerCall {
     hedgeTimeMs = nowMs + MIN_HEDGE_DELAY_MS;
     scheduleCheck();
     // A peer that failed earlier, for example while it was behind, can have recovered by now.
-    Peer nextPeer = route.group().selectHedge(awaitedPeers, (nowMs - startTimeMs) / 2);
+    Peer nextPeer =
+        route.group().selectHedge(awaitedPeers, (nowMs - startTimeMs) / 2, route.affinity());
     if (nextPeer != null) {
       continueAt(nextPeer, addPeerName(slowPeer, createUnavailable("no response yet")));
     } else {
@@ -257,7 +258,7 @@ public final class PeerCall {
     if (!isOverload) {
       peer.recordFailure();
     }
-    Peer nextPeer = group.selectFailover(askedPeers);
+    Peer nextPeer = group.selectFailover(askedPeers, route.affinity());
     // A reroute signs the proposals again, which a client in overload has no CPU time for.
     long maxLatencyMs =
         route.allowsFailover() || !group.isOverloaded() ? NodeSelector.FULL_QUEUE_MS : 0;

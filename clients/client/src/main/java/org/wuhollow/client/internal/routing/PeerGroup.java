@@ -170,8 +170,14 @@ public final class PeerGroup {
   }
 
   /** Returns the route of an endorsement with debits that this organization reserves. */
-  public PeerCall.Route createDebitRoute() {
-    return createEndorsementRoute(true, true).withStartIndex(debitRouter.selectIndex());
+  public PeerCall.Route createDebitRoute(int proposalCount) {
+    return new PeerCall.Route(
+        this,
+        endorsementLatency,
+        debitRouter.selectIndex(proposalCount),
+        Affinity.DEBIT,
+        /* allowsFailover= */ true,
+        /* callsInstalledContract= */ false);
   }
 
   public DebitRouter getDebitRouter() {
@@ -249,7 +255,7 @@ public final class PeerGroup {
     // A hedge over a new connection would take four round trips.
     Peer probedPeer =
         --requestsBeforeSecondConnection == 0
-            ? selectFailover(List.of(peer))
+            ? selectFailover(List.of(peer), Affinity.PREFERRED)
             : selector.selectProbe(peer);
     if (probedPeer != null) {
       prober.accept(probedPeer);
@@ -258,16 +264,18 @@ public final class PeerGroup {
   }
 
   /** Returns the peer to ask after {@code failedPeers}, or null. */
-  @Nullable Peer selectFailover(Collection<Peer> failedPeers) {
-    return selector.selectNode(0, Affinity.PREFERRED, failedPeers);
+  @Nullable Peer selectFailover(Collection<Peer> failedPeers, Affinity affinity) {
+    int startIndex = affinity == Affinity.DEBIT ? debitRouter.getIndex() : 0;
+    return selector.selectNode(startIndex, Affinity.PREFERRED, failedPeers);
   }
 
   /**
    * Returns a peer other than {@code slowPeers} whose score is under {@code maxLatencyMs}, and
    * charges the hedge budget. Null if there is no such peer or no budget.
    */
-  public @Nullable Peer selectHedge(Collection<Peer> slowPeers, long maxLatencyMs) {
-    Peer peer = selectFailover(slowPeers);
+  public @Nullable Peer selectHedge(
+      Collection<Peer> slowPeers, long maxLatencyMs, Affinity affinity) {
+    Peer peer = selectFailover(slowPeers, affinity);
     return peer != null && peer.getLatencyMs() < maxLatencyMs && hedgeBudget.tryAcquire()
         ? peer
         : null;

@@ -224,7 +224,7 @@ final class EndorsementCollector {
           PeerCall.start(
               loop,
               (hasDebit
-                      ? group.createDebitRoute()
+                      ? group.createDebitRoute(indexes.cardinality())
                       : group.createEndorsementRoute(needsClaims, true))
                   .withInstalledContract(
                       endorsedSet.getAttempt(0).proposal.isInstalled(configuration)),

@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.OperationTrace.Event;
+import org.wuhollow.client.internal.routing.Affinity;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
 import org.wuhollow.client.internal.routing.Peer;
 import org.wuhollow.client.internal.routing.PeerCall;
@@ -73,7 +74,8 @@ final class StatusTracker implements Peer.Listener {
    */
   void hedgeWatch(List<Attempt> attempts, Peer watchingPeer) {
     PeerGroup group = topology.getOwnGroup();
-    Peer peer = group.selectHedge(List.of(watchingPeer), 2 * group.getToleranceMs());
+    Peer peer =
+        group.selectHedge(List.of(watchingPeer), 2 * group.getToleranceMs(), Affinity.PREFERRED);
     if (peer != null) {
       attempts.forEach(attempt -> attempt.operation.getTrace().countEvents(Event.WATCH_HEDGE, 1));
       watch(attempts, group.getIndex(peer), answeringPeer -> {});
