@@ -81,3 +81,18 @@ A time limit ended the second round early.
 
 The CPU time per transaction hardly grows with the cores. The old pacing was not run beside the new, so that change's gain is unmeasured.
 The runs are also too short to reach 22 runs in the store.
+
+## A second look
+
+At 59b3663f, refusals on the reference setup began at about 73,000 tx/s, with the largest trader's machines at 170 to 175% of a core. Reaching 90,000 needs about a fifth
+less CPU time. JFR's 11,823 samples of four peers again show no large item: stage 1 has 37%, endorsement 24%, stage 2 11%, flush and compaction 10%, and the commit 8%.
+**The target stays missed,** and the ratio to public amounts was not measured again.
+
+| Candidate | % of the samples | Result |
+|---|---|---|
+| Single reads of the state, mostly of absent keys such as freezes | 2.4 | The version cache now proves absence for them. In `StateStoreBenchmark` on 10 million keys, side by side: absent 1.74; 1.65; 2.12 µs fell to 0.98; 0.71; 0.99. A present key rose from 3.99; 3.35; 4.44 to 4.46; 3.34; 4.72. That is an estimated 1% of a peer. |
+| The parallel collector, whose barriers are cheaper than G1's | | No gain in `bench validate`, side by side: 19.2; 17.1; 19.2; 17.1 µs per transaction against 18.1; 22.0; 16.5; 17.8. |
+| Long varints | 1.9 | Not changed. Many samples are at fields that have one byte, so they are probably misattributed. |
+| SHA-256 | About 11 | Not changed. The format fixes three short hashes per transaction. |
+| LZ4 | 3.9 | Not changed. It already copies whole words. |
+| Fewer system calls in merges of the status index | 0.2, and 2% of a core | Not built; an estimated 0.6% of a core. |
