@@ -108,6 +108,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [A peer's CPU time with confidential amounts](peer-cpu-with-secrets.md)
 - [Warm-up](warm-up.md)
 - [A peer's start after a crash](peer-start.md)
+- [Shortening the replay after a crash](replay-after-a-crash.md)
 - [Library review, disk errors and fuzzing](library-review.md)
 
 ## Audit and testing

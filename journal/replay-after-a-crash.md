@@ -8,8 +8,8 @@ page cache lost) took about 20 s, and its 56 peers' logs show the phases:
 | Phase | Ends after, s | Work |
 |---|---|---|
 | The JVM and the stores open | About 3 | |
-| The recent decisions are loaded, and the port opens | 3.2 to 7.4 | Up to 330,000 transactions since the status index's last file, on one thread |
-| The replay ends | Median 9.8; 90% by 13.5 | Up to 1,041 blocks since the state's last flush |
+| The recent decisions are loaded, and the port opens | Median 5.1; 3.2 to 7.4, and once 13.5 | Up to 330,000 transactions since the status index's last file, on one thread |
+| The replay ends | Median 9.8; 90% by 13.5 | Up to 1,077 blocks since the state's last flush |
 | Ready | Median 13.9; 90% by 19.2 | The reference and balance indexes read up to 524,288 transactions each, and the orderers become current |
 
 **My wrong guess was the cold disk.** The three peers whose samples I read had no idle time, and almost no wait for the disk, until the replay ended.
@@ -53,7 +53,7 @@ One peer of three was killed and restarted under 4,000 tx/s, on 2 cores of the s
 
 | Options | Compilers' CPU s in the 20 s after `ready` | Endorsement in the last 4 s of those, CPU s |
 |---|---|---|
-| Default | 11.8; 13.6; 11.9; 12.3; 12.7 | 0.6 to 0.7 |
+| Default | 11.8; 13.6; 11.8; 12.3; 12.7 | 0.6 to 0.7 |
 | Method profiles from 30 s of training in the AOT cache | 17.0; 17.4 | 0.7; 0.9 |
 | and `AOTCompileEagerly` | 18.3; 17.4 | 1.0; 0.8 |
 | `MaxInlineLevel=8` | 12.2; 10.9 | 0.6; 0.6 |
@@ -62,8 +62,8 @@ One peer of three was killed and restarted under 4,000 tx/s, on 2 cores of the s
 | `FreqInlineSize=50`, `InlineSmallCode=500` | 8.2 | 0.7 |
 | C1 only | 1.2 | 1.6 |
 
-I expected profiles to pay once live traffic counts too, and not only [the replay](warm-up.md#aot-cache). They made it worse. The other options save a few seconds of a thread that
-mostly uses idle time, and risk warm throughput, which is the missed target. None was adopted.
+I expected profiles to pay once live traffic counts too, and not only [the replay](warm-up.md#aot-cache). They made it worse. The other options save a few seconds once,
+and risk warm throughput, which is the missed target. None was adopted.
 
 ## Not examined
 
