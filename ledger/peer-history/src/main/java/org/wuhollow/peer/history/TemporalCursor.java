@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the open entries and those of each window that hold at a version, in key order. */
@@ -23,29 +24,24 @@ final class TemporalCursor implements AutoCloseable {
     windowPrefixes.forEach(prefix -> sources.add(new Source(snapshot, prefix, startKey, endKey)));
   }
 
-  /** Returns null after the last entry. */
+  /**
+   * Returns null after the last entry. No source advances beyond the result, since its next entry
+   * that holds can be millions of entries away.
+   */
   @Nullable TemporalEntry readNext() {
-    Source lowestSource = null;
-    TemporalEntry lowest = null;
-    for (Source source : sources) {
-      TemporalEntry entry = source.peekEntry();
-      if (entry != null
-          && (lowest == null
-              || Arrays.compareUnsigned(entry.logicalKey(), lowest.logicalKey()) < 0)) {
-        lowest = entry;
-        lowestSource = source;
+    for (Source source = findLowestSource(); source != null; source = findLowestSource()) {
+      TemporalEntry entry = source.takeEntry();
+      if (entry != null) {
+        return entry;
       }
     }
-    if (lowestSource != null) {
-      lowestSource.next = null;
-    }
-    return lowest;
+    return null;
   }
 
   /** Skips the entries below {@code logicalKey}, which must be above the last one read. */
   void skipTo(byte[] logicalKey) {
     for (Source source : sources) {
-      TemporalEntry next = source.next;
+      Candidate next = source.next;
       if (!source.isExhausted
           && (next == null || Arrays.compareUnsigned(next.logicalKey(), logicalKey) < 0)) {
         source.items.seekTo(Bytes.concat(source.prefix, logicalKey));
@@ -59,10 +55,29 @@ final class TemporalCursor implements AutoCloseable {
     sources.forEach(source -> source.items.close());
   }
 
+  private @Nullable Source findLowestSource() {
+    Source lowestSource = null;
+    Candidate lowest = null;
+    for (Source source : sources) {
+      Candidate candidate = source.peekCandidate();
+      if (candidate != null
+          && (lowest == null
+              || Arrays.compareUnsigned(candidate.logicalKey(), lowest.logicalKey()) < 0)) {
+        lowest = candidate;
+        lowestSource = source;
+      }
+    }
+    return lowestSource;
+  }
+
+  /** A stored entry, which need not hold at the version. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Candidate(byte[] logicalKey, long endVersion, byte[] value) {}
+
   private final class Source {
     private final byte[] prefix;
     private final StoreSnapshot.Cursor items;
-    private @Nullable TemporalEntry next;
+    private @Nullable Candidate next;
     private boolean isExhausted;
 
     Source(StoreSnapshot snapshot, byte[] prefix, byte[] startKey, byte[] endKey) {
@@ -70,26 +85,33 @@ final class TemporalCursor implements AutoCloseable {
       items = snapshot.openCursor(Bytes.concat(prefix, startKey), Bytes.concat(prefix, endKey));
     }
 
-    @Nullable TemporalEntry peekEntry() {
-      while (next == null && !isExhausted) {
+    @Nullable Candidate peekCandidate() {
+      if (next == null && !isExhausted) {
         StoreSnapshot.Item item = items.readNext();
         isExhausted = item == null;
-        next = item == null ? null : decodeIfValid(item);
+        next = item == null ? null : splitItem(item);
       }
       return next;
     }
 
-    private @Nullable TemporalEntry decodeIfValid(StoreSnapshot.Item item) {
-      int keyEnd = item.key().length;
-      if (prefix[0] == StoreKeys.CLOSED) {
-        keyEnd -= Long.BYTES;
-        if (ByteBuffer.wrap(item.key()).getLong(keyEnd) <= version) {
-          return null;
-        }
+    /** Consumes the peeked candidate, and returns null unless it holds. */
+    @Nullable TemporalEntry takeEntry() {
+      Candidate candidate = Objects.requireNonNull(next);
+      next = null;
+      if (candidate.endVersion() <= version) {
+        return null;
       }
-      TemporalEntry entry =
-          TemporalEntry.decode(Arrays.copyOfRange(item.key(), prefix.length, keyEnd), item.value());
+      TemporalEntry entry = TemporalEntry.decode(candidate.logicalKey(), candidate.value());
       return entry.startVersion() <= version ? entry : null;
+    }
+
+    private Candidate splitItem(StoreSnapshot.Item item) {
+      boolean isClosed = prefix[0] == StoreKeys.CLOSED;
+      int keyEnd = item.key().length - (isClosed ? Long.BYTES : 0);
+      return new Candidate(
+          Arrays.copyOfRange(item.key(), prefix.length, keyEnd),
+          isClosed ? ByteBuffer.wrap(item.key()).getLong(keyEnd) : Long.MAX_VALUE,
+          item.value());
     }
   }
 }
