@@ -11,10 +11,10 @@ and not at all while a report waited. RocksDB's threads never paused.
 |---|---|
 | `SCHED_IDLE` or nice 19 for the follower | Not built. A starved Java thread delays every safepoint, and can hold a lock of the block log. A container's quota ignores it. |
 | Idle time of the cores, from `/proc/stat` | Not built. On a machine that others saturate, no report would ever be answered. |
-| A token bucket over the process's CPU time, asked every 2 ms | Chosen. It needs no privilege, and counts compactions and collections. It misses the processes of installed contracts, for which only the commit backlog speaks. |
+| A token bucket over the process's CPU time, asked every 2 ms | Chosen at first, and [replaced](#keeping-up). It needs no privilege, and counts compactions and collections. It misses the processes of installed contracts, for which only the commit backlog speaks. |
 | Nice 19 for RocksDB's pools, and a write limit | Chosen. These threads run no Java code. |
 
-`PacerTest` simulates the shares: 0.1 core beside a ledger that takes 1.3 of two, and 0.2 beside 0.5 of one. A real one-core peer was not measured.
+`PacerTest` simulates the shares. A real one-core peer was not measured.
 
 ## CPU time
 
@@ -51,9 +51,44 @@ Not tried: keeping a term that a change does not alter, which saves a tenth of t
 The only run with it was ended by its caller's timeout of 200 s, before the script printed the reports' times or the p99. That left slow reports as a possible cause.
 The script now prints its first table earlier. That run did give 67 µs of CPU per offered transaction over 30 s. This can include catching up after the warm-up, or be the price of small batches on 40 million keys.
 
-A complete run at 2ce6b68f [misses L3](../docs/reference/history.md#costs). Five current calls took 8 to 27 s, 71 s in all, which is the rest of the load. No call at the earlier height took over 0.42 s.
+A complete run at 2ce6b68f missed L3. Five current calls took 8 to 27 s, 71 s in all, which is the rest of the load. No call at the earlier height took over 0.42 s.
 The history used only 21 µs per offered transaction, half of what following takes. So it probably paused or fell behind on the busy peer, and current reports waited for it. This was not confirmed.
 The writes' p99 rose by 13 to 18%, but that understates the cost of a history that keeps up.
+
+## Keeping up
+
+The reference setup confirmed the suspect. At 59b3663f and 12,000 tx/s, the follower took 53% of a core, RocksDB 14% and the whole process 98 to 110%. The pacer's limit, 55% of two cores, was 110%.
+So the history had no reserve, and never made up a lag: one group of peers was 262 blocks behind on average. The ledger's own threads took only about 30%.
+
+The signal was wrong too. The process's time includes compactions, which have the lowest priority anyway, and the JIT compiler. By reading, each paused the follower for as long as it ran, since the bucket held only 20 ms for each core.
+
+| Option | Verdict |
+|---|---|
+| The old limit of 70% | Not measured again. It had saturated peers from 50,000 tx/s on, where a history cannot follow anyway. One limit cannot serve both cases. |
+| Answering a current report at the history's height | Not built. A new process that has just seen its write commit would not find it in the report. |
+| No limit for a history that is nearly current | Not built. A larger bucket does the same without a second mode. |
+| Two buckets over the Java threads: 40% for the ledger's, 75% for all, with up to 2 s of credit for each core | Chosen. The first pauses the history at rates that it cannot follow, and the second leaves it room to catch up. |
+
+The slowest current `holding_totals` fell from 26,560 ms to 295 ms, and the writes' p99 rose by at most 3%. The [manual](../docs/reference/history.md#reports-under-load) has the runs.
+The old figure is from an earlier run, not an alternating one. The parts of the change were not measured apart: a series over three limits was lost, because its script waited for a line of progress that the benchmark never prints.
+
+Wrong guess, above: that 67 µs per transaction might be catching up. Following live in a cold process costs that much, over twice as much as catching up does. Why is not known; small batches, the JIT compiler and a cache shared with the ledger are candidates.
+
+### The sort
+
+Sorting a batch took 24% of the follower's samples. `KeySorter` sorts five bytes of each key as one `long`, and takes 16%. The follower's CPU time for 1.5 million transactions on 40 million keys was 38.0, 34.8 and 36.8 s
+before, and 36.5, 33.7 and 32.4 s after, alternately, on a shared host. That is a gain of 3 to 12%, where 14% was expected. The rest of the profile: the indexer 17%, its terms and sums 18%, RocksDB's write 12%, and look-ups 11%.
+
+### The cursor
+
+With the history current, `search` took between 0.1 and 5.9 s, but at most 0.13 s at an earlier height. A cursor scanned each window to its next entry that holds. One block below the store's height nearly none does,
+and `search` opens 100 cursors. A cursor now merges first and filters afterwards, so it scans nothing beyond its result.
+
+On the store of 1.5 million transactions, 100 such cursors one block below its height took 96 ms before and 6 ms after, once each. At its height they took 11 and 2 ms. A scan of 1,000 sales there took 10 ms before and 18 ms after.
+`search` itself was not timed again, so another cause is not excluded.
+
+`pending_actions` at height 200 still misses the target. By reading, it scans the offers from that block's time on twice, for the page and for the count, and nearly all were made later. Counting from a complete page would halve that.
+A real fix needs the lowest start version of each range of keys.
 
 ## The audit
 
@@ -61,3 +96,10 @@ The audit replays the ledger, splits atomic transactions into calls with its own
 as it does for rows. That would have found the effect that was booked under the wrong call. A second implementation of all of grain's terms would have doubled the work of each new report.
 
 On the ledger above, on 8 shared cores, the audit of one peer took 150 s and 366 s of CPU time with its history, and 74 s and 227 s without, once each. The difference includes the earlier check of rows.
+
+One thread read the store three times. All cores now read it once, in the ranges between its files' first keys, and the names of the first state's sums are hashed once instead of for each row.
+With 1.56 million transactions on 40 million keys and 55 summaries, on 4 cores of a busy host, the audit took 231 and 236 s before, and 138 and 147 s after, alternately. Its CPU time fell from 540 and 535 s to 441 and 488 s.
+The two changes were not timed apart. In a profile, the names' hashes were 10% of the samples.
+
+On 8 cores it took [72 to 81 s](../docs/reference/performance-single-machine.md#audit), but the fill shared its machine and committed only 1.05 million transactions. A further million should add 12 to 18 s, so L6 is close and not established.
+The audit keeps about 6 of the 8 cores busy. Not tried: scanning the store during the replay, and one scan of the first state for both its rows and its indexes.

@@ -40,8 +40,8 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - `import payments` checks each row alone, so a file that exceeds the balance is paid in part.
 
 ## History and replicas
-- The history takes about 45 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try.
-- Seen in one run: at 12,000 tx/s on two cores, current reports took 8 to 27 s. Suspect first the history's pause above 55% of the cores, which 4eb7a090 lowered from 70% without a measurement. By reading, that leaves a whole peer 1.1 cores, of which the history alone needs 0.5 to 0.8.
+- A history that follows live takes 40 to 80 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try.
+- Seen: `pending_actions` 10 million transactions back takes [up to 1.6 s](history-cost.md#the-cursor). The history's present limits were not measured in overload, or on one core.
 - The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that. Postings only have to add up, and block times only have checksums.
 - A report does not detect a history's file that was changed with a valid checksum. Only the audit does.
 - No test cuts the power under a history's store, which RocksDB writes natively. A copy of a running store and truncated manifests stand for that.
