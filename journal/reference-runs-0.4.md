@@ -73,7 +73,38 @@ The second cluster took 222 core-hours. The farm lost two of its machines.
 and how much do they compute, send and wait? And what do two lying orderers, and each phase after a power loss, cost? Queues on separate 2-core machines and the round trips between sites
 decide all of these, so the reference setup is the smallest cluster that can say.
 
+One run each, on processors without AVX-512. The first network is in [where the time goes](where-the-time-goes.md). The cluster took 188 core-hours.
+
+| Network | Result |
+|---|---|
+| Two liars at 59b3663f, five pairs of 15 s | None refused. Worst seconds: 1,648; 1,649; 1,770; 875; 1,723 ms. The history was catching up after an overload, and one small member's generator missed its start. Audited. |
+| 1,008 instances at 43971ebd, 10 million keys, `history: never` | 54,500 of 110,000 offered; admitted p99 2.05 s; refusals 1.83 s. At 45,000 offered, only 39,300. **Not audited:** I deleted the audit's files while it ran. |
+| The same at cc79a60f, after 70 s at 35,000 | 55,500 of 115,000; 2.11 s; 2.02 s. So fewer messages through the collector gained at most 2%. Audited. |
+| `raft` at 1341585e, through gateways, members in two sites | In [the manual](../docs/reference/performance.md). Two generators missed their start, because their gateways warmed up for 120 s, so the rate was 10,640. The audit checked the clients' records against one peer only: I removed the others before their summaries were copied. |
+
+After that power loss, seconds from the start until half; 90%; the last of the nodes: peers listened, 2.7; 3.5; 5.3. They had opened their ledger, 9.8; 13.5; 17.7, and were ready, 13.9; 19.2; 32.4.
+The orderers were current after 10.5; 11.8. I blamed the cold disk, but the samples show that opening was [limited by CPU](replay-after-a-crash.md).
+
 ## Fourth cluster
 
 **Question.** Does an upgrade by the manual, one node at a time, still refuse operations now that clients wait for cold peers? One machine showed no refusal, but has neither 2-core peers nor the 14 members' load.
 And how much do 14 peers of 8 cores carry? They need 112 cores. The two networks run side by side, each at the size that its target names.
+
+Commit 9e0944f7, one run each.
+
+### Peers of 8 cores: a miss
+
+14 peers with the history, 7 orderers of 4 cores, one site, and three SDK instances for each member.
+
+| Offered tx/s | Committed | Admitted p99 |
+|---|---|---|
+| 120,000 for 20 s | 108,400 | 0.9 s |
+| 160,000 for 20 s | 118,200 | 1.0 s |
+| 200,000 for 30 s | 129,900 | 3.1 s |
+| 260,000 for 15 s | 154,900 | 3.1 s |
+
+At 200,000 offered, the median peer left 2.5 of its 8 cores idle, and its history took another 1.3. Only four peers refused anything. Two had lost 4.1 and 2.3 cores to their hosts. The third was the largest trader's, whose workers
+ran for 2.05 cores and waited for 2.35; a member may use four workers. The fourth refused little. With one peer per member, nobody takes over a slow peer's endorsements, so the slowest machine limits every operation that needs its member.
+One generator was also starved, which explains the 3.1 s.
+
+Not tried: more workers for the own member, and a `ValidationPriority` that grows with the cores. It gives all requests one thread's time at a backlog of 320 ms, on any machine.
