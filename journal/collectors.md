@@ -108,10 +108,82 @@ The worst second there was 2.3 s, against up to 1 s before the faults.
 | A shorter bundle window while CPU is free | Not built. Half the window would save 10 ms at the p99, for [about 60 bytes](batching-windows.md#window-lengths). At 12,000 tx/s, endorsement takes up to 11% of a first peer's cores, and twice the requests could pass the 15% at which load spills to further signers. |
 | Bundles split by their farthest endorser | Not built. It shortens the near operations, and the p99 consists of the far ones. |
 
+## Three more designs for overload
+
+The earlier guess, that endorsers were busy with one signature for each request, explained little. Reading the code and the generator gave other causes.
+
+| Finding | Change |
+|---|---|
+| Each of 72 instances of a member uses all its 71 identities, so the network has 72,000 delegations. To resolve one's position, each endorser read a block, decoded a bundle, and verified the signature a second time. | **A**, 59fa6d16: a peer caches each delegation's first position as it commits, and verifies it once, at its first use. |
+| The warm-up excluded the client's packages from the optimizing compiler, and a directive lasts until the process ends. So the collector of a warmed peer ran first-tier code. | **B**, 6579917d: no such exclusion, and one scratch member uses its collector. |
+| At 12,000 tx/s a collector had 1,630 messages a second each way for 860 proposals, and its machine was 114% busy against a third peer's 56%. A retry after an overload also split a round into small, directly signed requests. | **C**, fc38312d: the collector's window is a third of its clients', and such retries wait for the window. |
+
+Rejected on paper:
+
+| Option | Reason |
+|---|---|
+| Trust a delegation that a valid transaction has recorded | It saves the one verification, but a policy's endorsers together could then forge an identity's operations. |
+| Name a position only after hundreds of uses | No block reads, but about 70 more bytes for nearly every transaction. |
+| One session key for all instances of a process | It would speed up only the generator: real clients are separate processes. |
+| Spread collectors by their own CPU time | In overload all four peers were equally saturated. A further collector adds rounds, cold code and another router of debits. It might help at 45,000 tx/s, where only peers 3 and 4 were saturated. |
+| A larger share of the event loop for a member's clients | All event loops of a collector's peer took only 19% of a core. Whether the limit ever paused a connection was not measured. |
+
+### Each change alone
+
+A quiet 32-core VM: 7 organizations of 2 peers on 24 cores, one `raft` orderer, 2 million keys, no history, no warm-up, and 504 instances with 1,000 identities on 7 cores.
+After a ramp of 40 s, 40,000 tx/s were offered for 20 s. All variants are fc38312d with changes switched off, and ran in turn. Only the last column was audited, and passed three times.
+
+| | Without A and C | With A | With A and C |
+|---|---|---|---|
+| Goodput | 8,244; 10,705; 11,888 | 17,490; 22,682; 27,877 | 30,969; 36,267; 31,143 |
+| Endorser's CPU per proposal, µs | 195; 188; 177 | 102; 89; 79 | 74; 62; 73 |
+| Peers' messages per transaction | 2.81; 2.19; 2.20 | 1.76; 1.44; 1.21 | 0.97; 0.79; 0.99 |
+| Admitted p99, s | 2.8; 1.6; 1.4 | 3.8; 2.2; 2.1 | 1.7; 1.7; 1.7 |
+| Refusal p99, s | 2.4; 1.3; 1.9 | 4.0; 2.9; 2.8 | **2.8; 3.2; 3.4** |
+
+The refusals' p99 got worse. Probably that is because fewer operations are refused early, so that late refusals are a larger share. The first two runs dispatched up to 1.9 s late at the p99.
+Peers still spent 4 to 6 cores on compilation, so a variant that falls behind early also stays cold, and the ratios overstate a warm network's gain.
+
+For B, every other member's peers had the exclusion, and the halves were swapped between runs. In the last column, the collector's thread took 27, 21 and 22 µs per proposal without it, and
+27, 36 and 30 with it. The six other runs were mixed: 36 without and 37 with it on average. So B gains perhaps a quarter of that thread, once it is compiled. Its effect on the warm-up's duration was not measured.
+
+The two parts of C were measured only together. In `CollectorTest`, with 70 clients, one test's bundles fell from 111 to 64, and another's requests in an overload from 1,194 to 924.
+
+Three alternating pairs for A on 4 shared cores, with 3 peers at 4,500 tx/s, showed nothing: 95 to 159 µs of endorsement per transaction before, and 88 to 135 after. Few peers and small blocks hide the reads.
+
+### On the reference setup: still a miss
+
+One run each, with 1,008 instances, 10 million keys and `history: never`. The first row is from an earlier cluster. With 14 instances, the later cluster committed 86,400 of 135,000 tx/s, at 59b3663f with the history on.
+
+| Commit | Offered | Goodput | Admitted p99 | Refusal p99 | Small members commit |
+|---|---|---|---|---|---|
+| 4eb7a090 | About 120,000 | 38,000 | 2.2 s | 1.8 s | 90 to 100% |
+| 43971ebd: A, B and the [new placement](delivery-chains.md#the-history-and-the-chain) | 110,000 | 54,500 | 2.05 s | 1.83 s | 99.7% |
+| cc79a60f: also C, after 70 s at 35,000 | 115,000 | 55,500 | 2.11 s | 2.02 s | 99.7% |
+
+C gained 2% there, against the 4 to 5% predicted, and the longer lead-in did not end the compilation as guessed. At 43971ebd, 45,000 tx/s already lost 14%, and 12,000 had a p99 of 688 ms.
+
+| A member's four peers, % of a core, sum of the medians | 14 instances at 78,500 tx/s | 1,008 at 55,500 (cc79a60f) |
+|---|---|---|
+| Whole machines | 664 | 680 |
+| Endorsement | 95, or 44 µs a proposal | 108, or 60 µs a proposal |
+| The collector's thread | None | 22 |
+| Event loops | 46 | 55 |
+| The virtual network | 74 | 89 |
+| Optimizing compiler | 9 | 34 |
+| Transactions that conflict | 4% | 7% |
+
+In a profile of the largest trader's first peer at 43971ebd, no block read remained. Of the samples that verified a client's signature, 59% were sessions, 26% direct signatures and 15% delegations.
+The collector's thread has no hot spot: the requests to endorsers take 20%, decoding 19%, and the submission 10%.
+
+**Roofline.** By estimate, a member cannot avoid 13% of a core for sessions, 16% for its clients' messages and 11% for the collector's thread. That would leave about 79,000 of 86,400 tx/s.
+The run reached 70% of it. The rest is compilation, conflicts, and work on operations that are refused later: collectors got 1.8 proposals for each commit.
+
+Both tails consist of conflicts. In the last run the slowest 1% had 1.3 conflicts each, and there were 5 conflicts for every 100 refused operations, whose refusal then follows a whole commit latency.
+A member's collectors each route their own debits, and a [later correction](debit-routing.md) of that is not in these runs.
+
 ## What remains
 
-- Overload from 1,000 instances has no audited run on separate machines with the corrections.
-- The collector should be a peer that keeps no history, and spread by its own CPU time instead of by the member's rate.
+- An operation whose first transaction has conflicted can still be refused for overload, over a second after its start.
+- Collectors are spread by the member's committed rate, which falls in overload.
 - That one instance at a low rate, and 14 at a high rate, are no slower is not measured. They do not use collectors.
-- The warm-up does not run the collector's code.
-- A member's clients share a third of a peer's event loop, which also bounds a collector's messages.

@@ -23,6 +23,22 @@ queues up to 64 MiB more.
 The next run on the reference setup saturated at 84,000 tx/s with all peers equally busy. It had other changes
 and a slower disk, so it does not show the chain's gain in goodput. [Runs on one machine](gains-by-mechanism.md) show its egress and latency.
 
+## The history and the chain
+
+The history's default peers were 3 and 4. So peer 4 kept one, headed the chain, reported verdicts and collected. With 1,008 clients at 12,000 tx/s, its machine was 166% busy, and peer 2's 59%.
+
+| Option | Judgement |
+|---|---|
+| Only move the history to peers 2 and 3 | Verdicts come sooner, but the first peer still follows both keepers, and the next request waits for it. |
+| Head the chain at peer 2, and keep the history on 3 and 4 | Beside 0.3.0, peers 2 and 3 would follow each other. So all peers would have to change their sources at the activation, at peak. |
+| Head the chain at peer 1 | The same, and the first endorser would send a stream. |
+| **History on 2 and 3, and peer 1 follows peer 4** | Chosen, in a8a1f9cd. Only a leaf moves, so no mix of releases has a cycle. Event streams move to peer 2, which leaves each peer as many streams as before. |
+
+Peer 1 loses two hops of about 5 ms each. The gain was not measured by itself. The price is that peer 2, the first to take spilled endorsements, keeps a history, which pauses under load.
+A head that feeds another chain keeps the old shape, so that it has only two children. With two peers in each of two sites nothing changes: peer 2 has all the roles, since the alternative is the first endorser.
+
+One run with 3 members of 4 peers, in three mixes with 0.3.0 and a rollback, at 30 tx/s, had no cycle, and passed its audit.
+
 ## Source selection
 
 `LagDetector`, `StandbyComparator` and five penalty ranges became `SourceSelector`: the [lead and the backoff](../docs/reference/peer.md#failover).

@@ -28,7 +28,6 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen: peers that have just started refuse part of the backlog that waited for them.
 - Seen: an [upgrade at peak](reference-runs-0.4.md#the-upgrade-at-peak-a-miss) refuses operations for 5 s at the activation of grain 4, and if a member stops its other peers right after `ready`.
 - Seen: the hot account's p99 at the first kill [rose by 0.3 s](debit-routing.md) since 14fc5bac.
-- `ChaosTest` has too few clients to use collectors.
 
 ## Clients and contracts
 - Seen in 1,083 calls of one run: debits of a nearly empty account that is refilled meanwhile time out as `CONFLICT`. No account was overdrawn.
