@@ -122,8 +122,15 @@ class Client:
         return self.send_request(kind, node, path, name=name, arguments=arguments, **fields)
 
     def fetch_block(self, node: str, height: int, identity: str = "admin") -> Record:
-        # The workload has too few clients to fill a page.
-        return self.send_request("block", node, f"/v1/blocks/{height}?limit=500", identity=identity)
+        """Joins the block's pages in one record, which fails if any page does."""
+        path = f"/v1/blocks/{height}?limit=500"
+        block = self.send_request("block", node, path, identity=identity)
+        while block.status == 200 and "next_index" in block.body:
+            page_path = f"{path}&from_index={block.body['next_index']}"
+            page = self.send_request("block_page", node, page_path, identity=identity)
+            transactions = block.body["transactions"] + page.body.get("transactions", [])
+            block.status, block.body = page.status, page.body | {"transactions": transactions}
+        return block
 
     def fetch_status(self, node: str) -> Record:
         path = "/readyz" if node in self.cluster.gateways else "/status"

@@ -102,11 +102,13 @@ class Rounds:
 
     def run_stale_peer_round(self) -> None:
         """One peer loses the other nodes but keeps its clients, and then its siblings fail."""
-        peers = self.cluster.list_peers(self.random.choice((BANK, TRADER)))
-        self.random.shuffle(peers)
-        self.inject_faults(
-            Fault("partition_from_nodes", peers[:1], 12), Fault("kill", peers[1:], 4, 4)
-        )
+        for member in (BANK, TRADER):
+            peers = self.cluster.list_peers(member)
+            self.random.shuffle(peers)
+            self.inject_faults(
+                Fault("partition_from_nodes", peers[:1], 12), Fault("kill", peers[1:], 4, 4)
+            )
+            self.client.wait_for_nodes(peers)
 
     def run_snapshot_round(self) -> None:
         """Two erased peers return by a snapshot, and their members then rely on them alone."""
