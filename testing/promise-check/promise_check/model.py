@@ -278,6 +278,8 @@ class Transaction:
         maturity_s = parse_time(arguments["maturity"])
         self.is_rejection_allowed |= maturity_s <= self.time_s
         serials = tuple(name.split("/")[1] for name in arguments["receipts"].split(","))
+        for serial in serials:
+            self.get_own_receipt(serial, self.caller)
         principal = self.read_amount(arguments, "principal", arguments["bank"])
         debt = principal.cents + self.read_amount(arguments, "interest", arguments["bank"]).cents
         # A loan of an earlier version has no shares: only the whole debt frees a receipt.
