@@ -12,14 +12,19 @@ import org.jspecify.annotations.Nullable;
 final class TemporalCursor implements AutoCloseable {
   private final List<Source> sources = new ArrayList<>();
   private final long version;
+  private final EmptyRanges emptyRanges;
+  private final byte[] endKey;
 
   TemporalCursor(
       StoreSnapshot snapshot,
       List<byte[]> windowPrefixes,
       long version,
+      EmptyRanges emptyRanges,
       byte[] startKey,
       byte[] endKey) {
     this.version = version;
+    this.emptyRanges = emptyRanges;
+    this.endKey = endKey;
     sources.add(new Source(snapshot, new byte[] {StoreKeys.OPEN}, startKey, endKey));
     windowPrefixes.forEach(prefix -> sources.add(new Source(snapshot, prefix, startKey, endKey)));
   }
@@ -29,13 +34,27 @@ final class TemporalCursor implements AutoCloseable {
    * that holds can be millions of entries away.
    */
   @Nullable TemporalEntry readNext() {
+    TemporalEntry entry = null;
+    byte[] firstSkippedKey = null;
+    long skippedCount = 0;
     for (Source source = findLowestSource(); source != null; source = findLowestSource()) {
-      TemporalEntry entry = source.takeEntry();
+      byte[] logicalKey = Objects.requireNonNull(source.next).logicalKey();
+      entry = source.takeEntry();
       if (entry != null) {
-        return entry;
+        break;
+      }
+      if (skippedCount++ == 0) {
+        firstSkippedKey = logicalKey;
+      }
+      byte[] emptyEndKey = emptyRanges.findEndKey(logicalKey);
+      if (emptyEndKey != null) {
+        skipTo(emptyEndKey);
       }
     }
-    return null;
+    if (firstSkippedKey != null && skippedCount >= EmptyRanges.MIN_ENTRY_COUNT) {
+      emptyRanges.addRange(firstSkippedKey, entry == null ? endKey : entry.logicalKey());
+    }
+    return entry;
   }
 
   /** Skips the entries below {@code logicalKey}, which must be above the last one read. */

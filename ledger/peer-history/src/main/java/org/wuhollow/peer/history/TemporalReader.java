@@ -12,7 +12,12 @@ import org.wuhollow.core.transaction.Versions;
  *
  * @param storeHeight the height of {@code snapshot}
  */
-record TemporalReader(StoreSnapshot snapshot, long storeHeight, long version) {
+record TemporalReader(
+    StoreSnapshot snapshot, long storeHeight, long version, EmptyRanges emptyRanges) {
+  TemporalReader(StoreSnapshot snapshot, long storeHeight, long version) {
+    this(snapshot, storeHeight, version, new EmptyRanges());
+  }
+
   static TemporalReader afterBlock(StoreSnapshot snapshot, long storeHeight, long height) {
     return new TemporalReader(snapshot, storeHeight, getLastVersion(height));
   }
@@ -45,7 +50,8 @@ record TemporalReader(StoreSnapshot snapshot, long storeHeight, long version) {
 
   /** The bounds are logical keys, and {@code endKey} is exclusive. */
   TemporalCursor openCursor(byte[] startKey, byte[] endKey) {
-    return new TemporalCursor(snapshot, listWindowPrefixes(), version, startKey, endKey);
+    return new TemporalCursor(
+        snapshot, listWindowPrefixes(), version, emptyRanges, startKey, endKey);
   }
 
   private List<byte[]> listWindowPrefixes() {
