@@ -108,3 +108,9 @@ ran for 2.05 cores and waited for 2.35; a member may use four workers. The fourt
 One generator was also starved, which explains the 3.1 s.
 
 Not tried: more workers for the own member, and a `ValidationPriority` that grows with the cores. It gives all requests one thread's time at a backlog of 320 ms, on any machine.
+
+The audit passed, with 13,328,224 transactions.
+
+### The release's figures
+
+**Question.** What are the figures of the released code, and what did the last changes gain on separate machines? Two reference setups run side by side, each with two networks in turn, since every network needs eight minutes for its history's import.
