@@ -140,6 +140,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Many clients and many organizations](scaling.md)
 - [Collectors](collectors.md)
 - [Failures at peak load, on separate machines](failures-at-peak.md)
+- [Cold peers are no overload](transitions.md)
 - [Twenty minutes at peak, and catch-up under load](twenty-minutes-at-peak.md)
 - [Routine jobs on ten times the state](ten-times-the-state.md)
 - [Command timings](command-timings.md)
