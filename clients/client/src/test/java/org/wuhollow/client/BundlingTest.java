@@ -3,7 +3,10 @@ package org.wuhollow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 
+import java.util.Collections;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.protocol.Failure;
 
 class BundlingTest extends SimulatedClientTest {
   private void runSmallLoad(long maxLatencyMs) {
@@ -31,5 +34,23 @@ class BundlingTest extends SimulatedClientTest {
     for (int index = 0; index < 5; index++) {
       assertThat(network.run(client, createIncrement("k" + index)).latencyMs()).isLessThan(100);
     }
+  }
+
+  @Test
+  void submitsReservedDebitsAlthoughMostOfTheirBundleIsRefused() {
+    ledger.hasDebitKeys = true;
+    FakePeer bankPeer = network.getPeer(21);
+    runExpecting(Outcome.Committed.class, FakeNetwork.createIncrement("first", "guard", "2"));
+    bankPeer.proposalCount = 0;
+    bankPeer.scriptedFailures.addAll(Collections.nCopies(195, Failure.Code.KEY_BUSY));
+
+    var futures =
+        IntStream.range(0, 200)
+            .mapToObj(index -> FakeNetwork.createIncrement("k" + index, "guard", "2"))
+            .map(operation -> network.submit(client, operation))
+            .toList();
+
+    assertAllCommitted(futures.stream().map(loop::await).toList(), 1_000);
+    assertThat(bankPeer.proposalCount).isEqualTo(200 + 195);
   }
 }

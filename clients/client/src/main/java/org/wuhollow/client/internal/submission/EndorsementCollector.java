@@ -159,13 +159,18 @@ final class EndorsementCollector {
       complete.andNot(indexes);
       List<Attempt> attempts = endorsedSet.getAttempts(indexes);
       int bareHashCount = endorsedSet.getSize() - attempts.size();
-      if (bareHashCount
-          > FREE_BARE_HASH_COUNT + MAX_BARE_HASHES_PER_TRANSACTION * attempts.size()) {
+      if (bareHashCount > FREE_BARE_HASH_COUNT + MAX_BARE_HASHES_PER_TRANSACTION * attempts.size()
+          && attempts.stream().noneMatch(EndorsementCollector::hasReservation)) {
         listener.regroup(attempts.stream().map(attempt -> attempt.operation).toList(), 0);
       } else {
         listener.submitBundle(endorsedSet, indexes, configuration.getNumber());
       }
     }
+  }
+
+  /** An abandoned reservation blocks its funds for a second, also for the operation's repeat. */
+  private static boolean hasReservation(Attempt attempt) {
+    return attempt.result.keys().stream().anyMatch(key -> AccountKeys.isDebitKey(key.stateKey()));
   }
 
   private void dropAttempt(int index, RetryCause cause) {
