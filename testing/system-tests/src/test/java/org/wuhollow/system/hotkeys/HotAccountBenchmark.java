@@ -79,9 +79,9 @@ public final class HotAccountBenchmark {
         new HotAccountBenchmark(Member.open(directory, BANK), Member.open(directory, OWNER));
     try (var _ = benchmark.bank.client();
         var _ = benchmark.owner.client()) {
-      benchmark.drainAccount("warm-up", rate / 4, durationS, () -> null);
-      benchmark.drainAccount("warm-up", rate, durationS, () -> null);
-      benchmark.drainAccount("no fault", rate, durationS, () -> null);
+      benchmark.drainAccount("warm-up", rate / 4, durationS, () -> false);
+      benchmark.drainAccount("warm-up", rate, durationS, () -> false);
+      benchmark.drainAccount("no fault", rate, durationS, () -> false);
       for (int run = 0; run < Integer.parseInt(arguments[3]); run++) {
         cluster.startNodes(BANK_PEERS);
         cluster.waitUntilReady(BANK_PEERS, Duration.ofMinutes(5), _ -> {});
@@ -94,7 +94,7 @@ public final class HotAccountBenchmark {
               // The number of conflicts depends on the kill's time within a block interval.
               Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_KILL_JITTER_MS));
               cluster.killNodes(List.of(findReservingPeer(cluster)));
-              return null;
+              return true;
             });
       }
     }
@@ -123,7 +123,7 @@ public final class HotAccountBenchmark {
     }
   }
 
-  private void drainAccount(String label, int rate, int durationS, Callable<?> fault)
+  private void drainAccount(String label, int rate, int durationS, Callable<Boolean> fault)
       throws IOException, InterruptedException, ExecutionException {
     String account = "hot" + random.nextInt(1 << 30);
     long[] amounts = random.longs((long) rate * durationS, 1, MAX_CENTS + 1).toArray();
@@ -157,8 +157,13 @@ public final class HotAccountBenchmark {
               .thenApply(outcome -> new Sample(cents, outcome, System.nanoTime() - startNanos)));
     }
     List<Sample> samples = futures.stream().map(CompletableFuture::join).toList();
-    var _ = faultTask.get();
+    boolean hasKilledPeer = faultTask.get();
     printFigures(label, rate, samples, checkBalance(account, depositCents, samples));
+    if (hasKilledPeer
+        && samples.stream().noneMatch(sample -> sample.outcome().orderedAttemptCount() > 1)) {
+      throw new IllegalStateException(
+          "no debit conflicted, so the killed peer held no reservation");
+    }
   }
 
   /** Returns the balance in cents. Throws unless it explains every commit and rejection. */
