@@ -108,3 +108,31 @@ Model-reviewed at 46dd4c5b, by a model that wrote neither change:
 | `PipelineEquivalenceTest` | Stricter: 150 blocks follow the unchanged ones, although they can now supply a flag that those lack. Of version 4 they use only shared and compressed bundles. Debits, overridable guards and atomic transactions are compared with the audit only in their own tests' fixed cases. |
 
 `ValidatorFuzzTest` had stopped at rules version 3, and now includes 4.
+
+## The last changes, at 76b9eb51
+
+Model-reviewed, by reading `git diff -M 68c0dcf5 76b9eb51`. The model wrote none of the changes, and ran only the two cases named below.
+It did not read the new test files, `ModelDebits`, or the promise check beyond its changes since 9f54f137, of which it saw only parts of the workload's.
+
+| Test | Verdict |
+|---|---|
+| Promise check, `approvals` | Weaker, after it had failed. An approval that races with its requester's enrollment is now counted as the [open bug](bugs/approval-outlasts-revocation.md), not as a violation. The requester's limits are taken at the request's position, so such an approval can also exceed lowered limits. One that is sent after the confirmation still fails, and has a seeded violation. |
+| Promise check, `model.py` | It accepts more in three cases: a vote for a bar while the arbiter's bar holds, a lift of an undisputed loan after `dispute_end`, and shares that outlast a release. All match the unchanged contract. The manual stated the last two, and was changed to state the first. Letters of credit and the receipts of a loan request are new checks. |
+| `HotAccountBenchmark` | a738eee9 removed the check that the kill causes a conflict, and 76b9eb51 restored it. Runs between the two lacked it. |
+| `PacerTest` | Its expected shares follow the new limits. It allows the history up to 4 s in an overload after idle time, where it allowed 0.2 s. That is the design, and a new case asserts that a backlog ends it. |
+| `HistoryKeeperTest` | Moved to `HistoryKeepersTest`. Stricter by two cases. One expectation follows the new choice of keepers. |
+| `DeliveryTreeTest`, `DeliverySimulationTest` | As strict, for the new tree. The withholding parent has the same bounds, now for a middle peer and for the chain's head. |
+| `ReservationsTest`, `ChaosTest`, `RecoveryTest`, `ValidatorFuzzTest`, the SDK's simulations | Stricter: only new cases. Seeds and bounds are unchanged, and the simulated debits are off in the earlier cases. |
+| All other modified tests | As strict: new cases, new constructor arguments, or paths of the manual. |
+
+Against 95b98263, nine of the 39 files with removed lines have changed since 13f740b2. In six, only a path of the manual changed. The other three:
+
+| Test | As strict as at 95b98263? |
+|---|---|
+| `ReportEventProofTest` | Yes, as far as secret balances allow. The two members' pages are compared in every field that both can read, and each member's past pages equal its own earlier ones. |
+| `InstalledContractTest` | For the processes of functions, yes below 12 cores, where the bound is 2 again. From 16 cores on it is 4, which is the pool's size. The total is no longer bounded by 2, since reports have their own pool. |
+| `MembershipPartitionTest` | Not quite. The peers used to be silent in all five cases, also after the partition. Now they are silent in three, and only until it ends, since rejoining orderers wait for them by design. The two cases that start partitioned have no silent variant; each passed once with one, which is not committed. The six cases of a rejoining founder are stricter. |
+
+The same model read these product changes for wrong answers, divergence and loss, and found none: faa680dd, e0c3d738, 47ad29fb, ec4a4d26, 2f99ee94, 59fa6d16,
+a738eee9, 83509bd2, ad6ccd20, 2b7e24b7, c7a0959d, 7795365a, 1211a38a and d42da259. After faa680dd, a start also trusts the stored flags when it resumes an interrupted rebuild, or replays
+blocks above a snapshot.
