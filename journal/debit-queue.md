@@ -45,3 +45,31 @@ One failover meets both targets. A run that also has the killed peer's return mi
 
 **Not done: spreading a bank's accounts over its peers.** A bundle has debits of many accounts, so routing by account needs an endorsement from each of the bank's peers
 in nearly every bundle. The bank's own client does not know the account before the execution. It has not been measured whether the first peer limits a bank.
+
+## The last cents
+
+**Problem.** The p99 of `run-hot-account` at the first kill had risen from about 720 to 1,010 ms, and [sticky routing](debit-routing.md) was suspected. That guess was wrong.
+Traces showed that a failover costs its debits at most about 850 ms. The slower ones were all rejections at the moment when the account ran empty, also in runs without a fault. Their share varies from run to run around 1%, so the p99 jumps.
+
+| Cause | Change |
+|---|---|
+| The first blocked debit held the remainder, a random amount below its own. Every smaller waiter, up to half of them, was neither covered nor rejected by the next block. | For 0.1 s, later debits can take that remainder. |
+| If most of a bundle was refused, the SDK executed the rest again, to save bare hashes. Their reservations stayed until a discard, 0.9 s later. | A debit is always submitted. It costs 33 bytes for each refused operation of that bundle. |
+
+The first change alone made the tail worse, since it produces exactly such bundles. That showed only in the maximum, and was found after it had landed.
+
+The runs below had no fault, lasted 6 s, and had all processes on 4 cores of a shared host, at load averages of 4 to 67. Each row is two clusters of six runs, in turn, except the third.
+
+| Version | p99, ms: lowest, median, highest | Runs with a p99 over 1 s | With a maximum over 1 s |
+|---|---|---|---|
+| Neither change (68c0dcf5) | 546; 1,162; 1,893 | 7 of 12 | 12 |
+| Only the second | 528; 729; 1,449 | 3 of 12 | 11 |
+| Only the first (one cluster) | 608; 682; 1,534 | 2 of 6 | 6 |
+| Both | 568; 625; 6,358 | 2 of 12 | 2 |
+
+The last row's two slow runs were in one cluster, while a build started on the host. The first of them had a p50 of 4.7 s.
+
+## An account that credits keep refilling
+
+If credits cover only a part of an account's debits, the rest time out as `CONFLICT`. By reading: each credit stays in the balance until the debit that it covers has committed, so the balance does not fall below about a commit latency of credits.
+The owner's peer therefore finds a small debit covered, and a rejection would be false. The bank's queue serves it at the rate of the credits. This was left as it is, and not run again.

@@ -33,6 +33,35 @@ A move for load happens only in the member's second of every seven, by the wall 
 | First kill | 677; 729; 741 | 1.031; 1.025; 1.025 |
 | The same peer again | 947; 804; 934 | 1.074; 1.064; 1.065 |
 
-The second kill now takes fewer attempts, but the first one's p99 rose by about 0.3 s. The cause was not examined.
+The second kill now takes fewer attempts, but the first one's p99 rose by about 0.3 s. The cause was [the emptying of the account](debit-queue.md#the-last-cents), not the routing.
 In one of three new clusters, the first kill caused no conflict (p99 517 ms), and the script's check ended it. Its first warm-up had 1.021 attempts, so the debits had probably moved to the second peer already.
-The script assumes that they start at the first, and should ask which peer has the table.
+The script assumed that they start at the first. It now asks the peers' metrics, and kills at a random time within the block interval.
+
+## Several clients of one member
+
+**Problem.** On the reference setup, 3,500 debits a second conflicted at 54,000 tx/s through collectors, and 1,240 at 75,000 tx/s without. Each of a member's two or three collectors routes its debits by itself.
+
+**Model.** `ModelDebits` adds the validators' rule to the simulated reference setup. Each second, a tenth of the peers are slowed to about half. The table has the share of debits that conflict with three clients for each member at 70,000 tx/s, for 30 s, by seed.
+
+| Change | Conflicts, % |
+|---|---|
+| None | 9.8; 6.8; 7.7 |
+| A: after two moves, tolerate a slower peer for 30 s | 8.0; 9.1 |
+| B: a hedge goes to the peer of the later debits | 14.2; 7.8 |
+| C: join a later peer only after 1.5 s, and join again after 1 s instead of 3 | 7.5; 7.7 |
+| Always tolerate a slower peer | 8.3; 8.8; 5.2 |
+| That, B and C | 2.3; 3.0; 3.4 |
+| A, B and C, and later hedges | 4.5; 5.1 |
+
+No change gains by itself. Two clients that each lose some accounts join each other, and so swap; without the wait of 1.5 s, the other changes together left 7.7 to 11.9%. Always tolerating a slower peer was best, but would
+delay the failover from one slow peer at low load. A, B and C were chosen. A client below 20 debits a second joins at once, since it would otherwise use up its ten attempts.
+
+| Clients for each member, tx/s; 60 s | Conflicts before, % | After | p99 before, ms | After |
+|---|---|---|---|---|
+| 3; 70,000 | 12.2; 9.2; 9.4 | 3.9; 4.2; 3.4 | 1,395; 1,148; 1,078 | 822; 821; 785 |
+| 2; 75,000 | 5.2; 8.0; 7.3 | 3.0; 2.8; 2.1 | 930; 1,108; 1,077 | 859; 856; 693 |
+| 1; 75,000 | 2.8; 3.1; 2.9 | 2.9; 2.3; 2.0 | 912; 976; 881 | 944; 897; 799 |
+
+In the last row, refusals rose slightly, from 3.3, 0.35 and 0.05% to 3.7, 0.38 and 0.10%. The test's seed gives 13.3% before and 7.2% after, so its bound is 10%; the first guess of 7% failed.
+
+**A member that is busy by itself.** Its debits made any peer twice as busy as an idle one, so it moved every seven seconds. The router now subtracts its own load. That was found by reading, and has only a simulated test.

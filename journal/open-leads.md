@@ -25,12 +25,10 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - Seen once in four rounds, and its log is lost: a peer whose snapshot contradicted a head was neither ready nor halted after 120 s, and then gave no status.
   A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
-- Seen: peers that have just started refuse part of the backlog that waited for them.
-- Seen: an [upgrade at peak](reference-runs-0.4.md#the-upgrade-at-peak-a-miss) refuses operations for 5 s at the activation of grain 4, and if a member stops its other peers right after `ready`.
-- Seen: the hot account's p99 at the first kill [rose by 0.3 s](debit-routing.md) since 14fc5bac.
+- Seen: a restarted peer that gets all of its member's load at once [delays operations by 3 to 6 s](transitions.md) at 8,000 tx/s. It is `ready` before its code is compiled.
 
 ## Clients and contracts
-- Seen in 1,083 calls of one run: debits of a nearly empty account that is refilled meanwhile time out as `CONFLICT`. No account was overdrawn.
+- Seen in 1,083 calls of one run: debits of a nearly empty account that is refilled meanwhile time out as `CONFLICT`. No account was overdrawn. By reading, [that follows from the queue](debit-queue.md#an-account-that-credits-keep-refilling).
 - Seen: HTTP 428 names no height, and `token list` still shows a token that another gateway revoked.
 - By reading: after two calls of `requireBlockTime`, a rejection can quote another deadline than the one that fails first at its block time.
 - Seen: a proof cannot disclose a permit's secret argument by name.
