@@ -80,3 +80,16 @@ The SDK pinged after 1 s and moved a transaction after 2.5 s of silence. It also
 and its overload control. Now such a call is an ordinary one whose hedge is postponed while the peer sends anything. Only a
 call that outlasts the hedge delay at a live peer is left out of the scores. In the simulated network a transaction commits
 within 0.6 s of meeting a paused peer. It was not timed on a real cluster.
+
+## At the release: a miss
+
+At 70b2ac7b the share was [50% and 68%](../docs/reference/contracts.md#measuring). The two commits were not run alternately. The mean CPU times of a peer, in µs per transaction:
+
+| | Endorsement | Children | History | Compiler | The rest |
+|---|---|---|---|---|---|
+| Bundled | 26; 23 | | 1; 3 | 13; 10 | 18; 16 |
+| Installed | 28; 21 | 24; 20 | 30; 25 | 28; 16 | 29; 20 |
+
+The sandbox costs about what it did. The largest gap is the history, which ran on in the installed cluster while the cores were saturated.
+By reading, its pacer counts the peer's Java threads against two cores. They got less than that, and the contract's work was in the children, so the peer looked idle.
+The 80 to 84% above had the history in both variants. Counting the children's CPU time, or the time that threads wait for a core, is the next step. It was not tried: this run came after the code was frozen.

@@ -246,3 +246,103 @@ In the run of `many-signers`, all processes shared 24 busy cores.
 `heavy-reads` gets answers to all of its 30,200 reads a second,
 with a p99 of 19; 15 ms for points and 27; 22 ms for ranges. `busy-day` gets them
 to 94; 100% of 6,050.
+
+## Figures of release 0.2.0, and of early builds of 0.4.0
+
+The figures come from virtual machines with 32 AMD EPYC cores and one disk, on loopback, with TLS and
+fsync. Values separated by semicolons are separate runs, in which the versions alternated. Every cluster run passed `audit`.
+Unless stated, 0.2.0 is commit f31406e0 in the first run and 324ee359 in the others. The host was contended in the second run:
+its virtual cores waited 44 to 224 s, against at most 25 s in the others.
+
+A cluster has 4 organizations with one peer each and 4 `bft` orderers. Every peer endorses nearly every
+transaction, so its CPU time per transaction is higher than in a larger network. Only 0.2.0 gives each operation a reference.
+
+### Ratio to earlier versions
+
+```sh
+WUHOLLOW=CHECKOUT/bin/wuhollow tools/bench/scripts/run-short capacity:RATE
+```
+
+Each version gets a rate near its own capacity: after a ramp of 20 s, five steps of 5 s from 0.8 to 1.2 times `RATE`, on a million keys.
+The peers share 8 cores, the orderers 3, and the generator has 5. The two earlier versions ran side by side. 0.2.0 ran beside the gateway's benchmark,
+whose load overlapped only part of the run, and little of the first.
+
+| | Baseline, 2ecd318 | 0.1.0, 1733ee2 | 0.2.0 |
+|---|---|---|---|
+| `RATE` | 16,500 | 23,000 | 62,000 |
+| Committed tx/s, all steps | 15,207; 15,082; 15,873 | 21,739; 20,624; 22,973 | 60,646; 51,066; 62,010 |
+| Best step with no second's p99 above 1 s | 12,713; none; 13,104 | 22,563; 20,618; 27,128 | 61,536; 53,355; 74,871 |
+| Peer CPU, µs per transaction | 133; 132; 119 | 86; 93; 78 | 25; 34; 24 |
+| Ledger bytes per transaction | 230; 230; 227 | 223; 226; 224 | 193; 198; 189 |
+
+By the medians over all steps, 0.2.0 commits **2.8 times** as much as 0.1.0 and **4.0 times** as much as the baseline. In the
+third run neither release reached its limit. In the first two, the generator of 0.2.0 fell up to 2 s behind its schedule.
+
+### Confidential amounts
+
+`tools/bench/scripts/run-short warm-capacity` ramps up for 45 s, offers 40,000 to 90,000 tx/s in steps of 5 s, and then measures 25,000 tx/s.
+It compares 95b98263 with a build before ac83c7e5, so the figures omit the cost of the [history](../docs/reference/history.md).
+
+| | 0.3.0, public amounts | 0.4.0 |
+|---|---|---|
+| Best step, tx/s | 77,631; 82,638; 78,854 | 63,152; 53,649; 63,148 |
+| Best step without refusals | 77,631; 77,009; 78,854 | 49,578; 48,646; 56,541 |
+| p99, ms | 159; 131; 122 | 132; 141; 132 |
+| Peer CPU, µs per transaction | 32; 33; 32 | 44; 44; 43 |
+| Ledger bytes per transaction | 201; 200; 200 | 247; 246; 247 |
+
+### Other workloads
+
+`tools/bench/scripts/run-short many-signers large-memos heavy-reads many-clients` gives each cluster one orderer and 8 cores,
+and measures 10 s after a warm-up of 30 s. No measured operation was refused. CPU times are a peer's, in µs per transaction.
+
+| Case | Figure | 0.1.0 | 0.2.0 | Ratio of medians |
+|---|---|---|---|---|
+| 3,000 tx/s from 500,000 identities | p99, ms | 71; 80; 70 | 74; 86; 77 | 1.08 |
+| | CPU | 163; 185; 162 | 181; 196; 169 | 1.11 |
+| | Without the JIT compiler | 135; 152; 137 | 144; 154; 141 | 1.05 |
+| | Ledger bytes | 260; 259; 261 | 281; 280; 282 | 1.08 |
+| 1,500 tx/s with memos of about 1 KB | p99, ms | 65; 163; 63 | 65; 66; 59 | 0.99 |
+| | CPU | 363; 422; 334 | 432; 488; 344 | 1.19 |
+| | Without the JIT compiler | 316; 351; 291 | 310; 310; 282 | 0.98 |
+| | Ledger bytes | 2,863; 2,806; 2,863 | 1,566; 1,569; 1,581 | 0.55 |
+| 500 tx/s and 5,030 reads a second | p99 of writes, ms | 60; 154; 54 | 60; 72; 55 | 1.01 |
+| | p99 of point reads, ms | 11; 43; 10 | 9; 9; 8 | 0.82 |
+| | CPU | 1,089; 1,193; 945 | 1,178; 1,164; 1,015 | 1.07 |
+| | Without the JIT compiler | 937; 1,046; 814 | 959; 932; 839 | 0.99 |
+| 700 tx/s from 100 SDK instances | p99, ms | 62; 135; 54 | 59; 56; 52 | 0.90 |
+| | CPU | 552; 762; 522 | 738; 715; 642 | 1.30 |
+| | Without the JIT compiler | 484; 618; 463 | 587; 535; 498 | 1.10 |
+
+0.2.0 compiles for longer after a start. It also costs more with many signers or many small clients, for which
+[session keys](../docs/reference/sdk.md#session-keys) save nothing.
+
+### A nearly idle network
+
+`tools/bench/scripts/run-short trickle-bft trickle-raft` sends about 400 operations at 10 tx/s, with 8 cores for each
+cluster. It then measures each node's CPU time over 10 s without load. All three runs are of 324ee359, without the nodes' [warm-up](../docs/reference/nodes.md#warm-up).
+
+| | `bft` | `raft`, 3 orderers |
+|---|---|---|
+| p50, ms | 21.9; 26.1; 23.9 | 21.9; 27.5; 26.7 |
+| p99, ms | 43.9; 60.4; 47.0 | 41.2; 63.0; 43.7 |
+| An idle peer, % of a core | 0.6 to 1.3 | 0.5 to 1.6 |
+| An idle orderer, % of a core | 2.2 to 3.2 | 2.1 to 8.2 |
+| Ledger bytes per transaction | 812; 810; 810 | 705; 703; 704 |
+
+### Gateway
+
+`clients/gateway/benchmark/run 30-31 16-29 batch:14 batch:8 http2:8` runs one gateway on 2 cores with TLS,
+and keeps 16,000 transactions open. The gateway was ready after a warm-up of 53 to 60 s.
+
+| Period | tx/s | CPU, µs each | Latency, ms |
+|---|---|---|---|
+| Batches of 100 receipts, the first 14 s of a new cluster | 33,361; 24,424; 33,718 | 42; 69; 46 | p99 2,520; 3,010; 1,590 |
+| The next 8 s | 64,018; 37,573; 59,141 | 24; 37; 26 | p99 379; 625; 483 |
+| One deposit per HTTP/2 request, 8 s | 70,964; 38,259; 67,116 | 25; 43; 27 | slowest 612; 1,400; 570 |
+
+### Validating stored blocks
+
+At commit b76137ed, one peer on 2 cores validates and commits 346,000; 367,000; 328,000 tx/s. The input is 6 million
+[generated transactions](../docs/reference/validation-benchmark.md#generated-input) on 40 million keys, of which the last 4.5 million are
+timed, with the peer's JVM options and a heap of 2 GiB. No merge into the base is included. The [state store](../docs/reference/state-store.md#costs) has its own figures.
