@@ -69,6 +69,14 @@ The runs below had no fault, lasted 6 s, and had all processes on 4 cores of a s
 
 The last row's two slow runs were in one cluster, while a build started on the host. The first of them had a p50 of 4.7 s.
 
+**On an idle machine.** `run-hot-account 2000 12 2 --block-timeout-ms 350`, ca7bd121 and 76b9eb51 in turn, three times two clusters on 16 cores each. [The new figures](../docs/reference/performance-single-machine.md#one-hot-account) compare with these of ca7bd121:
+
+| Run | p99, ms | Highest maximum, ms |
+|---|---|---|
+| No fault | 675; 1,292; 1,177; 895; 660; 418 | 2,394 |
+| First kill | 745; 960; 738; 587; 830; 900 | 2,032 |
+| Second kill | 1,372; 679; 925; 806; 926; 962 | 2,244 |
+
 ## An account that credits keep refilling
 
 If credits cover only a part of an account's debits, the rest time out as `CONFLICT`. By reading: each credit stays in the balance until the debit that it covers has committed, so the balance does not fall below about a commit latency of credits.
