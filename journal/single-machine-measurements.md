@@ -346,3 +346,15 @@ and keeps 16,000 transactions open. The gateway was ready after a warm-up of 53 
 At commit b76137ed, one peer on 2 cores validates and commits 346,000; 367,000; 328,000 tx/s. The input is 6 million
 [generated transactions](../docs/reference/validation-benchmark.md#generated-input) on 40 million keys, of which the last 4.5 million are
 timed, with the peer's JVM options and a heap of 2 GiB. No merge into the base is included. The [state store](../docs/reference/state-store.md#costs) has its own figures.
+
+## The runs for release 0.4.0
+
+There was time for two benchmarks, both of which ended after the code was frozen. So no miss was followed by a fix, and most cases have one or two runs instead of three.
+
+- The time limits were too short. All three runs of `time-customers` at full size were cut off at 240 s, without output; whether in the audit was not examined.
+  The baseline's runs and `large-memos` were cut off at 145 s. The run with `strong-skew` and `hot-keys` waited 1,501 s for the host's cores, and gave nothing.
+- A new cluster commits 0.4 times as much as under 0.3.0, where [an earlier build](#confidential-amounts) had reached about 0.8 after a ramp of 45 s. Endorsement and the compiler are most of the difference.
+  The suspects are more code to compile, the history's first import during the ramp, and endorsements that are refused later. They were not separated, and `warm-capacity` was not repeated.
+- With many signers both clusters were short of cores: their generators fell 177 and 326 ms behind. The case needs a repetition on its usual 8 cores.
+- One run of the customers at 3,000 tx/s on 4 saturated cores, without the optimizing compiler, gave worse ratios than the manual's: 1.37 for CPU time, and 1.5 for the restart after SIGKILL,
+  whose CPU time was 0.88 times as much.
