@@ -28,7 +28,7 @@ It replaces a private checker for 0.3.0, whose model took its amounts from the l
 ## Runs of the release
 
 All ran 76b9eb51, the last commit with a change of code, with 7 orderers, 10 peers and 13 gateways. Each passed all checks.
-The machine had 32 cores and also ran the test suite; each run had 10 of them, and the one with liars shared those 20.
+The machine had 32 cores and also ran other jobs, such as the test suite; each run had 10 of them, and the one with liars shared those 20.
 
 | Run | Seed | Faults | Write requests | Valid (before the activation) | Rejected | Atomic | Loans | Approvals (raced) | Queries; pages | Events | Load average: mean, highest |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -36,10 +36,12 @@ The machine had 32 cores and also ran the test suite; each run had 10 of them, a
 | `raft`, all rounds | 12 | 51 | 25,563 | 18,477 | 3,167 | 995 | 57 | 271 (21) | 3,591; 3,298 | 110,862 | 52, 69 |
 | `bft`, upgrade from 0.3.0 | 13 | 68 | 26,183 | 18,706 (14,145) | 3,657 | 189 | 71 | 57 (12) | 3,837; 3,275 | 112,236 | **76, 101** |
 | `raft`, upgrade | 14 | 67 | 28,311 | 20,126 (15,463) | 4,102 | 165 | 74 | 39 (3) | 3,867; 3,351 | 120,756 | **76, 101** |
+| `bft`, upgrade | 16 | 57 | 24,735 | 17,574 (12,250) | 3,545 | 231 | 68 | 59 (4) | 3,469; 2,929 | 105,444 | **97, 164** |
+| `raft`, upgrade | 17 | 60 | 24,442 | 17,399 (12,773) | 3,531 | 202 | 73 | 60 (5) | 3,574; 3,059 | 104,394 | **97, 164** |
 | `bft`, two liars | 15 | 21 | 12,380 | 8,695 | 1,644 | 452 | 33 | 137 (15) | 1,970; 1,832 | 52,170 | **76, 101** |
 
-The bold runs shared a starved machine, with 16% of its CPU time idle on average; the first two had 26%. The load is sampled every 15 s.
-The upgrades continued with the rounds `bank_failover,collector,erased_member,all_nodes`. The liars were `equivocate+forge_blocks+censor_organization` and `bad_bundles+false_heights`, under
+The bold runs shared a starved machine, with 16 to 21% of its CPU time idle on average; the first two had 26%. Seeds 16 and 17 were an attempt at a lower load, so **no upgrade ran on an unstarved machine**. The load is sampled every 15 s.
+The upgrades continued with the rounds `bank_failover,collector,erased_member,all_nodes`, or for those two seeds `bank_failover,all_nodes`. The liars were `equivocate+forge_blocks+censor_organization` and `bad_bundles+false_heights`, under
 `mixed,bank_failover,collector,quorum,stale_peer,snapshot,all_nodes`. "Raced" counts the known issue. Collectors were at work in every run, and the search found 5,521 to 21,384 markers in their readers' files, and none elsewhere.
 
 ## Earlier runs
@@ -68,6 +70,8 @@ The load average was up to 130. Where the model was wrong, the same records were
 | Invalid `loans` reports | Release 0.3.0 has no argument `borrower`. | The workload omits it. |
 | Approvals of void requests | The known issue | **The check is weaker:** it fails only an approval that was sent after the enrollment's confirmation, and counts the others. The workload now sends such approvals. |
 | Only 2 markers in the readers' files after an upgrade | The history stores an amount as a big integer after its length, which the search lacked. It had found only full balances. A first guess, sums without the opening balance, explained nothing. | The search has that encoding. A leak in that form would have gone unnoticed in the runs of 68c0dcf5. |
+
+Another model [reviewed these changes](changed-tests-0.4.md).
 
 ## Not checked
 
