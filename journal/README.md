@@ -130,6 +130,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 
 - [The baseline](baseline.md)
 - [Performance of release 0.1.0](performance-0.1.md)
+- [Performance of release 0.2.0](performance-0.2.md)
 - [The block timeout, the commit p99 and the ratio to the baseline](single-machine-measurements.md)
 - [Where the ordering path waits](ordering-path.md)
 - [Tuning the path of a transaction on 63 two-core machines](tuning-the-reference-setup.md)
