@@ -8,6 +8,8 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
@@ -164,6 +166,10 @@ class MembershipPartitionTest {
     submitBundle(oldClient, 1, 0);
     waitUntil(() -> nodes.values().stream().allMatch(MembershipPartitionTest::hasOrderedBundle));
     NodeDefinition founder = genesis.getOrderers().getFirst();
+    waitUntil(
+        () ->
+            genesis.getPeers().stream()
+                .noneMatch(peer -> hasProvisionalMarker(cluster.getNode(peer.getName()), founder)));
     stopNode(founder.getId());
     NodeDefinition stoppedPeer = genesis.getPeers().get(stoppedPeerIndex);
     stopNode(stoppedPeer.getId());
@@ -188,6 +194,17 @@ class MembershipPartitionTest {
     }
     assertAllMembersOrder(next, openClient(cluster, next));
     assertOneChain(genesis);
+  }
+
+  /** A provisional marker does not count after an update. The file's first bit marks it. */
+  private static boolean hasProvisionalMarker(NodeDirectory peer, NodeDefinition orderer) {
+    Path file = peer.getDataDirectory().resolve("markers").resolve("orderer-" + orderer.getId());
+    try {
+      byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+      return bytes.length > 0 && bytes[0] < 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static ClusterDirectory generateNetwork(Path root, String plugin, int ordererCount)
