@@ -169,7 +169,7 @@ class MembershipPartitionTest {
     waitUntil(
         () ->
             genesis.getPeers().stream()
-                .noneMatch(peer -> hasProvisionalMarker(cluster.getNode(peer.getName()), founder)));
+                .allMatch(peer -> hasConfirmedMarker(cluster.getNode(peer.getName()), founder)));
     stopNode(founder.getId());
     NodeDefinition stoppedPeer = genesis.getPeers().get(stoppedPeerIndex);
     stopNode(stoppedPeer.getId());
@@ -197,11 +197,11 @@ class MembershipPartitionTest {
   }
 
   /** A provisional marker does not count after an update. The file's first bit marks it. */
-  private static boolean hasProvisionalMarker(NodeDirectory peer, NodeDefinition orderer) {
+  private static boolean hasConfirmedMarker(NodeDirectory peer, NodeDefinition orderer) {
     Path file = peer.getDataDirectory().resolve("markers").resolve("orderer-" + orderer.getId());
     try {
       byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
-      return bytes.length > 0 && bytes[0] < 0;
+      return bytes.length > 0 && bytes[0] >= 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
