@@ -136,3 +136,11 @@ Against 95b98263, nine of the 39 files with removed lines have changed since 13f
 The same model read these product changes for wrong answers, divergence and loss, and found none: faa680dd, e0c3d738, 47ad29fb, ec4a4d26, 2f99ee94, 59fa6d16,
 a738eee9, 83509bd2, ad6ccd20, 2b7e24b7, c7a0959d, 7795365a, 1211a38a and d42da259. After faa680dd, a start also trusts the stored flags when it resumes an interrupted rebuild, or replays
 blocks above a snapshot.
+
+## A founder's provisional markers
+
+The new case `founderRejoinsDuringReplacementWithoutOnePeer` passed one full run and failed the next, at 76b9eb51 and a load average of up to 160: under `bft`, the founder and the replacement stayed `REJOINING`.
+Run 24 at a time, it failed once in 79. That was the only run in which the foreign peers still held the founder's provisional marker when it was stopped, and such a marker does not count after an update.
+
+The case now waits until every peer has a confirmed marker. Its assertions and timeouts are unchanged, and the product is too. A model that wrote neither judged the test wrong and the new one as strict,
+and found a remaining race with absent files, which is closed. By its reading, the provisional case needs a vouch even after the peer's return. The manual now says so, but no test shows that.

@@ -13,8 +13,12 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
   missed epoch had other foreign peers, or if a marker's owner is down throughout its holder's catch-up.
 - A provisional write confirms a marker only in memory, and an answer with `confirmed_epoch_count` 0 is not renewed after the first write to that holder.
   Both only make a holder abstain, so they can cost a wait, but accept no old disk.
+- Seen: an orderer that is stopped with [provisional markers](changed-tests-0.4.md#a-founders-provisional-markers) and misses an update reports `marker_peers`, although by reading only a vouch helps.
+- Seen: a bare quorum with one slow orderer [refuses operations at peak](reference-runs-0.4.md#the-releases-figures).
 
 ## Peers and tools
+- Seen: a cluster without a warm-up carries [40% of 0.3.0's rate](../docs/reference/performance-single-machine.md#capacity-of-a-new-cluster), and 500,000 signers overload it. Endorsement and the compiler are most of the gap.
+- Seen: the history of a 2-core peer that loses a fifth of a core to its host falls behind at 12,000 tx/s. By reading, its pacer also ignores the processes of installed contracts.
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
 - Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
   No crash was seen: the JVM's limit is the heap's size, and a failed allocation of the transport [closes one connection](bugs/direct-memory-hang.md).

@@ -56,3 +56,39 @@ At 75,000 tx/s a peer's process takes 16.5 µs per transaction, and its machine 
 
 At 12,000 tx/s machines mostly wait, so coordination decides. The only cheap change was to [move the history](collectors.md) away from the peers that operations wait for.
 At capacity the peers are busy, so each needs less to do, and the tail is conflicts and starved machines.
+
+## After them: 76b9eb51
+
+Other machines, with AVX-512, but whose hosts took several times as much CPU time. The generators started late, so the first column follows only 10 s of load, and the peers still spent 18 to 32% of a core compiling.
+**These columns show neither a gain nor a loss of the changes.** The limits are the same.
+
+| | 12,000 tx/s for 30 s | 75,000 tx/s offered for 180 s |
+|---|---|---|
+| **Result** | p50 317 ms, p99 486 ms | 67,200 committed; admitted p99 1,188 ms; 10% refused. Overload commits 76,000. |
+| **Distance** | 2.8 times; 3.2 times | 5.1 times, in overload |
+| **Operations, ms: median; slowest 1%** | | |
+| Admission, bundling and signing | 12; 13 | 14; 42 |
+| Execution at the own peer | 12; 84 | 30; 274 |
+| Endorsement | 67; 84 | 91; 327 |
+| Waiting for the bundle's other endorsements | 21; 28 | 37; 55 |
+| Submission | 7; 18 | 12; 40 |
+| Ordering, delivery, validation, fsync | 204; 286 | 318; 658 |
+| Backoff, and the generator | 1; 1 | 1; 55 |
+| **Machines, ms: half; 90%; last** | | |
+| Orderers have the median block | 9; 25; 25 | 7; 23; 23 |
+| Peers have received it | 29; 59; 82 | 56; 102; 1,221 |
+| Peers have committed it | 41; 87; 156 | 124; 559; **4,579** |
+| **Use, of 200: median machine (90% of machines)** | | |
+| A first peer computes; sends; waits for its disk; is idle | 77 (95); 33 (38); 2 (2); 64 | 88 (109); 37 (42); 2 (2); 61 |
+| A second peer, with the history | 125 (144); 31 (36); 5 (8); 27 | 109 (128); 42 (46); 1 (2); 23 |
+| An orderer | 42 (62); 56 (68); 8 (9); 56 | 34 (55); 53 (74); 5 (7); 66 |
+| A first peer's cores are taken by the host; an orderer's | 18 (72); 24 (113) | 9 (44); 16 (112) |
+| **What the idle machines wait for** | Round trips, and two orderers that lost 113 and 70 to their hosts: certification takes 65 ms, and the decision 49. | Other members' first peers are idle because the largest trader's operations are refused at its own peers. |
+| **Why the last were last** | *Slower machines:* those two orderers were last for 218 of 355 blocks. The peers most often last lost 16 to 105, or were the largest trader's. | *A slower machine:* one peer that lost 67 was last for every block. *More work on slower machines:* the largest trader's four peers lost 21 to 78, and it committed 58%. |
+
+## What stands in the way
+
+- **Capacity.** Every peer pays 13 to 14 µs per transaction before it endorses any, against a limit of 5, and the profile of that is flat. The largest member's peers add 4 to 5 µs for endorsement, and nobody else can execute its operations.
+  So the network's rate is that of this member's four machines: at 76b9eb51 they were saturated while the median first peer had 61 idle.
+- **Latency.** Ordering and commit take 164 ms against 68 of round trips. The rest is three windows, fsyncs, the marker's round trip, a separate round of header signatures (23 ms) and delivery (20 ms). Removing that round changes the protocol, and needs a model first.
+- **The tail** belongs to machines that lose their cores. Clients avoid a slow peer, but a quorum cannot avoid two slow orderers out of seven without waiting for the farthest.
