@@ -87,8 +87,30 @@ and `search` opens 100 cursors. A cursor now merges first and filters afterwards
 On the store of 1.5 million transactions, 100 such cursors one block below its height took 96 ms before and 6 ms after, once each. At its height they took 11 and 2 ms. A scan of 1,000 sales there took 10 ms before and 18 ms after.
 `search` itself was not timed again, so another cause is not excluded.
 
-`pending_actions` at height 200 still misses the target. By reading, it scans the offers from that block's time on twice, for the page and for the count, and nearly all were made later. Counting from a complete page would halve that.
+`pending_actions` at height 200 still misses the target. By reading, it scans the offers from that block's time on twice, for the page and for the count, and nearly all were made later.
 A real fix needs the lowest start version of each range of keys.
+
+### Empty ranges
+
+| Option against the second scan | Verdict |
+|---|---|
+| Counting from a complete page | Not built. The preloaded offers expire last, so a page can skip all later offers and still be full. |
+| A view remembers each run of at least 256 entries that do not hold, and its later cursors seek past it | Chosen, in 7795365a. It needs no change to a report or to the store's format. |
+
+The guess was that this halves the time, since `offers` took about half as long as `pending_actions`. **That is not confirmed**: `run-reports` was not repeated at full size, for want of an idle machine.
+A smaller ledger of 1 million keys, without writes, showed no gain. The table has the medians of 15 calls at height 200 through `ReportTimings`, after a restart, in ms.
+The build was that of the code freeze, 76b9eb51, alternately without and with the change, on 7 cores of a shared Xeon host.
+
+| Transactions | Report | Without | With |
+|---|---|---|---|
+| 0.6 million | `pending_actions` | 59; 39; 46 | 40; 40; 52 |
+| | `offers` | 16; 10; 13 | 11; 10; 13 |
+| 2.8 million | `pending_actions` | 70; 71; 71 | 81; 70; 70 |
+| | `offers` | 12; 12; 12 | 17; 11; 12 |
+
+`offers` did not grow with this ledger, so its page probably skipped little, and left the count nothing to reuse. The test therefore does not reproduce the miss, in which the page alone took 213 to 504 ms.
+The slowest `search` took 44 ms, but without writes the history is never a block ahead, so that says nothing about its miss either.
+If a run at full size shows no gain, remove `EmptyRanges`.
 
 ## The audit
 
@@ -102,4 +124,5 @@ With 1.56 million transactions on 40 million keys and 55 summaries, on 4 cores o
 The two changes were not timed apart. In a profile, the names' hashes were 10% of the samples.
 
 On 8 cores it took [72 to 81 s](../docs/reference/performance-single-machine.md#audit), but the fill shared its machine and committed only 1.05 million transactions. A further million should add 12 to 18 s, so L6 is close and not established.
+`time-audit` now fills at 10,000 operations a second instead of 30,000, so that fewer are refused. That was run only with 100,000 keys. Check the count of transactions that it prints.
 The audit keeps about 6 of the 8 cores busy. Not tried: scanning the store during the replay, and one scan of the first state for both its rows and its indexes.

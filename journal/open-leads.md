@@ -42,7 +42,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 
 ## History and replicas
 - A history that follows live takes 40 to 80 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try.
-- Seen: `pending_actions` 10 million transactions back takes [up to 1.6 s](history-cost.md#the-cursor). The history's present limits were not measured in overload, or on one core.
+- Seen: `pending_actions` 10 million transactions back takes [up to 1.6 s](history-cost.md#the-cursor). [A change against it](history-cost.md#empty-ranges) has shown no gain yet, and needs a run at full size. The history's present limits were not measured in overload, or on one core.
 - The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that. Postings only have to add up, and block times only have checksums.
 - A report does not detect a history's file that was changed with a valid checksum. Only the audit does.
 - No test cuts the power under a history's store, which RocksDB writes natively. A copy of a running store and truncated manifests stand for that.
