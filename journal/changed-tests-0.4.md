@@ -144,3 +144,4 @@ Run 24 at a time, it failed once in 79. That was the only run in which the forei
 
 The case now waits until every peer has a confirmed marker. Its assertions and timeouts are unchanged, and the product is too. A model that wrote neither judged the test wrong and the new one as strict,
 and found a remaining race with absent files, which is closed. By its reading, the provisional case needs a vouch even after the peer's return. The manual now says so, but no test shows that.
+Afterwards 429 runs passed, 24 at a time, under both plugins. Another 16 found no free ports, and never started.

@@ -14,7 +14,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 - A provisional write confirms a marker only in memory, and an answer with `confirmed_epoch_count` 0 is not renewed after the first write to that holder.
   Both only make a holder abstain, so they can cost a wait, but accept no old disk.
 - Seen: an orderer that is stopped with [provisional markers](changed-tests-0.4.md#a-founders-provisional-markers) and misses an update reports `marker_peers`, although by reading only a vouch helps.
-- Seen: a bare quorum with one slow orderer [refuses operations at peak](reference-runs-0.4.md#the-releases-figures).
+- Seen: a bare quorum with one slow orderer [refuses operations at peak](reference-runs-0.4.md#the-releases-figures). The recovery from a power loss got longer, perhaps through the wait for cold peers.
 
 ## Peers and tools
 - Seen: a cluster without a warm-up carries [40% of 0.3.0's rate](../docs/reference/performance-single-machine.md#capacity-of-a-new-cluster), and 500,000 signers overload it. Endorsement and the compiler are most of the gap.

@@ -111,6 +111,27 @@ Not tried: more workers for the own member, and a `ValidationPriority` that grow
 
 The audit passed, with 13,328,224 transactions.
 
+### The upgrade, one node at a time
+
+The [manual](../docs/reference/performance.md#an-upgrade-at-peak) has the figures. The refusals are gone, but the activation of grain 4 now shows as latency: it is the same cold code.
+The generators had 2 cores. In their first seconds, before any restart, 0.3.0 refused 227 operations.
+
 ### The release's figures
 
 **Question.** What are the figures of the released code, and what did the last changes gain on separate machines? Two reference setups run side by side, each with two networks in turn, since every network needs eight minutes for its history's import.
+
+The manual has the results of 76b9eb51. They are worse than the third cluster's on every row that both ran, and **I cannot tell how much of that is the code.** The hosts took several times as much CPU time,
+and no run alternated two commits on the same machines. That should have been the plan: one build on each setup, and then the other.
+
+| Run | Notes |
+|---|---|
+| Highest rate | The generators started 35 s late, so the peers had 10 s of load before the first measurement. |
+| Ten minutes | Per second, the p99 was 421 ms at best in a tenth of the run, 485 at the median, and 946 at worst. The histories ended 1,626 and 2,567 blocks behind, on average for the second and the third peers. |
+| A site, then all nodes | The p99 was 0.5 to 1.1 s before any fault. With five orderers, certification took 215 ms and the decision 328, and the clients' load control refused. |
+| The same again | I gave the orderers the machines that had lost least. The first orderer then lost 89% of a core on a machine that had lost 3. So the loss may follow the load, and not only the host's other tenants: that orderer is alone in its site. 11,946 of the refusals came in 3 s, at about the time when I destroyed the other setup's machines; 1,882 came at the site's return. |
+
+**The site's loss was met at c00d9561, and the power loss took 26 s there.** Both are now missed. The peers do open faster: 5.9 and 6.3 s at the median, against 9.8 in the `raft` run. But the orderers were current only after 13 s,
+and operations then waited 8 to 12 s. That is the length of the new [wait for cold peers](transitions.md), which is the first suspect for the longer recovery: it keeps a backlog that was refused before. It was not tested alone.
+In each run one peer fell so far behind that it installed a snapshot.
+
+`raft` was not repeated at this commit, since its machines went to the second run above. The third and fourth clusters took about 600 core-hours together.

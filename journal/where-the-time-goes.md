@@ -9,6 +9,7 @@ The processors were AMD EPYC without AVX-512. One run, which passed `audit --his
 - **Machines:** every node polled its own `/status` each 8 ms for 10 s. Clocks were aligned by the fastest of 25 round trips to one host. Times are from the moment when the first orderer had the block.
   The polling costs CPU, so it had a phase of its own, which is not in the other rows.
 - **Use:** `/proc/stat`, `/proc/diskstats`, `/proc/net/dev` and each thread's `schedstat`, every 5 s. Figures are percent of one core, so a machine has 200.
+  What the host takes is `steal`, which may include its work for this machine's own traffic.
   Sending is the kernel's time with the network's tunnel. That includes the system calls for files, and so overstates it.
 
 **The latency limit** is the round trips of this topology, with no CPU time or fsync. Asking two other members in parallel takes 45 ms on average, and 60 at most. The way to the leader and the three phases of a quorum of five take 68, and 90 at most.
