@@ -132,6 +132,6 @@ and no run alternated two commits on the same machines. That should have been th
 
 **The site's loss was met at c00d9561, and the power loss took 26 s there.** Both are now missed. The peers do open faster: 5.9 and 6.3 s at the median, against 9.8 in the `raft` run. But the orderers were current only after 13 s,
 and operations then waited 8 to 12 s. That is the length of the new [wait for cold peers](transitions.md), which is the first suspect for the longer recovery: it keeps a backlog that was refused before. It was not tested alone.
-In each run one peer fell so far behind that it installed a snapshot.
+One peer in the first run, and two in the second, fell so far behind that they installed a snapshot.
 
 `raft` was not repeated at this commit, since its machines went to the second run above. The third and fourth clusters took about 600 core-hours together.
