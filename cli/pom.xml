@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.wuhollow</groupId>
     <artifactId>wuhollow-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>wuhollow-cli</artifactId>
   <description>The wuhollow command</description>

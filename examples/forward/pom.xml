@@ -18,13 +18,13 @@
     <dependency>
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-contract-api</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
       <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-contract-grain</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -18,7 +18,7 @@
     <dependency>
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-contract-api</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
       <scope>provided</scope>
     </dependency>
     <dependency>

@@ -18,6 +18,9 @@ import org.wuhollow.transport.UpdatesFile;
 
 /** Brings a test cluster of an earlier release to this one, with the keys of all its members. */
 public final class ClusterUpgrade {
+  private static final String COMPLETION_MESSAGE =
+      "Upgraded the network to this release's rules and contracts";
+
   private ClusterUpgrade() {}
 
   /**
@@ -67,7 +70,7 @@ public final class ClusterUpgrade {
       progress.accept(
           "The network %s until its members approve 'wuhollow config propose upgrade'"
               .formatted(
-                  known.getRulesVersion() < NetworkConfiguration.PREVIOUS_RULES_VERSION
+                  known.getRulesVersion() < NetworkConfiguration.MIN_ENDORSED_RULES_VERSION
                       ? "is of an earlier release, and commits nothing"
                       : "keeps the previous release's rules or contracts"));
       return;
@@ -105,12 +108,14 @@ public final class ClusterUpgrade {
       throws IOException {
     if (draft.getBuilder().getRulesVersion() < NetworkConfiguration.RULES_VERSION) {
       ReleaseUpgrade.applyNextStage(draft);
-      return "Activated rules version " + NetworkConfiguration.RULES_VERSION;
+      return ReleaseUpgrade.isComplete(draft.build())
+          ? COMPLETION_MESSAGE
+          : "Activated rules version " + NetworkConfiguration.RULES_VERSION;
     }
     List<String> names = ReleaseUpgrade.listMembersWithoutKey(draft.build());
     if (names.isEmpty()) {
       ReleaseUpgrade.applyNextStage(draft);
-      return "Upgraded the network to this release's rules and contracts";
+      return COMPLETION_MESSAGE;
     }
     for (String name : names) {
       draft.addEncryptionKey(

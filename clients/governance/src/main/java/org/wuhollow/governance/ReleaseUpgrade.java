@@ -10,6 +10,7 @@ import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.core.config.ConfigurationDefaults;
+import org.wuhollow.core.config.EncryptionRules;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.Release;
 import org.wuhollow.protocol.Configuration;
@@ -17,9 +18,9 @@ import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.Organization;
 
 /**
- * The two updates that bring a network of an earlier release to this one. The first activates the
- * rules, under which members can register encryption keys. The second activates the bundled
- * contracts, which need those keys.
+ * The updates that bring a network of an earlier release to this one. The bundled contracts need
+ * the members' encryption keys, which rules before version 4 cannot hold. Such a network activates
+ * the rules first, and the contracts once the keys are registered. Any other needs one update.
  */
 public final class ReleaseUpgrade {
   private static final Limits RULES_1_DEFAULT_LIMITS =
@@ -38,8 +39,14 @@ public final class ReleaseUpgrade {
 
   static boolean isComplete(Configuration current) {
     return current.getRulesVersion() == NetworkConfiguration.RULES_VERSION
-        && !current.getContractsList().contains(ConfigurationDefaults.IDENTITY_CONTRACT)
+        && isIdentityContractCurrent(current)
         && listContractUpgrades(current, UnaryOperator.identity()).isEmpty();
+  }
+
+  private static boolean isIdentityContractCurrent(Configuration current) {
+    Configuration.Builder upgraded = current.toBuilder();
+    ConfigurationDefaults.upgradeIdentityContract(upgraded);
+    return upgraded.getContractsList().equals(current.getContractsList());
   }
 
   /**
@@ -54,19 +61,24 @@ public final class ReleaseUpgrade {
       throw new IllegalArgumentException(
           "the rules and contracts of release " + Release.CURRENT.name() + " are already active");
     }
-    UnaryOperator<Contract> versionSelector = UnaryOperator.identity();
+    boolean hasKeys =
+        EncryptionRules.areActive(current) && listMembersWithoutKey(current).isEmpty();
     if (current.getRulesVersion() < NetworkConfiguration.RULES_VERSION) {
       upgradeDefaultLimits(draft);
       draft.getBuilder().setRulesVersion(NetworkConfiguration.RULES_VERSION);
-      // Contracts of still earlier releases run no transactions.
-      versionSelector = contract -> ContractVersions.selectVersion(contract, 0);
-    } else if (!listMembersWithoutKey(current).isEmpty()) {
+    } else if (!hasKeys) {
       throw new IllegalArgumentException(
           "this release's contracts need an encryption key of every unsuspended member; "
               + describeMissingKeys(current));
-    } else {
+    }
+    if (hasKeys) {
       ConfigurationDefaults.upgradeIdentityContract(draft.getBuilder());
     }
+    // The earliest bundled version needs no keys, and still earlier ones run no transactions.
+    UnaryOperator<Contract> versionSelector =
+        hasKeys
+            ? UnaryOperator.identity()
+            : contract -> ContractVersions.selectVersion(contract, 0);
     listContractUpgrades(current, versionSelector)
         .forEach(descriptor -> draft.putContract(descriptor, ByteString.EMPTY));
   }

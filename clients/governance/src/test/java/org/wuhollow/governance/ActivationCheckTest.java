@@ -123,7 +123,9 @@ final class ActivationCheckTest {
     Genesis.Builder genesis = cluster.loadGenesisConfiguration().getGenesis().toBuilder();
     genesis.getConfigurationBuilder().setContracts(0, ConfigurationDefaults.IDENTITY_CONTRACT);
     next = genesis.getConfiguration();
-    genesis.getConfigurationBuilder().setRulesVersion(NetworkConfiguration.PREVIOUS_RULES_VERSION);
+    genesis
+        .getConfigurationBuilder()
+        .setRulesVersion(NetworkConfiguration.MIN_ENDORSED_RULES_VERSION);
     current = NetworkConfiguration.fromGenesis(genesis.build().toByteString());
   }
 

@@ -541,7 +541,7 @@ public final class GrainContract implements Contract, KeyPredictor {
               "get_withdrawal_policy", WithdrawalOperations::getWithdrawalPolicy, "bank", "owner"));
 
   private static final ContractDescriptor DESCRIPTOR =
-      new ContractDescriptor(NAME, 4, "AnyOf(3)", GUARD_RULES, FUNCTIONS);
+      new ContractDescriptor(NAME, 5, "AnyOf(3)", GUARD_RULES, FUNCTIONS);
 
   @Override
   public ContractDescriptor getDescriptor() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
@@ -13,10 +15,10 @@ import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.contract.testing.ContractHarness;
 
-/** The previous release's JAR runs on this contract API, with this release's indexer. */
+/** The JAR of release 0.3.0 runs on this contract API, with this release's indexer. */
 class PreviousReleaseTest extends GrainTestBase {
   private static final Contract CURRENT = new GrainContract();
-  private static final int PREVIOUS_VERSION = CURRENT.getDescriptor().version() - 1;
+  private static final int PREVIOUS_VERSION = 3;
   private static final Contract PREVIOUS =
       ContractVersions.selectVersion(CURRENT, PREVIOUS_VERSION);
 
@@ -44,7 +46,8 @@ class PreviousReleaseTest extends GrainTestBase {
   void versionInForceSelectsTheContract() {
     assertThat(PREVIOUS.getDescriptor().version()).isEqualTo(PREVIOUS_VERSION);
     assertThat(ContractVersions.selectVersion(CURRENT, 1)).isSameAs(PREVIOUS);
-    assertThat(ContractVersions.selectVersion(CURRENT, PREVIOUS_VERSION + 1)).isSameAs(CURRENT);
+    assertThat(ContractVersions.selectVersion(CURRENT, 4).getDescriptor().version()).isEqualTo(4);
+    assertThat(ContractVersions.selectVersion(CURRENT, 5)).isSameAs(CURRENT);
   }
 
   @Test
@@ -55,9 +58,10 @@ class PreviousReleaseTest extends GrainTestBase {
     assertThat(runReport(bank, "collateral")).contains(formatFields("serial=2"));
   }
 
-  @Test
-  void currentVersionOnlyAppends() {
-    ContractDescriptor previous = PREVIOUS.getDescriptor();
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void currentVersionOnlyAppends(int version) {
+    ContractDescriptor previous = ContractVersions.selectVersion(CURRENT, version).getDescriptor();
     ContractDescriptor current = CURRENT.getDescriptor();
     assertThat(current.guardRules().subList(0, previous.guardRules().size()))
         .isEqualTo(previous.guardRules());

@@ -272,7 +272,7 @@ final class PeerCaller {
             progressConsumer.accept(failure);
             // Another peer may be ready. One of release 0.3.0 would only start to build an index.
             if (client.getConfiguration().getRulesVersion()
-                > NetworkConfiguration.PREVIOUS_RULES_VERSION) {
+                > NetworkConfiguration.MIN_ENDORSED_RULES_VERSION) {
               peerIndexes.put(organizationId, peerIndex + 1);
             }
           }

@@ -32,10 +32,10 @@ public final class NetworkConfiguration {
   public static final int MAJORITY_ID = Integer.MAX_VALUE;
 
   public static final int GENESIS_FORMAT_VERSION = 1;
-  public static final int RULES_VERSION = 4;
+  public static final int RULES_VERSION = 5;
 
-  /** That of the previous release. Blocks of earlier versions are validated, but not endorsed. */
-  public static final int PREVIOUS_RULES_VERSION = 3;
+  /** That of release 0.3.0. Blocks of earlier versions are validated, but not endorsed. */
+  public static final int MIN_ENDORSED_RULES_VERSION = 3;
 
   public static final int MAX_ORDERERS = 64;
   public static final String RAFT = "raft";

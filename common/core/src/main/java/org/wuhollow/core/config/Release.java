@@ -7,7 +7,9 @@ package org.wuhollow.core.config;
 public record Release(String name, int minRulesVersion, int maxRulesVersion) {
   public static final Release CURRENT =
       new Release(
-          "0.4.0", NetworkConfiguration.PREVIOUS_RULES_VERSION, NetworkConfiguration.RULES_VERSION);
+          "0.5.0",
+          NetworkConfiguration.MIN_ENDORSED_RULES_VERSION,
+          NetworkConfiguration.RULES_VERSION);
 
   /** Assumed for a node or client that reports no release, as none did before 0.4.0. */
   public static final Release UNREPORTED = new Release("0.3.0", 3, 3);

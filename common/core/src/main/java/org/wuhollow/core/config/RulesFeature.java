@@ -46,6 +46,9 @@ public enum RulesFeature {
   /** Bundles in their compressed form. */
   COMPRESSED_BUNDLES(4),
 
+  /** An installed JAR's reports and checks of effects count in proofs. */
+  ATTESTING_JARS(4),
+
   /** Atomic proposals, and results of several contracts. */
   COMPOSITION(4);
 

@@ -6,33 +6,45 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.wuhollow.contract.Contract;
 
 /**
- * Selects between the two versions of a bundled contract: this release's, on the class path, and
- * the previous release's, whose JAR is the resource {@code
- * META-INF/wuhollow/previous-release/NAME.jar}. Both have the same main class name.
+ * Selects among the versions of a bundled contract: this release's, on the class path, and those of
+ * earlier releases, whose JARs are the resources {@code
+ * META-INF/wuhollow/previous-release/NAME-VERSION.jar}. All have the same main class name.
  */
 public final class ContractVersions {
-  private static final Map<Class<?>, Optional<Contract>> PREVIOUS_BY_CURRENT_CLASS =
+  private record VersionKey(Class<?> currentClass, int version) {}
+
+  private static final Map<VersionKey, Optional<Contract>> EARLIER_VERSIONS =
       new ConcurrentHashMap<>();
 
   private ContractVersions() {}
 
   /**
-   * Returns the previous release's contract if there is one and {@code version} is below that of
-   * {@code current}. Peers of both releases then compute equal results.
+   * Returns the lowest bundled version that is at least {@code version}, or else {@code current}.
+   * Peers of different releases then compute equal results.
    */
   public static Contract selectVersion(Contract current, int version) {
-    return version >= current.getDescriptor().version()
-        ? current
-        : PREVIOUS_BY_CURRENT_CLASS
-            .computeIfAbsent(current.getClass(), unused -> loadPreviousVersion(current))
-            .orElse(current);
+    return IntStream.range(Math.max(version, 1), current.getDescriptor().version())
+        .mapToObj(
+            candidate ->
+                EARLIER_VERSIONS.computeIfAbsent(
+                    new VersionKey(current.getClass(), candidate),
+                    unused -> loadVersion(current, candidate)))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .orElse(current);
   }
 
-  private static Optional<Contract> loadPreviousVersion(Contract current) {
-    String name = "/META-INF/wuhollow/previous-release/" + current.getDescriptor().name() + ".jar";
+  private static Optional<Contract> loadVersion(Contract current, int version) {
+    String name =
+        "/META-INF/wuhollow/previous-release/"
+            + current.getDescriptor().name()
+            + "-"
+            + version
+            + ".jar";
     try (InputStream jar = current.getClass().getResourceAsStream(name)) {
       if (jar == null) {
         return Optional.empty();

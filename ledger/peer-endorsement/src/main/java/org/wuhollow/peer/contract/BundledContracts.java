@@ -3,6 +3,8 @@ package org.wuhollow.peer.contract;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.Contract;
@@ -28,7 +30,23 @@ public final class BundledContracts implements ContractRuntime {
     }
   }
 
-  private record Versions(Code current, Code previous) {}
+  /** An earlier version is loaded at its first call. */
+  private static final class Versions {
+    private final IntFunction<Contract> selector;
+    private final Code current;
+    private final Map<Integer, Code> earlierByVersion = new ConcurrentHashMap<>();
+
+    Versions(IntFunction<Contract> selector) {
+      this.selector = selector;
+      this.current = new Code(selector.apply(Integer.MAX_VALUE));
+    }
+
+    Code getCode(int version) {
+      return version >= current.descriptor().version()
+          ? current
+          : earlierByVersion.computeIfAbsent(version, _ -> new Code(selector.apply(version)));
+    }
+  }
 
   private final Map<String, Versions> versionsByName = new HashMap<>();
 
@@ -38,8 +56,10 @@ public final class BundledContracts implements ContractRuntime {
     versionsByName.put(
         ConfigurationDefaults.IDENTITY_CONTRACT.getName(),
         new Versions(
-            new Code(new IdentityContract()),
-            new Code(new IdentityContract(ConfigurationDefaults.IDENTITY_CONTRACT))));
+            version ->
+                version == 1
+                    ? new IdentityContract(ConfigurationDefaults.IDENTITY_CONTRACT)
+                    : new IdentityContract()));
   }
 
   @Override
@@ -65,12 +85,7 @@ public final class BundledContracts implements ContractRuntime {
 
   private @Nullable Code findCode(ContractDefinition definition) {
     Versions versions = versionsByName.get(definition.getName());
-    if (versions == null) {
-      return null;
-    }
-    return definition.getVersion() < versions.current().descriptor().version()
-        ? versions.previous()
-        : versions.current();
+    return versions == null ? null : versions.getCode(definition.getVersion());
   }
 
   private ContractFunction resolveFunction(ContractDefinition definition, int functionId) {
@@ -107,10 +122,8 @@ public final class BundledContracts implements ContractRuntime {
   }
 
   private void addContract(Contract contract) {
-    var current = new Code(contract);
-    int previousVersion = current.descriptor().version() - 1;
     versionsByName.put(
-        current.descriptor().name(),
-        new Versions(current, new Code(ContractVersions.selectVersion(contract, previousVersion))));
+        contract.getDescriptor().name(),
+        new Versions(version -> ContractVersions.selectVersion(contract, version)));
   }
 }

@@ -88,13 +88,13 @@ public final class Endorser {
   public Decisions executeProposals(
       LedgerSnapshot snapshot, Requester requester, EndorseRequest request, long deadlineNanos) {
     int rulesVersion = snapshot.getConfiguration().getMessage().getRulesVersion();
-    if (rulesVersion < NetworkConfiguration.PREVIOUS_RULES_VERSION) {
+    if (rulesVersion < NetworkConfiguration.MIN_ENDORSED_RULES_VERSION) {
       throw new RequestFailure(
           Failure.Code.UNAVAILABLE,
           "the network has rules_version "
               + rulesVersion
               + ", and this release endorses only from version "
-              + NetworkConfiguration.PREVIOUS_RULES_VERSION
+              + NetworkConfiguration.MIN_ENDORSED_RULES_VERSION
               + "; the members must approve the upgrade (see CHANGELOG.md)");
     }
     return new Execution(snapshot, requester, request).decideProposals(deadlineNanos);

@@ -21,6 +21,7 @@ import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.protocol.ContractDefinition;
 
@@ -124,12 +125,12 @@ public final class ReportCatalog {
         .toList();
   }
 
-  /** Peers of the previous release ask no JAR, and all signers must attest the same. */
+  /** Peers of release 0.3.0 ask no JAR, and all signers must attest the same. */
   private Optional<ContractReports> findAttestingJar(
       NetworkConfiguration configuration, ContractDefinition definition) {
-    return configuration.getRulesVersion() < NetworkConfiguration.RULES_VERSION
-        ? Optional.empty()
-        : installedContracts.findReports(configuration, definition);
+    return RulesFeature.ATTESTING_JARS.isActiveUnder(configuration.getRulesVersion())
+        ? installedContracts.findReports(configuration, definition)
+        : Optional.empty();
   }
 
   /** A JAR without reports keeps those of the bundled contract that it upgrades. Can block. */
@@ -142,14 +143,13 @@ public final class ReportCatalog {
 
   /**
    * Returns the version in force of a bundled contract, so that peers of two releases attest equal
-   * answers. An installed JAR numbers its versions independently, so the rules version decides.
+   * answers. An installed JAR numbers its versions independently, so the rules version, which a
+   * bundled contract's version never exceeds, is an upper bound.
    */
   private Optional<Contract> findContract(NetworkConfiguration configuration, int contractId) {
     ContractDefinition definition = configuration.findContract(contractId);
     int version =
-        definition == null || configuration.getRulesVersion() < NetworkConfiguration.RULES_VERSION
-            ? 0
-            : definition.getVersion();
+        definition == null ? 0 : Math.min(definition.getVersion(), configuration.getRulesVersion());
     return findCurrentContract(configuration, contractId)
         .map(contract -> ContractVersions.selectVersion(contract, version));
   }

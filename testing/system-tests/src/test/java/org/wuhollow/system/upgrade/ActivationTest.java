@@ -17,7 +17,8 @@ final class ActivationTest {
 
   @Test
   void nodesThatAreLeftBehindHaltAndContinueAfterTheirUpgrade() throws Exception {
-    PreviousRelease previous = PreviousRelease.buildFromHistory();
+    PreviousRelease previous =
+        PreviousRelease.buildFromHistory(PreviousRelease.Version.RELEASE_0_3);
     try (var mixed = new MixedCluster(previous, new TestCluster(directory.resolve("cluster")))) {
       TestCluster cluster = mixed.current();
       mixed.startWithPreviousRelease("--ordering bft --orgs 4 --orderers 4 --peers-per-org 1");

@@ -56,7 +56,7 @@ record MixedCluster(PreviousRelease previous, TestCluster current) implements Au
     for (List<String> group : groupForRestart(names)) {
       current.runCommand("cluster stop " + String.join(" ", group)).assertSuccess();
       runPreviousCommand("cluster start " + String.join(" ", group)).assertSuccess();
-      waitUntilReady(group, PreviousRelease.NAME);
+      waitUntilReady(group, previous.version().releaseName);
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import org.wuhollow.system.TestCluster;
 
 /** An offer, a loan, a credit and a reference that begin before the activation and end after it. */
-record OpenBusiness(TestCluster cluster) {
+record OpenBusiness(TestCluster cluster, int initialGrainVersion) {
   /** The bank's call, which has one effect however often either release repeats it. */
   static final String DEPOSIT =
       "deposit_cash owner=warehouse1 account=open amount=700 --reference first-deposit";
@@ -49,9 +49,11 @@ record OpenBusiness(TestCluster cluster) {
             + deadline);
   }
 
-  /** Grain version 4 has retired this function. */
-  void tenderRepayment() throws Exception {
-    commitCall("trader1", "tender_repayment bank=bank1 loan=open");
+  /** A tender, which grain version 4 has retired, counts as a dispute. */
+  void disputeLoan() throws Exception {
+    commitCall(
+        "trader1",
+        (initialGrainVersion < 4 ? "tender_repayment" : "dispute_loan") + " bank=bank1 loan=open");
   }
 
   void completeAll() throws Exception {
@@ -60,8 +62,9 @@ record OpenBusiness(TestCluster cluster) {
         "warehouse1",
         "settle_trade price=250 account=open quantity=5600 unit=lb commodity=corn grade=2 site=open"
             + OFFERED);
-    commitCall("trader1", "protect_loan bank=bank1 borrower=trader1 loan=open");
-    // The tender counts as a dispute.
+    if (initialGrainVersion < 4) {
+      commitCall("trader1", "protect_loan bank=bank1 borrower=trader1 loan=open");
+    }
     commitCall("warehouse1", "decide_dispute bank=bank1 borrower=trader1 loan=open decision=bar");
     commitCall("trader1", "repay_loan bank=bank1 loan=open amount=40");
     commitCall("trader1", "repay_loan bank=bank1 loan=open");

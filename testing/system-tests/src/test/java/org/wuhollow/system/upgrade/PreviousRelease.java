@@ -15,17 +15,36 @@ import java.util.List;
 import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
 
-/** A checkout of the previous release under {@code .toolchain}, which later runs reuse. */
-record PreviousRelease(Path root) {
-  static final String NAME = "0.3.0";
-  private static final String COMMIT = "95b98263";
+/** A checkout of an earlier release under {@code .toolchain}, which later runs reuse. */
+record PreviousRelease(Version version, Path root) {
+  /** The build of 0.3.0 still had the version number of its predecessor. */
+  enum Version {
+    RELEASE_0_3("0.3.0", "95b98263", "0.2.0", 3),
+    RELEASE_0_4("0.4.0", "45308202", "0.4.0", 4);
+
+    final String releaseName;
+    final String commit;
+    final String artifactVersion;
+
+    /** Also the version of the release's grain contract. */
+    final int rulesVersion;
+
+    Version(String releaseName, String commit, String artifactVersion, int rulesVersion) {
+      this.releaseName = releaseName;
+      this.commit = commit;
+      this.artifactVersion = artifactVersion;
+      this.rulesVersion = rulesVersion;
+    }
+  }
+
   private static final Path REPOSITORY = Path.of("../..").toAbsolutePath().normalize();
   private static final Duration BUILD_TIMEOUT = Duration.ofMinutes(20);
 
   /** Skips the test in a copy without the history, unless all checks are required. */
-  static PreviousRelease buildFromHistory() throws IOException, InterruptedException {
-    Path root = Files.createDirectories(REPOSITORY.resolve(".toolchain/release-" + COMMIT));
-    var release = new PreviousRelease(root);
+  static PreviousRelease buildFromHistory(Version version)
+      throws IOException, InterruptedException {
+    Path root = Files.createDirectories(REPOSITORY.resolve(".toolchain/release-" + version.commit));
+    var release = new PreviousRelease(version, root);
     try (var lockFile =
             FileChannel.open(
                 root.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -51,11 +70,11 @@ record PreviousRelease(Path root) {
                 "archive",
                 "--output",
                 archive.toString(),
-                COMMIT),
+                version.commit),
             BUILD_TIMEOUT);
     assumeTrue(
         export.exitCode() == 0 || System.getenv("WUHOLLOW_REQUIRE_ALL_CHECKS") != null,
-        "the repository lacks commit " + COMMIT + ": " + export.error());
+        "the repository lacks commit " + version.commit + ": " + export.error());
     export.assertSuccess();
     runProcess(
             new ProcessBuilder("tar", "-xf", archive.toString(), "-C", root.toString()),
@@ -64,9 +83,11 @@ record PreviousRelease(Path root) {
     Files.delete(archive);
   }
 
-  /** That release's build still had the version number of its predecessor. */
   Path getGrainJar() {
-    return root.resolve("contracts/contract-grain/target/wuhollow-contract-grain-0.2.0.jar");
+    return root.resolve(
+        "contracts/contract-grain/target/wuhollow-contract-grain-"
+            + version.artifactVersion
+            + ".jar");
   }
 
   /** Runs the space-separated {@code words}, then {@code arguments}. */

@@ -7,11 +7,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.wuhollow.node.ResourceStack;
 import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
@@ -31,6 +31,7 @@ abstract class RollingUpgradeScenario {
   private Path directory;
 
   private final ResourceStack resources = new ResourceStack();
+  private PreviousRelease.Version version;
   private MixedCluster mixed;
   private TestCluster cluster;
   private Path workloadFile;
@@ -38,9 +39,8 @@ abstract class RollingUpgradeScenario {
   /** Returns the options of {@code cluster up}, separated by spaces. */
   abstract String getClusterOptions();
 
-  @BeforeEach
-  void startPreviousRelease() throws Exception {
-    PreviousRelease previous = PreviousRelease.buildFromHistory();
+  private void startPreviousRelease() throws Exception {
+    PreviousRelease previous = PreviousRelease.buildFromHistory(version);
     workloadFile = Files.writeString(directory.resolve("workload.yaml"), BenchLoad.WORKLOAD);
     cluster = new TestCluster(directory.resolve("cluster"));
     mixed = addResource(new MixedCluster(previous, cluster));
@@ -52,15 +52,19 @@ abstract class RollingUpgradeScenario {
     resources.close();
   }
 
-  @Test
-  void upgradesMemberByMemberWithoutRefusingAnOperation() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void upgradesMemberByMemberWithoutRefusingAnOperation(PreviousRelease.Version initialVersion)
+      throws Exception {
+    version = initialVersion;
+    startPreviousRelease();
     Function<List<String>, ProcessBuilder> previousLauncher =
         mixed.previous()::createProcessBuilder;
     BenchLoad oldLoad = startLoad(previousLauncher, 0, "old-load");
     BenchLoad newLoad = startLoad(CURRENT_LAUNCHER, 1, "new-load");
     GatewayProcess oldGateway = startGateway(previousLauncher, "old-gateway");
     GatewayProcess newGateway = startGateway(CURRENT_LAUNCHER, "new-gateway");
-    var business = new OpenBusiness(cluster);
+    var business = new OpenBusiness(cluster, version.rulesVersion);
     business.beginAll();
     oldLoad.waitForProgress();
     newLoad.waitForProgress();
@@ -72,7 +76,7 @@ abstract class RollingUpgradeScenario {
     assertServing(oldGateway, newGateway);
     assertBothReleasesAreShownAndAttest(newGateway);
     mixed.upgradeNodes(mixed.listNodeNames("trader1"));
-    business.tenderRepayment();
+    business.disputeLoan();
     for (String name : mixed.listMemberNames()) {
       if (!List.of("bank1", "trader1").contains(name)) {
         assertProposalIsRefused(mixed.listNodeNames(name));
@@ -86,20 +90,28 @@ abstract class RollingUpgradeScenario {
     mixed.backUpWithCurrentRelease("bank1-peer1", backup);
     mixed.downgradeNodes(mixed.listNodeNames("bank1"));
     mixed.backUpWithPreviousRelease("bank1-peer1", backup);
-    mixed.submitProposal(rulesProposal).assertFailure("would stop", "bank1-peer1 (0.3.0)");
+    mixed
+        .submitProposal(rulesProposal)
+        .assertFailure("would stop", "bank1-peer1 (" + version.releaseName + ")");
     assertServing(oldGateway, newGateway);
     mixed.upgradeNodes(mixed.listNodeNames("bank1"));
     assertServing(oldGateway, newGateway);
     mixed.runPreviousCommand("invoke --as bank1 grain " + OpenBusiness.DEPOSIT).assertSuccess();
     oldLoad.stopAndAssertCommitted();
-    assertThat(newGateway.fetchPath("/v1/network")).contains("\"rules_version\":3");
+    assertThat(newGateway.fetchPath("/v1/network"))
+        .contains("\"rules_version\":" + version.rulesVersion);
 
     BenchLoad upgradedLoad = startLoad(CURRENT_LAUNCHER, 0, "upgraded-load");
     upgradedLoad.waitForProgress();
     mixed.submitProposal(rulesProposal).assertSuccess();
     assertServing(newGateway);
     assertOldClientsAreTold(oldGateway);
-    activateContracts();
+    if (version == PreviousRelease.Version.RELEASE_0_3) {
+      activateContracts();
+    }
+    mixed
+        .proposeChange("bank1", directory.resolve("none"), "upgrade")
+        .assertInvalidRequest("already active");
     assertServing(newGateway);
     business.completeAll();
     newLoad.stopAndAssertCommitted();
@@ -128,9 +140,9 @@ abstract class RollingUpgradeScenario {
 
   private void assertBothReleasesAreShownAndAttest(GatewayProcess gateway) throws Exception {
     assertThat(gateway.fetchPath("/v1/network"))
-        .contains("\"release\":\"0.3.0\"", "\"release\":\"0.4.0\"");
+        .contains("\"release\":\"" + version.releaseName + "\"", "\"release\":\"0.5.0\"");
     assertThat(cluster.runCommand("doctor --json").output())
-        .contains("0.4.0 supports rules versions 3 to 4", "upgrade the node before the members");
+        .contains("0.5.0 supports rules versions 3 to 5", "upgrade the node before the members");
     String proofFile = directory.resolve("proof").toString();
     cluster
         .runCommand("proof export --as bank1 --receipt warehouse1/900000002 --output", proofFile)
@@ -159,7 +171,7 @@ abstract class RollingUpgradeScenario {
             response -> assertThat(response).startsWith("400 ").contains("client is too old"));
     mixed
         .runPreviousCommand("invoke --as bank1 grain " + OpenBusiness.DEPOSIT)
-        .assertInvalidRequest("this release implements 3; upgrade");
+        .assertInvalidRequest("this release implements " + version.rulesVersion + "; upgrade");
   }
 
   private void activateContracts() throws Exception {
@@ -177,9 +189,6 @@ abstract class RollingUpgradeScenario {
     mixed.proposeChange("bank1", contractsProposal, "upgrade").assertSuccess();
     mixed.signProposal(contractsProposal);
     mixed.submitProposal(contractsProposal).assertSuccess();
-    mixed
-        .proposeChange("bank1", directory.resolve("none"), "upgrade")
-        .assertInvalidRequest("already active");
   }
 
   private BenchLoad startLoad(

@@ -24,7 +24,7 @@ import org.wuhollow.protocol.Suspension;
 
 /** One configuration, indexed. Immutable. */
 public final class Epoch {
-  private static final int RULES_VERSION = 4;
+  private static final int RULES_VERSION = 5;
 
   private final Configuration configuration;
   private final ByteString hash;
