@@ -35,9 +35,7 @@ final class OrganizationIndexes {
     resources.push(references);
     balances = new BalanceIndex(factory, ledger, keyring);
     resources.push(balances);
-    service =
-        new RunService(
-            references.getIndex(), balances.getIndex(), ledger, factory.organizationId());
+    service = new RunService(references.getIndex(), balances.getIndex(), ledger);
     resources.push(service);
     indexes = List.of(references.getIndex(), balances.getIndex());
     MeterRegistry meters = context.getMeterRegistry();

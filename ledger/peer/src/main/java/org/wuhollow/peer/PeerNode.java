@@ -281,12 +281,11 @@ public final class PeerNode implements AutoCloseable {
             synchronizer.getDeliveryService(),
             sessions,
             inspection,
-            new ContractService(
-                self.getOrganizationId(), contractStore, installedCode, ledger::getConfiguration),
+            new ContractService(contractStore, installedCode, ledger::getConfiguration),
             secrets,
             recoveryService,
             openedIndexes.getService());
-    var policy = new AccessPolicy(self.getOrganizationId(), ledger);
+    var policy = new AccessPolicy(self.getOrganizationId(), ledger, context::getConfiguration);
     try {
       server.serveAll(self, services, policy::restrictService);
       resources.push(server);

@@ -19,7 +19,6 @@ import org.wuhollow.protocol.FormatRecordsRequest;
 import org.wuhollow.protocol.FormatRecordsResponse;
 import org.wuhollow.protocol.FormatterSelector;
 import org.wuhollow.protocol.RecordTypes;
-import org.wuhollow.transport.CallerIdentity;
 
 /** Serves what only an installed JAR knows to the organization's clients. */
 public final class ContractService extends ContractServiceGrpc.ContractServiceImplBase {
@@ -30,18 +29,15 @@ public final class ContractService extends ContractServiceGrpc.ContractServiceIm
     T computeResponse() throws IOException;
   }
 
-  private final int organizationId;
   private final ContractStore store;
   private final RecordFormatting formatting;
   private final Semaphore jarPermits = new Semaphore(MAX_JAR_READS);
   private final Semaphore formatterPermits = new Semaphore(MAX_FORMATTER_CALLS);
 
   public ContractService(
-      int organizationId,
       ContractStore store,
       InstalledCodeRegistry registry,
       Supplier<NetworkConfiguration> configuration) {
-    this.organizationId = organizationId;
     this.store = store;
     formatting = new RecordFormatting(registry, configuration);
   }
@@ -72,12 +68,7 @@ public final class ContractService extends ContractServiceGrpc.ContractServiceIm
   }
 
   private <T> void startCall(Semaphore permits, StreamObserver<T> responses, Handler<T> handler) {
-    if (CallerIdentity.getCurrent().organizationId() != organizationId) {
-      responses.onError(
-          Status.PERMISSION_DENIED
-              .withDescription("a peer serves its JARs' content to its own organization only")
-              .asRuntimeException());
-    } else if (!permits.tryAcquire()) {
+    if (!permits.tryAcquire()) {
       responses.onError(
           Status.RESOURCE_EXHAUSTED
               .withDescription("the peer has too many open calls for its JARs")

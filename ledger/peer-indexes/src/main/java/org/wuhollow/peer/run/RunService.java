@@ -12,9 +12,11 @@ import org.wuhollow.peer.concurrent.Throttle;
 import org.wuhollow.protocol.ReadReferencePagesRequest;
 import org.wuhollow.protocol.ReferencePages;
 import org.wuhollow.protocol.ReferenceServiceGrpc;
-import org.wuhollow.transport.CallerIdentity;
 
-/** Serves runs to the other peers of this peer's organization. */
+/**
+ * Serves runs, which hold plain balances. The peer's access policy admits only its organization's
+ * peers.
+ */
 public final class RunService extends ReferenceServiceGrpc.ReferenceServiceImplBase
     implements AutoCloseable {
   static final int RESPONSE_PAGES = 256;
@@ -23,31 +25,20 @@ public final class RunService extends ReferenceServiceGrpc.ReferenceServiceImplB
   private final RunIndex<?> referenceIndex;
   private final RunIndex<?> balanceIndex;
   private final Ledger ledger;
-  private final int organizationId;
   private final ExecutorService executor = Threads.createPool("reference-reader", 1);
   private final Semaphore permits = new Semaphore(MAX_PENDING_REQUESTS);
   private final Throttle throttle = new Throttle(1, 60 << 20);
 
-  public RunService(
-      RunIndex<?> referenceIndex, RunIndex<?> balanceIndex, Ledger ledger, int organizationId) {
+  public RunService(RunIndex<?> referenceIndex, RunIndex<?> balanceIndex, Ledger ledger) {
     this.referenceIndex = referenceIndex;
     this.balanceIndex = balanceIndex;
     this.ledger = ledger;
-    this.organizationId = organizationId;
   }
 
   @Override
   public void readReferencePages(
       ReadReferencePagesRequest request, StreamObserver<ReferencePages> responses) {
-    CallerIdentity caller = CallerIdentity.getCurrent();
-    // An orderer has no encryption key, and must not learn balances either.
-    if (caller.organizationId() != organizationId
-        || ledger.getConfiguration().findPeer(caller.nodeId()) == null) {
-      failRequest(
-          responses,
-          Status.PERMISSION_DENIED,
-          "only the peers of this peer's organization may read its indexes");
-    } else if (!ledger.isReady()) {
+    if (!ledger.isReady()) {
       // Its runs can be those of a discarded chain.
       failRequest(
           responses, Status.UNAVAILABLE, "the peer is halted or catching up with the network");

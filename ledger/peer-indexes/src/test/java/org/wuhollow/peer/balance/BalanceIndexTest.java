@@ -15,7 +15,6 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.secret.EncryptionKey;
 import org.wuhollow.core.secret.Keyring;
@@ -250,28 +249,18 @@ class BalanceIndexTest {
     peer.waitUntilExact();
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "2, 2, true, PERMISSION_DENIED",
-    "1, 11, true, PERMISSION_DENIED",
-    "1, 0, true, PERMISSION_DENIED",
-    "1, 5, false, UNAVAILABLE"
-  })
-  void onlyACurrentPeerServesRunsAndOnlyToItsOwnPeers(
-      int organizationId, int nodeId, boolean isReady, String expectedCode) throws Exception {
+  @Test
+  void onlyACurrentPeerServesRuns() throws Exception {
     var source = new Peer();
     writeInterleavedRuns(source, new Peer());
     var request = ReadReferencePagesRequest.newBuilder().setIsBalanceIndex(true).build();
     try (RunService service = source.createService()) {
       assertThat(LocalPeers.callService(service, new CallerIdentity(1, 5), request).getPageCount())
           .isPositive();
-      source.ledger.get().setReady(isReady);
+      source.ledger.get().setReady(false);
 
-      assertThatThrownBy(
-              () ->
-                  LocalPeers.callService(
-                      service, new CallerIdentity(organizationId, nodeId), request))
-          .hasMessageContaining(expectedCode);
+      assertThatThrownBy(() -> LocalPeers.callService(service, new CallerIdentity(1, 5), request))
+          .hasMessageContaining("UNAVAILABLE");
     }
   }
 
@@ -339,7 +328,7 @@ class BalanceIndexTest {
 
     RunService createService() {
       ledger.get().setReady(true);
-      return new RunService(balances.getIndex(), balances.getIndex(), ledger.get(), 1);
+      return new RunService(balances.getIndex(), balances.getIndex(), ledger.get());
     }
 
     void connectTo(int peerId, Peer source) {

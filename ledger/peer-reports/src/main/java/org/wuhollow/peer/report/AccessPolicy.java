@@ -13,58 +13,40 @@ import io.grpc.ServerInterceptors;
 import io.grpc.Status;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.peer.endorse.Credential;
 import org.wuhollow.peer.endorse.CredentialStore;
 import org.wuhollow.peer.endorse.RequestFailure;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.ledger.LedgerView;
-import org.wuhollow.protocol.ContractServiceGrpc;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
-import org.wuhollow.protocol.InspectionServiceGrpc;
-import org.wuhollow.protocol.SecretServiceGrpc;
-import org.wuhollow.protocol.SessionServiceGrpc;
 import org.wuhollow.transport.Budget;
 import org.wuhollow.transport.CallerIdentity;
 import org.wuhollow.transport.CallerVersion;
 import org.wuhollow.transport.ReaderCredential;
 
 /**
- * Lets only nodes, and the enrolled identities of the peer's own organization, read the ledger. A
- * revoked identity still has its organization's TLS key. Its open streams end at their next
- * message.
+ * The one place that decides who may call a peer, by {@link MethodPermissions}. A revoked identity
+ * still has its organization's TLS key. Its open streams end at their next message.
  */
 public final class AccessPolicy implements ServerInterceptor {
   private static final int CACHE_BYTES = 4 << 20;
 
-  /** A session authenticates each proposal and query. The others return no ledger content. */
-  private static final Set<String> UNRESTRICTED_METHODS =
-      Set.of(
-          SessionServiceGrpc.getOpenSessionMethod().getFullMethodName(),
-          ContractServiceGrpc.getGetApiAnnotationsMethod().getFullMethodName(),
-          ContractServiceGrpc.getGetRecordTypesMethod().getFullMethodName(),
-          ContractServiceGrpc.getFormatRecordsMethod().getFullMethodName(),
-          DeliveryServiceGrpc.getGetHeadMethod().getFullMethodName(),
-          SecretServiceGrpc.getListEncryptionKeysMethod().getFullMethodName(),
-          InspectionServiceGrpc.getListConfigurationUpdatesMethod().getFullMethodName());
-
-  /** These return only public data, or enforce the confinement themselves. */
-  private static final Set<String> CONFINED_METHODS =
-      Set.of(
-          DeliveryServiceGrpc.getDeliverMethod().getFullMethodName(),
-          DeliveryServiceGrpc.getDeliverCommittedMethod().getFullMethodName(),
-          InspectionServiceGrpc.getRunReportMethod().getFullMethodName(),
-          InspectionServiceGrpc.getFindReferenceMethod().getFullMethodName(),
-          SecretServiceGrpc.getRevealSecretsMethod().getFullMethodName());
-
   private static final Context.Key<Confinement> CONFINEMENT = Context.key("wuhollow-confinement");
   private final int organizationId;
   private final LedgerView ledger;
+  private final Supplier<NetworkConfiguration> configurationSupplier;
   private final CredentialStore credentials = new CredentialStore(new Budget(CACHE_BYTES));
 
-  public AccessPolicy(int organizationId, LedgerView ledger) {
+  /**
+   * {@code configurationSupplier} gives the configuration by which the transport identifies nodes.
+   */
+  public AccessPolicy(
+      int organizationId, LedgerView ledger, Supplier<NetworkConfiguration> configurationSupplier) {
+    this.configurationSupplier = configurationSupplier;
     this.organizationId = organizationId;
     this.ledger = ledger;
   }
@@ -95,15 +77,20 @@ public final class AccessPolicy implements ServerInterceptor {
         return new ServerCall.Listener<>() {};
       }
     }
-    // The transport allows a removed node only the methods by which it learns of its removal.
-    if (caller.isNode() || caller.isRemovedNode() || UNRESTRICTED_METHODS.contains(methodName)) {
+    CallerKind kind = classifyCertificate(caller);
+    if (MethodPermissions.isPermitted(methodName, kind)) {
       return next.startCall(call, headers);
     }
     ReaderCredential reader = ReaderCredential.fromHeaders(headers);
-    if (reader == null || caller.organizationId() != organizationId) {
+    if (kind != CallerKind.OWN_CLIENT
+        || reader == null
+        || !MethodPermissions.isPermitted(methodName, CallerKind.UNCONFINED_IDENTITY)) {
       call.close(
           Status.PERMISSION_DENIED.withDescription(
-              "a peer serves the ledger only to nodes and to identities of its own organization"),
+              "a peer does not serve "
+                  + call.getMethodDescriptor().getBareMethodName()
+                  + " to "
+                  + kind.getDescription()),
           new Metadata());
       return new ServerCall.Listener<>() {};
     }
@@ -116,7 +103,8 @@ public final class AccessPolicy implements ServerInterceptor {
             .findCustomer()
             .map(customer -> new Confinement(organizationId, reader.identity(), customer))
             .orElse(null);
-    if (confinement != null && !CONFINED_METHODS.contains(methodName)) {
+    if (confinement != null
+        && !MethodPermissions.isPermitted(methodName, CallerKind.CONFINED_IDENTITY)) {
       call.close(
           Status.PERMISSION_DENIED.withDescription(
               "identity "
@@ -142,6 +130,18 @@ public final class AccessPolicy implements ServerInterceptor {
         }
       }
     };
+  }
+
+  private CallerKind classifyCertificate(CallerIdentity caller) {
+    boolean isOwn = caller.organizationId() == organizationId;
+    if (caller.isRemovedNode()) {
+      return CallerKind.REMOVED_NODE;
+    } else if (!caller.isNode()) {
+      return isOwn ? CallerKind.OWN_CLIENT : CallerKind.FOREIGN_CLIENT;
+    } else if (configurationSupplier.get().findPeer(caller.nodeId()) == null) {
+      return CallerKind.ORDERER;
+    }
+    return isOwn ? CallerKind.OWN_PEER : CallerKind.FOREIGN_PEER;
   }
 
   private Status checkVersion(CallerVersion clientVersion) {

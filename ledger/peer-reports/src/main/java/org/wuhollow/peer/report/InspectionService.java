@@ -49,7 +49,10 @@ import org.wuhollow.protocol.StateScanResponse;
 import org.wuhollow.transport.CallerIdentity;
 import org.wuhollow.transport.Transport;
 
-/** Serves reports, references and attestations. Its threads exist only while it is in use. */
+/**
+ * Serves reports, references and attestations, behind {@link AccessPolicy}. Its threads exist only
+ * while it is in use.
+ */
 public final class InspectionService extends InspectionServiceGrpc.InspectionServiceImplBase
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(InspectionService.class);
@@ -107,42 +110,36 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
 
   @Override
   public void scanState(StateScanRequest request, StreamObserver<StateScanResponse> responses) {
-    if (checkOwnCaller(responses)) {
-      startCall(
-          scanExecutor,
-          request.getSerializedSize(),
-          responses,
-          snapshot -> scanner.scanState(snapshot, request));
-    }
+    startCall(
+        scanExecutor,
+        request.getSerializedSize(),
+        responses,
+        snapshot -> scanner.scanState(snapshot, request));
   }
 
   @Override
   public void runReport(ReportRequest request, StreamObserver<ReportResponse> responses) {
-    if (checkOwnCaller(responses)) {
-      Optional<Confinement> confinement = AccessPolicy.findCurrentConfinement();
-      Executor executor = selectReportExecutor(request.getCall().getContract());
-      startCall(
-          task ->
-              executor.execute(
-                  () -> {
-                    awaitHeight(request.getMinHeight());
-                    task.run();
-                  }),
-          request.getSerializedSize(),
-          responses,
-          snapshot -> runner.runReport(snapshot, organizationId, confinement, request));
-    }
+    Optional<Confinement> confinement = AccessPolicy.findCurrentConfinement();
+    Executor executor = selectReportExecutor(request.getCall().getContract());
+    startCall(
+        task ->
+            executor.execute(
+                () -> {
+                  awaitHeight(request.getMinHeight());
+                  task.run();
+                }),
+        request.getSerializedSize(),
+        responses,
+        snapshot -> runner.runReport(snapshot, organizationId, confinement, request));
   }
 
   @Override
   public void findReference(ReferenceRequest request, StreamObserver<ReferenceResponse> responses) {
-    if (checkOwnCaller(responses)) {
-      startCall(
-          lookupExecutor,
-          request.getSerializedSize(),
-          responses,
-          snapshot -> readReference(snapshot, request));
-    }
+    startCall(
+        lookupExecutor,
+        request.getSerializedSize(),
+        responses,
+        snapshot -> readReference(snapshot, request));
   }
 
   @Override
@@ -236,22 +233,16 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     if (transport.getConfiguration().findPeer(request.getSignerId()) == null) {
       sendError(
           responses, Status.UNAVAILABLE, "signer_id " + request.getSignerId() + " is not a peer");
-    } else if (checkOwnCaller(responses)) {
+    } else if (CallerIdentity.getCurrent().organizationId() != organizationId) {
+      sendError(
+          responses,
+          Status.PERMISSION_DENIED,
+          "a peer relays attestations for its own organization only");
+    } else {
       InspectionServiceGrpc.newStub(transport.getChannel(request.getSignerId()))
           .withMaxInboundMessageSize(MAX_RELAYED_BYTES)
           .attest(request.toBuilder().clearSignerId().build(), responses);
     }
-  }
-
-  private boolean checkOwnCaller(StreamObserver<?> responses) {
-    boolean isOwn = CallerIdentity.getCurrent().organizationId() == organizationId;
-    if (!isOwn) {
-      sendError(
-          responses,
-          Status.PERMISSION_DENIED,
-          "a peer serves reports and references to its own organization only");
-    }
-    return isOwn;
   }
 
   private <T> void startCall(
