@@ -26,9 +26,11 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
@@ -56,6 +58,15 @@ final class NodeChannel extends ManagedChannel {
 
   /** The open calls without {@link Transport#IS_IDLE_BETWEEN_REQUESTS}. */
   private final AtomicInteger waitingCallCount = new AtomicInteger();
+
+  /**
+   * Counts the calls that are still starting, plus 1 until {@link #shutdownNow}. gRPC's forced
+   * shutdown cancels a call that waited for the name resolution, also before its start. The start
+   * then throws IllegalStateException, or the call never ends. So that shutdown waits for 0.
+   */
+  private final AtomicInteger shutdownBlockerCount = new AtomicInteger(1);
+
+  private final AtomicBoolean isShutdownForced = new AtomicBoolean();
 
   private volatile boolean hasSentSinceLastRead;
   private volatile boolean isCertificateRefused;
@@ -153,6 +164,7 @@ final class NodeChannel extends ManagedChannel {
 
   @Override
   public <I, O> ClientCall<I, O> newCall(MethodDescriptor<I, O> method, CallOptions options) {
+    shutdownBlockerCount.incrementAndGet();
     return new MonitoredCall<>(
         delegate.newCall(
             method.toBuilder(
@@ -163,7 +175,14 @@ final class NodeChannel extends ManagedChannel {
                 .withOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES)
                 .withStreamTracerFactory(tracerFactory)
                 .withStreamTracerFactory(responseMeter)),
-        options.getOption(Transport.IS_IDLE_BETWEEN_REQUESTS));
+        options.getOption(Transport.IS_IDLE_BETWEEN_REQUESTS),
+        method.getType().clientSendsOneMessage());
+  }
+
+  private void removeShutdownBlocker() {
+    if (shutdownBlockerCount.decrementAndGet() == 0) {
+      delegate.shutdownNow();
+    }
   }
 
   /**
@@ -179,15 +198,55 @@ final class NodeChannel extends ManagedChannel {
   private final class MonitoredCall<I, O> extends SimpleForwardingClientCall<I, O> {
     private final boolean isIdleBetweenRequests;
 
-    MonitoredCall(ClientCall<I, O> call, boolean isIdleBetweenRequests) {
+    /** The start of such a call includes its request and its half-close. */
+    private final boolean hasSingleRequest;
+
+    private final AtomicBoolean isStarting = new AtomicBoolean(true);
+
+    MonitoredCall(ClientCall<I, O> call, boolean isIdleBetweenRequests, boolean hasSingleRequest) {
       super(call);
       this.isIdleBetweenRequests = isIdleBetweenRequests;
+      this.hasSingleRequest = hasSingleRequest;
     }
 
     @Override
     public void sendMessage(I message) {
       hasSentSinceLastRead = true;
-      super.sendMessage(message);
+      try {
+        super.sendMessage(message);
+      } catch (IllegalStateException e) {
+        throwUnlessShutdownForced(e);
+      }
+    }
+
+    @Override
+    public void halfClose() {
+      try {
+        super.halfClose();
+      } catch (IllegalStateException e) {
+        throwUnlessShutdownForced(e);
+      } finally {
+        finishStart();
+      }
+    }
+
+    @Override
+    public void cancel(@Nullable String message, @Nullable Throwable cause) {
+      super.cancel(message, cause);
+      finishStart();
+    }
+
+    /** gRPC has then cancelled the stream itself, of which the listener learns. */
+    private void throwUnlessShutdownForced(IllegalStateException failure) {
+      if (!isShutdownForced.get()) {
+        throw failure;
+      }
+    }
+
+    private void finishStart() {
+      if (isStarting.getAndSet(false)) {
+        removeShutdownBlocker();
+      }
     }
 
     @Override
@@ -210,6 +269,9 @@ final class NodeChannel extends ManagedChannel {
             }
           },
           headers);
+      if (!hasSingleRequest) {
+        finishStart();
+      }
     }
   }
 
@@ -242,8 +304,10 @@ final class NodeChannel extends ManagedChannel {
 
   @Override
   public ManagedChannel shutdownNow() {
-    delegate.shutdownNow();
-    onShutdown.accept(this);
+    shutdown();
+    if (!isShutdownForced.getAndSet(true)) {
+      removeShutdownBlocker();
+    }
     return this;
   }
 

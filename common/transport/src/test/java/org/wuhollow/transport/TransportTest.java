@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -31,11 +32,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -133,6 +137,50 @@ class TransportTest {
     assertThatThrownBy(blocks::hasNext)
         .hasMessageStartingWith("INVALID_ARGUMENT: no parameter ж🌽")
         .hasMessageEndingWith("🌽 exists");
+  }
+
+  /** Like a blocking stub, the test runs the call's tasks on its own thread, after the start. */
+  @Test
+  void forcedShutdownAtAnyStepOfAStartEndsTheCallWithAStatus() throws Exception {
+    Transport transport = openTransport(issueNode(south, "south-peer1"));
+    var random = new Random(1);
+    for (int round = 0; round < 400; round++) {
+      ManagedChannel channel = transport.createChannel(1);
+      var tasks = new LinkedBlockingQueue<Runnable>();
+      var status = new CompletableFuture<Status>();
+      ClientCall<HeadRequest, HeadResponse> call =
+          channel.newCall(
+              DeliveryServiceGrpc.getGetHeadMethod(), CallOptions.DEFAULT.withExecutor(tasks::add));
+      var listener =
+          new ClientCall.Listener<HeadResponse>() {
+            @Override
+            public void onClose(Status closeStatus, Metadata trailers) {
+              status.complete(closeStatus);
+            }
+          };
+      List<Runnable> steps =
+          new ArrayList<>(
+              List.of(
+                  () -> call.start(listener, new Metadata()),
+                  () -> call.request(1),
+                  () -> call.sendMessage(HeadRequest.getDefaultInstance()),
+                  call::halfClose));
+      steps.add(
+          random.nextInt(steps.size() + 1),
+          () -> {
+            // The name resolution ends at about this time.
+            LockSupport.parkNanos(random.nextInt(500_000));
+            channel.shutdownNow();
+          });
+
+      steps.forEach(Runnable::run);
+      while (!status.isDone()) {
+        tasks.take().run();
+      }
+
+      assertThat(status.join().isOk()).isFalse();
+      assertThat(channel.awaitTermination(60, SECONDS)).isTrue();
+    }
   }
 
   @Test
