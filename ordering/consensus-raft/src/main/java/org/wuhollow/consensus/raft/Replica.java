@@ -3,12 +3,15 @@ package org.wuhollow.consensus.raft;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -34,6 +37,7 @@ import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.rejoin.DiskLostMarker;
 import org.wuhollow.protocol.replication.VoteMarker;
 import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.DamagedFileException;
 
 /** One Raft replica: connects its parts, and dispatches messages and timers to them. */
 final class Replica {
@@ -130,10 +134,18 @@ final class Replica {
     try {
       state.open();
     } catch (IOException | RuntimeException e) {
+      // Moving the files discards the votes, so only proven damage gets that advice.
+      boolean isDamaged =
+          Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+              .anyMatch(
+                  cause ->
+                      cause instanceof DamagedFileException || cause instanceof ChecksumException);
+      String advice =
+          isDamaged
+              ? "Move %s away, and the orderer rejoins as one that has lost its disk"
+              : "Keep the files in %s, which hold the orderer's votes, and start it again once that cause is removed";
       throw new IllegalStateException(
-          ("cannot open the log: %s. If the disk is not full, these files are damaged: move %s"
-                  + " away, and the orderer rejoins as one that has lost its disk")
-              .formatted(e.getMessage(), context.directory()),
+          "cannot open the log: " + e.getMessage() + ". " + advice.formatted(context.directory()),
           e);
     }
     state.skipTo(decisionReader.getLastRead());

@@ -50,6 +50,7 @@ final class SegmentRepair {
   static void repairLog(
       FileSystem fileSystem, Path directory, long baseIndex, Path displacedDirectory)
       throws IOException {
+    deleteEmptyOpenSegments(fileSystem, directory);
     List<Segment> segments = listSegments(fileSystem, directory);
     int purgedCount =
         (int) segments.stream().takeWhile(segment -> segment.lastIndex <= baseIndex).count();
@@ -90,6 +91,18 @@ final class SegmentRepair {
     if (shortSegment != null) {
       reopenSegment(fileSystem, shortSegment, displacedDirectory);
       fileSystem.syncDirectory(directory);
+    }
+  }
+
+  /**
+   * A kill between a segment's creation and its first write leaves one, which Ratis cannot read.
+   */
+  private static void deleteEmptyOpenSegments(FileSystem fileSystem, Path directory)
+      throws IOException {
+    for (Segment segment : listSegments(fileSystem, directory)) {
+      if (segment.isOpen() && readContent(fileSystem, segment).length == 0) {
+        fileSystem.deleteIfExists(segment.file);
+      }
     }
   }
 

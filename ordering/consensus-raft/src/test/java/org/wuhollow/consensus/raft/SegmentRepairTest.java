@@ -109,6 +109,30 @@ final class SegmentRepairTest {
     assertThat(directory.resolve("log_inprogress_3")).hasBinaryContent(content);
   }
 
+  @Test
+  void killBeforeTheFirstWriteOfASegmentIsNoDamage() throws IOException {
+    writeSegments();
+    Files.write(directory.resolve(NAMES.getLast()), new byte[0]);
+
+    assertThat(repairLog(-1)).containsExactly("log_0-2", "log_3-5");
+    assertThat(displacedDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void killAtAnyByteOfTheOpenSegmentKeepsTheClosedOnes() throws IOException {
+    writeSegments();
+    Path file = directory.resolve(NAMES.getLast());
+    byte[] intact = Files.readAllBytes(file);
+
+    for (int length = 0; length < intact.length; length++) {
+      for (int paddedLength : List.of(length, 1024)) {
+        Files.write(file, Arrays.copyOf(Arrays.copyOf(intact, length), paddedLength));
+
+        assertThat(repairLog(-1)).as("%d bytes", length).startsWith("log_0-2", "log_3-5");
+      }
+    }
+  }
+
   private List<String> repairLog(long baseIndex) throws IOException {
     SegmentRepair.repairLog(LocalFileSystem.INSTANCE, directory, baseIndex, displacedDirectory);
     return LocalFileSystem.INSTANCE.listNames(directory);
