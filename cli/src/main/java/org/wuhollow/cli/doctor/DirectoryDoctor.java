@@ -123,14 +123,13 @@ public final class DirectoryDoctor {
   private static Finding checkDisk(
       NodeDirectory directory, Path path, String label, int minFreePercent) {
     String subject = directory.path().toString();
-    return runCheck(
-        subject,
-        "disk",
-        () -> {
-          FileStore store = Files.getFileStore(path);
-          return Checks.checkDisk(
-              subject, label, store.getUsableSpace(), store.getTotalSpace(), minFreePercent);
-        });
+    try {
+      FileStore store = Files.getFileStore(path);
+      return Checks.checkDisk(
+          subject, label, store.getUsableSpace(), store.getTotalSpace(), minFreePercent);
+    } catch (IOException e) {
+      return new Finding(Severity.ERROR, subject, "disk", FailureText.describeWithRemedy(e));
+    }
   }
 
   private static Finding checkSettings(NodeDirectory directory, NetworkConfiguration configuration)

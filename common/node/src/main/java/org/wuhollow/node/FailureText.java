@@ -3,8 +3,10 @@ package org.wuhollow.node;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -22,6 +24,12 @@ public final class FailureText {
 
   /** Describes why a node stops. A disk error gets its path, its root cause and the remedy. */
   public static String describeNodeFailure(Throwable failure) {
+    return describeWithRemedy(failure)
+        + (findDiskError(failure).isPresent() ? ", then restart the node." : "");
+  }
+
+  /** Like {@link #describeNodeFailure}, for a failure after which the node goes on. */
+  public static String describeWithRemedy(Throwable failure) {
     FileSystemException diskError = findDiskError(failure).orElse(null);
     if (diskError == null) {
       return describeFailure(failure);
@@ -44,14 +52,17 @@ public final class FailureText {
   }
 
   private static String getRemedy(FileSystemException diskError) {
+    Path path = diskError.getFile() == null ? null : Path.of(diskError.getFile());
+    if (path != null && Files.isSymbolicLink(path) && !Files.exists(path)) {
+      return "That path is a link whose target is absent. Mount its disk";
+    }
     return switch (diskError) {
       case AccessDeniedException _ ->
-          "Permission is denied. Give the node's user access to that path, then restart the node.";
-      case NoSuchFileException _ ->
-          "That path does not exist. Mount its disk or restore it, then restart the node.";
+          "Permission is denied. Give the node's user access to that path";
+      case NoSuchFileException _ -> "That path does not exist. Mount its disk or restore it";
       case FileAlreadyExistsException _, NotDirectoryException _ ->
-          "That path must be a directory. Rename the file there, then restart the node.";
-      default -> "Free or repair the disk, then restart the node.";
+          "That path must be a directory. Rename the file there";
+      default -> "Free or repair the disk";
     };
   }
 

@@ -58,22 +58,36 @@ final class HistoryKeeper {
   }
 
   /**
-   * Archives or backfills one segment. Archiving comes first, so that the backfill does not fill
-   * the main disk.
-   *
-   * @param neededHeight the lowest block that is fetched even if the operator took it offline
+   * Archives or backfills one segment. Archiving comes first, and its failure ends the step, so
+   * that the backfill does not fill the main disk.
    */
-  boolean archiveOrBackfillSegment(long neededHeight) throws IOException, InterruptedException {
+  boolean archiveOrBackfillSegment() throws IOException, InterruptedException {
     if (archiveSegment()) {
       return true;
     }
-    long targetHeight =
-        context.archiveAfterSegments() == 0 || store.getManifest().isBackfillPending()
-            ? 1
-            : Math.max(1, neededHeight);
-    if (log.getFirstHeight() <= targetHeight) {
+    if (log.getFirstHeight() <= 1
+        || (context.archiveAfterSegments() > 0 && !store.getManifest().isBackfillPending())) {
       return false;
     }
+    requireFreeSpace(environment.getArchiveDirectory());
+    backfillSegment();
+    return true;
+  }
+
+  /**
+   * Works without the archive, since the peer is not ready while an index lacks blocks.
+   *
+   * @param neededHeight the lowest block that is fetched even if the operator took it offline
+   */
+  boolean backfillNeededSegment(long neededHeight) throws IOException, InterruptedException {
+    if (log.getFirstHeight() <= Math.max(1, neededHeight)) {
+      return false;
+    }
+    backfillSegment();
+    return true;
+  }
+
+  private void backfillSegment() throws IOException, InterruptedException {
     context
         .progress()
         .update(
@@ -81,9 +95,7 @@ final class HistoryKeeper {
             1 - (double) log.getFirstHeight() / initialFirstHeight,
             0);
     requireFreeSpace(environment.getBlockDirectory());
-    requireFreeSpace(environment.getArchiveDirectory());
     backfiller.backfillSegment(this::indexSegment);
-    return true;
   }
 
   /** For a ready peer. Once its log has no gap, it holds every displaced block again. */

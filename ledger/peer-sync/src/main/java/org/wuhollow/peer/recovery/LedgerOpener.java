@@ -153,7 +153,12 @@ final class LedgerOpener {
         do {
           repairer.backfillSegment(_ -> {});
           progress.clearFailure();
-          context.archiveSegment(log);
+          try {
+            context.archiveSegment(log);
+          } catch (IOException e) {
+            // The replay needs no archive.
+            progress.recordFailure(e);
+          }
         } while (log.getFirstHeight() > 1 && sources.describeOwnOrganization(0).isEmpty());
       }
     } else if (failure.getCause() instanceof DamagedLogException damage) {

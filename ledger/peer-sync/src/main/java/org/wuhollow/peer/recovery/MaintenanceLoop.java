@@ -66,12 +66,14 @@ final class MaintenanceLoop {
     }
     boolean isReady = ledger.isReady();
     List<Step> steps = new ArrayList<>(keeper.listSteps());
+    Step idleStep = () -> false;
     if (isReady) {
       steps.add(snapshots::finishCatchUp);
       steps.add(keeper::deleteObsoleteFiles);
       if (snapshots.isBackfillDue()) {
-        steps.add(
-            () -> keeper.archiveOrBackfillSegment(neededHeight) || initialStateStep.runStep());
+        steps.add(keeper::archiveOrBackfillSegment);
+        steps.add(() -> keeper.backfillNeededSegment(neededHeight));
+        idleStep = initialStateStep;
       } else {
         steps.add(keeper::archiveSegment);
       }
@@ -84,7 +86,7 @@ final class MaintenanceLoop {
             return isSnapshotStaged;
           });
     }
-    if (runSteps(steps)) {
+    if (runSteps(steps, idleStep)) {
       return;
     }
     if (isReady) {
@@ -94,12 +96,14 @@ final class MaintenanceLoop {
   }
 
   /**
-   * Runs every step, so that one which keeps failing delays no other. Returns whether any worked.
+   * Runs every step, so that one which keeps failing delays no other, and then {@code idleStep} if
+   * none worked. Returns whether any worked.
    */
-  private boolean runSteps(List<Step> steps) throws InterruptedException {
+  private boolean runSteps(List<Step> steps, Step idleStep) throws InterruptedException {
     boolean hasWorked = false;
     Exception firstFailure = null;
-    for (Step step : steps) {
+    for (int index = 0; index < steps.size() + (hasWorked ? 0 : 1); index++) {
+      Step step = index < steps.size() ? steps.get(index) : idleStep;
       try {
         hasWorked |= step.runStep();
       } catch (ChainMismatchException e) {

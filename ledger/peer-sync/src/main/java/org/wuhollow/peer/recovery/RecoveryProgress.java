@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.node.FailureText;
 
 /** The current phase of a recovery and an estimate of its remaining time, for the status. */
 public final class RecoveryProgress {
@@ -60,7 +61,7 @@ public final class RecoveryProgress {
   }
 
   synchronized void recordFailure(Exception cause) {
-    failure = String.valueOf(cause.getMessage());
+    failure = FailureText.describeWithRemedy(cause);
     if (!failure.equals(loggedFailure)) {
       LOG.warn("Recovery step failed and is retried: {}", failure);
       loggedFailure = failure;

@@ -34,6 +34,9 @@ final class SimulatedPeerProcess implements RecoveryClock {
 
   RecoveryProgress progress;
 
+  /** The lowest block that an index lacks. */
+  long neededHeight = Long.MAX_VALUE;
+
   private final RandomGenerator random;
   private RecoveryContext context;
   private SnapshotCatchUp snapshots;
@@ -63,7 +66,7 @@ final class SimulatedPeerProcess implements RecoveryClock {
         openLedger();
       } else {
         ledger.setReady(ledger.getHeight() == sources.chain.getHeight());
-        loop.runIteration(sources.chain.getHeight(), Long.MAX_VALUE);
+        loop.runIteration(sources.chain.getHeight(), neededHeight);
       }
     } catch (InterruptedException stoppedByTheOperator) {
       assertThat(ledger).isNull();
