@@ -15,6 +15,7 @@ import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.csv.DecimalSeparator;
 import org.wuhollow.csv.ReportWriter;
 import org.wuhollow.grain.GrainContract;
+import org.wuhollow.transport.FileModes;
 import org.wuhollow.transport.PublicFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,12 +70,15 @@ final class ExportCommand implements Callable<Integer> {
     temporaryFile.toFile().deleteOnExit();
     Summary summary;
     try {
-      try (Writer writer = Files.newBufferedWriter(temporaryFile)) {
+      // A killed export can have had the same process ID.
+      Files.deleteIfExists(temporaryFile);
+      try (Writer writer = Files.newBufferedWriter(FileModes.createPrivateFile(temporaryFile))) {
         summary =
             writePages(
                 UsageException.callWithArguments(
                     () -> new ReportWriter(report, decimalSeparator, writer)));
       }
+      FileModes.copyOwnerAndMode(file, temporaryFile);
       PublicFiles.forceToDisk(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
       PublicFiles.forceToDisk(file.toAbsolutePath().resolveSibling(""));

@@ -3,7 +3,6 @@ package org.wuhollow.cli.command;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,6 +13,7 @@ import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.transport.FileModes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,7 +67,7 @@ final class ProofExportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (LedgerReader reader = clientOptions.openReader(identityOption)) {
       byte[] bytes = exportProof(reader);
-      Files.write(outputFile, bytes, StandardOpenOption.CREATE_NEW);
+      Files.write(FileModes.createPrivateFile(outputFile), bytes);
       ProofVerifyCommand.printProof(
           output, ProofVerifier.verifyProof(bytes, reader.getGenesisHash()));
     }

@@ -114,7 +114,7 @@ public final class NodeContext implements AutoCloseable {
   private void acquireResources() throws IOException {
     resources.push(DirectoryLock.acquire(directory.path()));
     checkListenPort();
-    LocalFileSystem.INSTANCE.createDirectories(directory.getDataDirectory());
+    directory.createPrivateDataDirectory();
     resources.push(registry::close);
     registerMetrics();
     if (settings.role() == NodeRole.PEER) {

@@ -10,7 +10,9 @@ import org.wuhollow.core.config.GenesisApprovals;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.Approval;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.ApprovalFiles;
+import org.wuhollow.transport.FileModes;
 import org.wuhollow.transport.GenesisFile;
 import org.wuhollow.transport.SigningKeyFiles;
 import org.wuhollow.transport.TlsCredential;
@@ -46,6 +48,18 @@ public record NodeDirectory(Path path, Map<String, String> environment) {
   /** Holds ledger data only: emptying it is losing a disk. */
   public Path getDataDirectory() {
     return path.resolve("data");
+  }
+
+  /** Creates the data directory if needed. Its indexes and its history hold plain amounts. */
+  public void createPrivateDataDirectory() throws IOException {
+    LocalFileSystem.INSTANCE.createDirectories(getDataDirectory());
+    FileModes.restrictDirectory(getDataDirectory());
+    // These can be links to other disks, which the mode of their parent does not protect.
+    for (String name : List.of("balance-index", "history")) {
+      if (Files.isDirectory(getDataDirectory().resolve(name))) {
+        FileModes.restrictDirectory(getDataDirectory().resolve(name));
+      }
+    }
   }
 
   public Path getLogDirectory() {

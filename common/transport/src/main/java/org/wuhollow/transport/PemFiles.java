@@ -72,7 +72,7 @@ public final class PemFiles {
     writeBytes(file, mayReplace, text.toString().getBytes(US_ASCII));
   }
 
-  /** Creates or replaces {@code file} atomically and durably, with mode 0600. */
+  /** Creates or replaces {@code file} atomically and durably. A new file has mode 0600. */
   public static void writePrivateFile(Path file, byte[] bytes) throws IOException {
     writeBytes(file, true, bytes);
   }
@@ -90,9 +90,9 @@ public final class PemFiles {
         Files.createTempFile(directory, ".key-" + ProcessHandle.current().pid() + "-", ".tmp");
     try {
       Files.write(temporaryFile, bytes);
-      if (mayReplace && Files.exists(file)) {
+      if (mayReplace) {
         // Otherwise a node could not read a file that root has renewed.
-        Files.setOwner(temporaryFile, Files.getOwner(file));
+        FileModes.copyOwnerAndPrivateMode(file, temporaryFile);
       }
       PublicFiles.forceToDisk(temporaryFile);
       if (mayReplace) {

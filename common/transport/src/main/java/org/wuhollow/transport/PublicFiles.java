@@ -34,6 +34,7 @@ public final class PublicFiles {
       try (OutputStream output = Files.newOutputStream(temporaryFile)) {
         contents.writeTo(output);
       }
+      FileModes.copyOwnerAndMode(file, temporaryFile);
       forceToDisk(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {

@@ -16,6 +16,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Set;
 import java.util.function.Function;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Decoder;
@@ -24,6 +25,7 @@ import org.wuhollow.audit.format.FieldWriter;
 import org.wuhollow.audit.format.RecordStream;
 import org.wuhollow.audit.format.Secrets;
 import org.wuhollow.audit.model.ContractInvariants;
+import org.wuhollow.audit.secret.AmountsFile;
 import org.wuhollow.audit.secret.SecretChecker;
 import org.wuhollow.audit.state.RunStore;
 
@@ -115,7 +117,10 @@ final class Checkpoint {
     Path temporaryFile = directory.resolve("checkpoint.tmp");
     Files.deleteIfExists(temporaryFile);
     try (FileChannel channel =
-        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        FileChannel.open(
+            temporaryFile,
+            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+            AmountsFile.PRIVATE_MODE)) {
       var output =
           new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)));
       output.writeLong(MAGIC_AND_VERSION);

@@ -76,6 +76,7 @@ public final class PeerBackup {
     Path data = backup.getDataDirectory();
     refuseOtherVersion(backupDirectory);
     claimDirectory(peer, backup);
+    backup.createPrivateDataDirectory();
     var throttle = new Throttle(1, bytesPerSecond);
     var files = new BackupFiles(throttle);
     var blocks =
@@ -136,6 +137,7 @@ public final class PeerBackup {
         throw new IOException(backup.getDataDirectory() + " holds no blocks; attach its disk");
       }
       Path restoreMarker = startRestore(peer.getDataDirectory());
+      peer.createPrivateDataDirectory();
       files.copyInitialState(backup, peer);
       for (String name : FILE_SYSTEM.listNames(backup.getDataDirectory())) {
         if (!Set.of(NEW_SNAPSHOT_NAME, PREVIOUS_SNAPSHOT_NAME).contains(name)

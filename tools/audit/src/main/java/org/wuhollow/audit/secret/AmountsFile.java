@@ -11,6 +11,7 @@ import java.io.Writer;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -28,16 +29,15 @@ import org.wuhollow.protocol.Organization;
 
 /** Writes one line of JSON for each valid transaction with a secret that the audit decrypts. */
 public final class AmountsFile implements Closeable {
+  /** For every file of the audit that holds plain amounts. */
+  public static final FileAttribute<?> PRIVATE_MODE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
   private final Writer writer;
 
   /** Creates {@code file}, which only its owner can read. */
   public AmountsFile(Path file) throws IOException {
-    writer =
-        Files.newBufferedWriter(
-            Files.createFile(
-                file,
-                PosixFilePermissions.asFileAttribute(
-                    PosixFilePermissions.fromString("rw-------"))));
+    writer = Files.newBufferedWriter(Files.createFile(file, PRIVATE_MODE));
   }
 
   /**
