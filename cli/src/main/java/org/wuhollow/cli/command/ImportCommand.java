@@ -105,7 +105,12 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
         DealPlan plan = DealPlan.createPlan(table, options);
         errors.addAll(plan.errors());
         amountsByCurrency = errors.isEmpty() ? plan.sumAmountsByCurrency() : Map.of();
-        importRows(rowCount, plan.deals(), ledger::compareRow, ledger::importRow);
+        var pendingRequests = ledger.fetchPendingRequests();
+        importRows(
+            rowCount,
+            plan.deals(),
+            deal -> ledger.compareRow(deal, pendingRequests),
+            ledger::importRow);
       } else {
         var ledger = new WarehouseLedger(client, reader, identity, kind, timeout);
         ImportPlanner.Plan plan = ImportPlanner.createPlan(table, options, ledger.fetchWarehouse());

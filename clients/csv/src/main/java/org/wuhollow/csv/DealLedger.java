@@ -2,6 +2,10 @@ package org.wuhollow.csv;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.wuhollow.client.ApprovalRequest;
+import org.wuhollow.client.Approvals;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
@@ -16,10 +20,35 @@ import org.wuhollow.grain.GrainContract;
  * record of an import's progress. Methods block and are thread-safe.
  */
 public record DealLedger(LedgerClient client, ClientIdentity identity, Duration timeout) {
+  /** Returns the member's pending approval requests, by reference. */
+  public Map<String, List<ApprovalRequest>> fetchPendingRequests() {
+    try {
+      return createCalls().awaitRead(new Approvals(client, identity)::listPendingRequests).stream()
+          .collect(Collectors.groupingBy(ApprovalRequest::reference));
+    } catch (LedgerException e) {
+      // A confined identity takes no part in approvals, and an earlier network has none.
+      if (e.getCode() == ErrorCode.REJECTED || e.getCode() == ErrorCode.INVALID_REQUEST) {
+        return Map.of();
+      }
+      throw e;
+    }
+  }
+
   /** Applies nothing: it simulates a new deal, and repeats one whose reference is taken. */
-  public RowResult compareRow(PlannedDeal deal) {
+  public RowResult compareRow(
+      PlannedDeal deal, Map<String, List<ApprovalRequest>> pendingRequests) {
     if (isSettled(deal)) {
       return importRow(deal);
+    }
+    for (ApprovalRequest request : pendingRequests.getOrDefault(deal.reference(), List.of())) {
+      // Its approval would still pay the values that this file has corrected.
+      if (!request.parts().equals(createOperation(deal).parts())) {
+        return createFailure(
+            deal,
+            "reference",
+            "other values wait for an approval under this reference; run 'wuhollow approval decline %s', and give the row a new reference"
+                .formatted(request.id()));
+      }
     }
     try {
       var _ = createCalls().awaitRead(() -> client.simulate(createOperation(deal)));

@@ -112,7 +112,7 @@ class IdentityLimitsTest {
     assertReceivedAmount("600.00");
   }
 
-  private void importPayments() throws IOException {
+  private void importPayments() throws Exception {
     Path file =
         Files.writeString(
             directory.resolve("payments.csv"),
@@ -129,6 +129,18 @@ class IdentityLimitsTest {
     assertThat(first.path("errors")).isEmpty();
     assertThat(first.path("approvals").findValuesAsText("row")).containsExactly("3");
     String id = first.path("approvals").get(0).path("approval_id").asText();
+    cluster
+        .getProcesses()
+        .waitUntilCaughtUp(cluster.getDirectory().listNodeNames(), TestCluster.TIMEOUT);
+    cluster.runCommand(command, file.toString()).assertUnsettled(id);
+    Path changedFile =
+        Files.writeString(
+            directory.resolve("changed.csv"), Files.readString(file).replace("390", "190"));
+    cluster
+        .runCommand(command, changedFile.toString())
+        .assertFailure("row 3", "approval decline " + id);
+    assertThat(listPendingIds()).containsExactly(id);
+    assertThat(runAsManager("approval list").output()).contains("\"row-2\"");
     recordHeight(runAsManager("approval approve --json " + id).assertSuccess());
 
     assertThat(
