@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-contract-grain</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-test-support</artifactId>
       <scope>test</scope>
     </dependency>

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.wuhollow.cli.doctor.Finding.Severity;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.governance.ReplacedContracts;
 import org.wuhollow.node.FailureText;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -71,7 +72,10 @@ public final class NetworkDoctor {
               .toList();
       return Stream.concat(
               futures.stream().flatMap(future -> future.join().stream()),
-              PlacementDoctor.checkPlacement(configuration).stream())
+              Stream.concat(
+                  PlacementDoctor.checkPlacement(configuration).stream(),
+                  ReplacedContracts.describeJarsWithoutSecrets(configuration.getMessage()).stream()
+                      .map(text -> new Finding(Severity.WARNING, "network", "contracts", text))))
           .toList();
     }
   }

@@ -3,6 +3,7 @@ package org.wuhollow.governance;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
@@ -114,6 +115,10 @@ public final class ClusterUpgrade {
     }
     List<String> names = ReleaseUpgrade.listMembersWithoutKey(draft.build());
     if (names.isEmpty()) {
+      Optional<String> obstacle = ReleaseUpgrade.findContractObstacle(draft.build());
+      if (obstacle.isPresent()) {
+        throw new ActivationRefusedException(obstacle.get());
+      }
       ReleaseUpgrade.applyNextStage(draft);
       return COMPLETION_MESSAGE;
     }

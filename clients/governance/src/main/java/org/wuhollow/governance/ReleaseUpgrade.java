@@ -2,6 +2,7 @@ package org.wuhollow.governance;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -58,29 +59,45 @@ public final class ReleaseUpgrade {
   public static void applyNextStage(ConfigurationDraft draft) {
     Configuration current = draft.build();
     if (isComplete(current)) {
+      List<String> replacements = ReplacedContracts.describeAll(current);
       throw new IllegalArgumentException(
-          "the rules and contracts of release " + Release.CURRENT.name() + " are already active");
+          replacements.isEmpty()
+              ? "the rules and contracts of release "
+                  + Release.CURRENT.name()
+                  + " are already active"
+              : "nothing remains to activate, but " + String.join("; ", replacements));
     }
-    boolean hasKeys =
-        EncryptionRules.areActive(current) && listMembersWithoutKey(current).isEmpty();
+    Optional<String> obstacle = findContractObstacle(current);
     if (current.getRulesVersion() < NetworkConfiguration.RULES_VERSION) {
       upgradeDefaultLimits(draft);
       draft.getBuilder().setRulesVersion(NetworkConfiguration.RULES_VERSION);
-    } else if (!hasKeys) {
-      throw new IllegalArgumentException(
-          "this release's contracts need an encryption key of every unsuspended member; "
-              + describeMissingKeys(current));
+    } else if (obstacle.isPresent()) {
+      throw new IllegalArgumentException(obstacle.get());
     }
-    if (hasKeys) {
+    boolean upgradesContracts = EncryptionRules.areActive(current) && obstacle.isEmpty();
+    if (upgradesContracts) {
       ConfigurationDefaults.upgradeIdentityContract(draft.getBuilder());
     }
     // The earliest bundled version needs no keys, and still earlier ones run no transactions.
     UnaryOperator<Contract> versionSelector =
-        hasKeys
+        upgradesContracts
             ? UnaryOperator.identity()
             : contract -> ContractVersions.selectVersion(contract, 0);
     listContractUpgrades(current, versionSelector)
         .forEach(descriptor -> draft.putContract(descriptor, ByteString.EMPTY));
+  }
+
+  /** Says why the members cannot activate the contracts yet. */
+  static Optional<String> findContractObstacle(Configuration current) {
+    if (!listMembersWithoutKey(current).isEmpty()) {
+      return Optional.of(
+          "this release's contracts need an encryption key of every unsuspended member; "
+              + describeMissingKeys(current));
+    }
+    // The activation would let admins set amount limits that such a JAR ignores.
+    return current.getContractsList().contains(ConfigurationDefaults.IDENTITY_CONTRACT)
+        ? ReplacedContracts.describeJarsWithoutSecrets(current).stream().findFirst()
+        : Optional.empty();
   }
 
   /** Says what remains to do, if the update from {@code base} to {@code next} is a step of it. */
@@ -88,15 +105,17 @@ public final class ReleaseUpgrade {
     boolean isStep =
         base.getRulesVersion() < next.getRulesVersion()
             || !listMembersWithoutKey(base).equals(listMembersWithoutKey(next));
-    if (!isStep
-        || next.getRulesVersion() < NetworkConfiguration.RULES_VERSION
-        || isComplete(next)) {
+    if (!isStep || next.getRulesVersion() < NetworkConfiguration.RULES_VERSION) {
       return Optional.empty();
     }
-    return Optional.of(
-        "After this update, "
-            + (listMembersWithoutKey(next).isEmpty() ? "" : describeMissingKeys(next) + "; then ")
-            + "'wuhollow config propose upgrade' activates this release's contracts");
+    List<String> notes = new ArrayList<>(ReplacedContracts.describeAll(next));
+    if (!isComplete(next)) {
+      notes.add(
+          "After this update, "
+              + (listMembersWithoutKey(next).isEmpty() ? "" : describeMissingKeys(next) + "; then ")
+              + "'wuhollow config propose upgrade' activates this release's contracts");
+    }
+    return notes.isEmpty() ? Optional.empty() : Optional.of(String.join("\n", notes));
   }
 
   /** Returns the names of the unsuspended members that have registered no encryption key. */
