@@ -3,12 +3,14 @@ package org.wuhollow.cli.command;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.wuhollow.client.ApprovalRequest;
 import org.wuhollow.client.Approvals;
@@ -47,15 +49,29 @@ final class ApprovalCommand {
     abstract int runCommand(LedgerClient client, ClientIdentity identity) throws IOException;
   }
 
-  /** Loads the request that the command line names. */
+  /** Decides the request that the command line names. */
   @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
-  abstract static class RequestSubcommand extends Subcommand {
+  abstract static class DecisionCommand extends SettlingCommand {
     @Parameters(paramLabel = "ID", description = "ID of the approval request.")
     private String id;
 
-    ApprovalRequest fetchRequest(LedgerClient client, ClientIdentity identity) {
-      return new Approvals(client, identity).getRequest(id).join();
+    @Override
+    public Integer call() throws IOException {
+      ClientIdentity identity = clientOptions.loadIdentity(signer.identity);
+      Duration timeout = signer.getTimeout();
+      try (LedgerClient client = openClient()) {
+        ApprovalRequest request;
+        try {
+          request = new Approvals(client, identity).getRequest(id, 0, timeout).join();
+        } catch (CompletionException e) {
+          return new OutcomePrinter(output, "").printFailedRead(e);
+        }
+        return decideRequest(client, identity, request);
+      }
     }
+
+    abstract int decideRequest(
+        LedgerClient client, ClientIdentity identity, ApprovalRequest request) throws IOException;
   }
 
   @Command(name = "list", description = "Lists the pending requests, oldest first.")
@@ -71,10 +87,14 @@ final class ApprovalCommand {
   }
 
   @Command(name = "show", description = "Shows a request and its status.")
-  static final class ShowCommand extends RequestSubcommand {
+  @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
+  static final class ShowCommand extends Subcommand {
+    @Parameters(paramLabel = "ID", description = "ID of the approval request.")
+    private String id;
+
     @Override
     int runCommand(LedgerClient client, ClientIdentity identity) throws IOException {
-      ApprovalRequest request = fetchRequest(client, identity);
+      ApprovalRequest request = new Approvals(client, identity).getRequest(id).join();
       output.printResult(describeRequest(request), formatRequests(List.of(request)));
       return ExitCodes.SUCCESS;
     }
@@ -83,10 +103,11 @@ final class ApprovalCommand {
   @Command(
       name = "approve",
       description = "Executes a request's operation as this identity. It is safe to repeat.")
-  static final class ApproveCommand extends RequestSubcommand {
+  static final class ApproveCommand extends DecisionCommand {
     @Override
-    int runCommand(LedgerClient client, ClientIdentity identity) throws IOException {
-      Operation approval = fetchRequest(client, identity).createApproval(identity);
+    int decideRequest(LedgerClient client, ClientIdentity identity, ApprovalRequest request)
+        throws IOException {
+      Operation approval = request.createApproval(identity).withTimeout(signer.getTimeout());
       return new OutcomePrinter(output, approval).printOutcome(client.submit(approval).join());
     }
   }
@@ -94,12 +115,13 @@ final class ApprovalCommand {
   @Command(
       name = "decline",
       description = "Cancels a request's reference. Exits with 1 if an approval came first.")
-  static final class DeclineCommand extends RequestSubcommand {
+  static final class DeclineCommand extends DecisionCommand {
     @Override
-    int runCommand(LedgerClient client, ClientIdentity identity) throws IOException {
-      String reference = fetchRequest(client, identity).reference();
-      return new OutcomePrinter(output, reference)
-          .printCancellation(client.cancel(identity, reference).join());
+    int decideRequest(LedgerClient client, ClientIdentity identity, ApprovalRequest request)
+        throws IOException {
+      return new OutcomePrinter(output, request.reference())
+          .printCancellation(
+              client.cancel(identity, request.reference(), signer.getTimeout()).join());
     }
   }
 
@@ -129,13 +151,14 @@ final class ApprovalCommand {
 
   private static String formatRequests(List<ApprovalRequest> requests) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("ID", "STATUS", "REQUESTER", "AMOUNT", "EXPIRES", "OPERATIONS"));
+    rows.add(List.of("ID", "STATUS", "REQUESTER", "REFERENCE", "AMOUNT", "EXPIRES", "OPERATIONS"));
     for (ApprovalRequest request : requests) {
       rows.add(
           List.of(
               request.id(),
               formatStatus(request),
               request.requester(),
+              Output.JSON.valueToTree(request.reference()).toString(),
               request.amount().toPlainString(),
               request.expires().toString(),
               request.parts().stream()

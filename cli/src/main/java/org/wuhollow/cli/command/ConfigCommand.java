@@ -1,6 +1,7 @@
 package org.wuhollow.cli.command;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.wuhollow.governance.ProposalFile;
 import org.wuhollow.governance.ReleaseUpgrade;
 import org.wuhollow.governance.UpdateProposal;
 import org.wuhollow.governance.UpdateSubmitter;
+import org.wuhollow.node.FailureText;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.transport.SigningKeyFiles;
 import picocli.CommandLine.Command;
@@ -100,6 +102,21 @@ final class ConfigCommand {
               + ". An orderer that has the update orders it once a quorum runs. Repeat this command until it succeeds or calls the update stale.");
       return ExitCodes.UNSETTLED;
     }
+    try {
+      installUpdate(member, proposal, result, output);
+      return ExitCodes.SUCCESS;
+    } catch (IOException | UncheckedIOException e) {
+      // Exit code 1 would state a refusal.
+      output.printProgress(
+          "error: the update is in force; repeat this command. Cause: "
+              + FailureText.describeFailure(e));
+      return ExitCodes.UNSETTLED;
+    }
+  }
+
+  private static void installUpdate(
+      Member member, UpdateProposal proposal, UpdateSubmitter.Result result, Output output)
+      throws IOException, InterruptedException {
     List<String> effects =
         new ArrayList<>(new NetworkInstaller(member).installConfiguration(result.configuration()));
     for (NodeDefinition node : proposal.base().listAllNodes()) {
@@ -127,7 +144,7 @@ final class ConfigCommand {
     ReleaseUpgrade.describeNextStage(
             proposal.base().getMessage(), result.configuration().getMessage())
         .ifPresent(output::printProgress);
-    return ExitCodes.SUCCESS;
+    output.checkWritten();
   }
 
   static void printConfiguration(Output output, NetworkConfiguration configuration)

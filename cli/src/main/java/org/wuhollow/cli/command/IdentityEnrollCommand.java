@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
     name = "enroll",
     description = "Enrolls a client identity or changes it, and generates its key if it has none.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
-final class IdentityEnrollCommand implements Callable<Integer> {
+final class IdentityEnrollCommand implements Callable<Integer>, OutcomeCommand {
   @Mixin private Pkcs11Option pkcs11;
   @Mixin private ClientOptions clientOptions;
   @Mixin private Output output;

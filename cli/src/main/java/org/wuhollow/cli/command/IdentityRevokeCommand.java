@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
     name = "revoke",
     description = "Revokes a client identity and its tokens, also for its transactions in flight.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
-final class IdentityRevokeCommand implements Callable<Integer> {
+final class IdentityRevokeCommand implements Callable<Integer>, OutcomeCommand {
   @Mixin private ClientOptions clientOptions;
   @Mixin private Output output;
 

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.core.crypto.Hash;
@@ -69,6 +71,19 @@ final class OutcomePrinter {
               "check with 'wuhollow status %s --expiry-height %s'"
                   .formatted(unresolved.transactionId(), unresolved.expiryHeight()));
     };
+  }
+
+  /** Prints a failure of a read that the command needs before it can state an outcome. */
+  int printFailedRead(RuntimeException failure) throws IOException {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (!(cause instanceof LedgerException error)) {
+      throw failure;
+    }
+    String message = String.valueOf(error.getMessage());
+    return printOutcome(
+        ExitCodes.isTransient(error)
+            ? new Outcome.Refused(error.getCode(), message, 0)
+            : new Outcome.Failed(error.getCode(), message, 0));
   }
 
   /** A cancellation succeeds if the operation is never applied, whatever settled that. */

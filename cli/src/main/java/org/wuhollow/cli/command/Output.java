@@ -60,11 +60,13 @@ public final class Output {
     checkWritten(output);
   }
 
+  void checkWritten() {
+    checkWritten(specification.commandLine().getOut());
+  }
+
   static void checkWritten(PrintWriter output) {
     if (output.checkError()) {
-      throw new UncheckedIOException(
-          new IOException(
-              "cannot write to standard output; check the free space or the reader of the pipe"));
+      throw new UncheckedIOException(new OutputException());
     }
   }
 

@@ -23,10 +23,16 @@ abstract class SettlingCommand implements Callable<Integer>, OutcomeCommand {
 
   final Outcome sendRequest(Function<LedgerClient, CompletableFuture<Outcome>> request)
       throws IOException {
-    try (LedgerClient client = clientOptions.openClient()) {
-      errorExitCode = ExitCodes.UNSETTLED;
+    try (LedgerClient client = openClient()) {
       return request.apply(client).join();
     }
+  }
+
+  /** From here on, an error says nothing about the outcome. */
+  final LedgerClient openClient() throws IOException {
+    LedgerClient client = clientOptions.openClient();
+    errorExitCode = ExitCodes.UNSETTLED;
+    return client;
   }
 
   /** An unset shell variable must not turn a repeat into a second operation. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "status", description = "Shows the status of a transaction.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
-final class StatusCommand implements Callable<Integer> {
+final class StatusCommand implements Callable<Integer>, OutcomeCommand {
   @Mixin private IdentityOption identityOption = new IdentityOption();
   @Mixin private ClientOptions clientOptions;
   @Mixin private Output output;
@@ -48,8 +49,22 @@ final class StatusCommand implements Callable<Integer> {
       description = "The transaction's expiry height. Without it, an expired one is 'unknown'.")
   private long expiryHeight;
 
+  /** This command never exits with 1, which a script would take for "never applied". */
+  @Override
+  public int getErrorExitCode(Throwable failure, int defaultExitCode) {
+    return defaultExitCode == ExitCodes.FAILURE ? ExitCodes.UNSETTLED : defaultExitCode;
+  }
+
   @Override
   public Integer call() throws IOException {
+    try {
+      return printStatus();
+    } catch (LedgerException | CompletionException e) {
+      return new OutcomePrinter(output, "").printFailedRead(e);
+    }
+  }
+
+  private int printStatus() throws IOException {
     if (reference != null && transactionId == null) {
       return printReferenceStatus(SettlingCommand.checkReference(reference));
     }

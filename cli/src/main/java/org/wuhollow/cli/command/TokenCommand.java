@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.gateway.access.Revocations;
 import org.wuhollow.gateway.access.TokenRecord;
 import org.wuhollow.gateway.access.TokenStore;
@@ -96,7 +97,7 @@ final class TokenCommand {
   }
 
   @Command(name = "revoke", description = "Revokes a token at every gateway of the organization.")
-  static final class Revoke implements Callable<Integer> {
+  static final class Revoke implements Callable<Integer>, OutcomeCommand {
     @Mixin private ClientOptions clientOptions;
     @Mixin private Output output;
 
@@ -135,6 +136,12 @@ final class TokenCommand {
           output.printProgress(
               "error: gateways on other directories can still accept the token; repeat the command. Cause: "
                   + cause);
+          return ExitCodes.UNSETTLED;
+        }
+        if (!RulesFeature.TOKEN_LOOKUPS.isActiveUnder(
+            client.refreshConfiguration().join().getRulesVersion())) {
+          output.printProgress(
+              "error: a gateway of release 0.3.0 on another directory still accepts the token. Upgrade that gateway, or run this command in its directory. Until the members activate a later release, this command cannot exclude such a gateway.");
           return ExitCodes.UNSETTLED;
         }
       }

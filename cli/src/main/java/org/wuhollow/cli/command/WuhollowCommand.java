@@ -119,7 +119,9 @@ public final class WuhollowCommand {
         environment.checkVariables(command.getCommandSpec());
       }
       int exitCode = new CommandLine.RunLast().execute(parseResult);
-      Output.checkWritten(command.getOut());
+      if (exitCode != ExitCodes.UNSETTLED) {
+        Output.checkWritten(command.getOut());
+      }
       return exitCode;
     } catch (UncheckedIOException | UsageException | Error e) {
       // An uncaught Error would exit with 1, which states an outcome.

@@ -7,6 +7,8 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.node.NodeDirectory;
 
 /** What the exit codes and the output of commands tell a script. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -56,11 +59,87 @@ class CommandOutcomeTest {
   }
 
   @Test
+  void filesWithPlainAmountsArePrivate(@TempDir Path directory) throws Exception {
+    NodeDirectory peer = cluster.getDirectory().getNode("bank1-peer1");
+    var backup = new NodeDirectory(directory.resolve("backup"));
+    Path export = directory.resolve("accounts.csv");
+    CommandResult.runCommand(List.of("backup", "--dir=" + peer.path(), "--to=" + backup.path()))
+        .assertSuccess();
+    cluster.runCommand("export accounts --as bank1 --output", export.toString()).assertSuccess();
+
+    assertThat(List.of(peer.getDataDirectory(), backup.getDataDirectory(), export))
+        .map(path -> PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+        .containsExactly("rwx------", "rwx------", "rw-------");
+
+    var groupMode = PosixFilePermissions.fromString("rw-r-----");
+    Files.setPosixFilePermissions(export, groupMode);
+    cluster.runCommand("export accounts --as bank1 --output", export.toString()).assertSuccess();
+    assertThat(Files.getPosixFilePermissions(export)).isEqualTo(groupMode);
+  }
+
+  @Test
+  void everySettlingCommandIsUnsettledWithoutItsOutputOrItsPeer() throws Exception {
+    invokeGrain("open_account owner=trader1 account=decided", "decided").assertSuccess();
+    cluster
+        .runCommand("identity enroll clerk --roles bank --approval-above 0 --as bank1")
+        .assertSuccess();
+    List<String> commands = new ArrayList<>(List.of("status --reference decided"));
+    for (String decision : List.of("approve", "decline")) {
+      String id =
+          cluster
+              .invokeGrain(
+                  "bank1",
+                  "deposit_cash owner=trader1 account=decided amount=1",
+                  "--identity",
+                  "clerk")
+              .parseJson()
+              .path("approval_id")
+              .asText();
+      commands.add("approval " + decision + " " + id);
+    }
+    for (String command : commands) {
+      runShell("wuhollow " + command + " >/dev/full").assertUnsettled("standard output");
+      cluster.runCommand(command + " --as bank1").assertSuccess();
+    }
+    runShell("wuhollow identity enroll other --roles bank >/dev/full")
+        .assertUnsettled("standard output");
+    cluster
+        .runCommand("approval approve --as bank1 " + "0".repeat(32))
+        .assertInvalidRequest("request");
+
+    cluster.runCommand("cluster stop bank1-peer1").assertSuccess();
+    try {
+      for (String command : commands) {
+        assertThat(
+                cluster
+                    .runCommand(
+                        command
+                            + " --json --as bank1"
+                            + (command.startsWith("approval") ? " --timeout-s 1" : ""))
+                    .assertUnsettled("error")
+                    .parseJson()
+                    .path("message")
+                    .asText())
+            .isNotEmpty();
+      }
+    } finally {
+      cluster.startCluster().assertSuccess();
+    }
+  }
+
+  @Test
   void exitsWithOneForARejectionButNotForAFailedJvm() throws Exception {
     String deposit = "invoke deposit_cash owner=trader1 account=absent amount=1";
     runShell(deposit).assertFailure("rejected");
     for (String command :
-        List.of(deposit, "wuhollow cancel --reference unused", "wuhollow import")) {
+        List.of(
+            deposit,
+            "wuhollow cancel --reference unused",
+            "wuhollow import",
+            "wuhollow approval approve 00",
+            "wuhollow status --reference unused",
+            "wuhollow identity revoke unused",
+            "wuhollow config submit unused")) {
       runShell("WUHOLLOW_JAVA_OPTIONS=-XX:+NoSuchOption " + command)
           .assertUnsettled("NoSuchOption");
     }

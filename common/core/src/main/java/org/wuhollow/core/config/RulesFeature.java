@@ -46,6 +46,9 @@ public enum RulesFeature {
   /** Bundles in their compressed form. */
   COMPRESSED_BUNDLES(4),
 
+  /** Every gateway that a peer still serves looks up its tokens' revocations on the ledger. */
+  TOKEN_LOOKUPS(4),
+
   /** An installed JAR's reports and checks of effects count in proofs. */
   ATTESTING_JARS(4),
 

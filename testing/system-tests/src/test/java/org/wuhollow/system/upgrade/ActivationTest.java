@@ -32,6 +32,10 @@ final class ActivationTest {
       String enrollment = "identity enroll clerk --roles bank --amount-limit 5 --as bank1";
       cluster.runCommand(enrollment).assertFailure("earlier peers would not enforce them");
 
+      cluster
+          .runCommand("token revoke --foreign --as bank1 0123456789abcdef")
+          .assertUnsettled("gateway of release 0.3.0");
+
       Path proposal = directory.resolve("rules");
       assertThat(
               mixed
@@ -57,6 +61,7 @@ final class ActivationTest {
       cluster
           .invokeGrain("bank1", "deposit_cash owner=trader1 account=main amount=1")
           .assertSuccess();
+      cluster.runCommand("token revoke --foreign --as bank1 0123456789abcdef").assertSuccess();
       cluster.runCommand(enrollment).assertSuccess();
       cluster
           .invokeGrain(
