@@ -14,7 +14,6 @@ import org.wuhollow.core.secret.MissingKeyException;
 import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.HistoryUnavailableException;
-import org.wuhollow.peer.ledger.LedgerSnapshot;
 
 /**
  * The postings and balances of an account that the peer's member guards. A method throws {@link
@@ -32,13 +31,19 @@ public final class AccountHistory {
    */
   public record Entry(Position position, int paymentIndex, BigInteger units, BigInteger balance) {}
 
+  /** See {@link PastPaymentSums#findSum}. */
+  @FunctionalInterface
+  interface SumSource {
+    Optional<PastPaymentSums.Sum> findSum(long storeHeight, ByteString stateKey);
+  }
+
   private final HistoryEnvironment environment;
   private final TemporalReader rows;
   private final ByteString stateKey;
   private final ByteString key;
 
   /** Is null if the store has all payments. */
-  private final @Nullable LedgerSnapshot laterState;
+  private final @Nullable SumSource pastSums;
 
   /** By stored key, the sum of the payments up to it that did not decrypt when they were stored. */
   private final NavigableMap<byte[], BigInteger> lateSums = new TreeMap<>(Arrays::compareUnsigned);
@@ -49,11 +54,11 @@ public final class AccountHistory {
       HistoryEnvironment environment,
       TemporalReader rows,
       ByteString stateKey,
-      @Nullable LedgerSnapshot laterState) {
+      @Nullable SumSource pastSums) {
     this.environment = environment;
     this.rows = rows;
     this.stateKey = stateKey;
-    this.laterState = laterState;
+    this.pastSums = pastSums;
     key = StateKeys.getContractKey(stateKey);
   }
 
@@ -140,19 +145,19 @@ public final class AccountHistory {
     return entry == null ? OptionalLong.empty() : HistoryRow.decode(key, entry).findInteger();
   }
 
-  /** Returns the payments below the store's base: all up to a later state, less the store's own. */
+  /**
+   * Returns the payments below the store's base: all up to a later height, less the store's own.
+   */
   private BigInteger getBaseSum() {
-    if (laterState == null) {
+    if (pastSums == null) {
       return BigInteger.ZERO;
     }
     if (baseSum == null) {
-      long version = TemporalReader.getLastVersion(laterState.getHeight());
+      PastPaymentSums.Sum sum =
+          pastSums.findSum(rows.storeHeight(), stateKey).orElseThrow(this::describeUnknownBalance);
+      long version = TemporalReader.getLastVersion(sum.height());
       baseSum =
-          environment
-              .paymentSums()
-              .findSum(laterState, stateKey)
-              .orElseThrow(this::describeUnknownBalance)
-              .subtract(sumPayments(StoredPosting.findLast(rows.snapshot(), key, version)));
+          sum.units().subtract(sumPayments(StoredPosting.findLast(rows.snapshot(), key, version)));
     }
     return baseSum;
   }

@@ -1,16 +1,18 @@
 package org.wuhollow.peer.history;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,12 +24,10 @@ import org.slf4j.LoggerFactory;
 import org.wuhollow.contract.report.BatchIndexer;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.UpdateRules;
-import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.HistoryUnavailableException;
 import org.wuhollow.peer.ledger.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
-import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.storage.DamagedFileException;
 
 /**
@@ -35,7 +35,8 @@ import org.wuhollow.storage.DamagedFileException;
  *
  * <p>The <em>complete</em> store starts where the contract does. While that lacks its input or is
  * far behind, a <em>recent</em> one starts from the ledger's state, and serves the heights from
- * there on until the complete one has caught up.
+ * there on until an earlier one has caught up. A store that lacks its next block is kept, since it
+ * may be impossible to build again, and continues when the block returns.
  */
 final class ContractHistory {
   private static final Logger LOG = LoggerFactory.getLogger(ContractHistory.class);
@@ -61,16 +62,20 @@ final class ContractHistory {
   /** While a report waits, the thread gets a slice after this many pauses: 5% of a core. */
   private static final int MAX_PAUSE_COUNT_WITH_READERS = 4;
 
-  private enum Kind {
-    COMPLETE,
-    RECENT
-  }
+  /** A backfill or a repair usually returns a missing block sooner than an import would end. */
+  private static final Duration MISSING_BLOCK_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final String COMPLETE = "complete";
+
+  /** The name of a further recent store also has its base height. */
+  private static final String RECENT = "recent";
 
   private final HistoryEnvironment environment;
   private final Supplier<StoreEngine> engine;
   private final Pacer pacer;
   private final int contractId;
-  private final Map<Kind, StoreBuilder> builders = new ConcurrentHashMap<>();
+  private final FirstStateFinder firstStates;
+  private final Map<String, StoreBuilder> builders = new ConcurrentHashMap<>();
   private final Semaphore wakeups = new Semaphore(0);
   private final AtomicInteger waitingReaderCount = new AtomicInteger();
   private final Thread thread;
@@ -82,8 +87,13 @@ final class ContractHistory {
   private @Nullable BatchIndexer indexer;
   private BatchIndexer.@Nullable Scope scope;
 
-  /** The modification time of an initial state file that was found damaged. */
-  private long damagedFileTimeMs = -1;
+  /** Whether the directory can hold a store that {@link #builders} lacks. */
+  private boolean hasClosedStore = true;
+
+  /** The ledger's first block while the latest store lacks its next one, or -1, and since when. */
+  private long gapEndHeight = -1;
+
+  private long gapChangeNanos;
 
   private long sliceStartNanos = System.nanoTime();
 
@@ -96,6 +106,7 @@ final class ContractHistory {
     this.environment = environment;
     this.engine = engine;
     this.contractId = contractId;
+    firstStates = new FirstStateFinder(environment, contractId);
     thread =
         Thread.ofPlatform().daemon().name("history-" + contractId).unstarted(this::followLedger);
   }
@@ -139,40 +150,77 @@ final class ContractHistory {
     }
   }
 
-  History.ContractStatus getStatus() {
-    Optional<StoreHead> complete = findHead(Kind.COMPLETE);
-    Optional<StoreHead> recent = findHead(Kind.RECENT);
-    return new History.ContractStatus(
-        recent.map(StoreHead::baseHeight).orElse(0L),
-        recent.or(() -> complete).map(StoreHead::height).orElse(-1L),
-        failure);
-  }
-
-  /** The recent store derives balances from those of {@code state}, so it must reach that too. */
-  private @Nullable HistoryView tryOpenView(LedgerSnapshot state, long height) {
-    long number = state.getConfiguration().getNumber();
-    if (number > configurationNumber) {
-      return null;
-    }
-    for (Kind kind : Kind.values()) {
-      StoreBuilder builder = builders.get(kind);
-      StoreHead head = builder == null ? null : builder.findHead().orElse(null);
+  /** See {@link History#findHeight}. */
+  long findHeight(LedgerSnapshot state, long maxHeight, long timeMs) {
+    for (String name : listStoresByBase().reversed()) {
+      StoreBuilder builder = builders.get(name);
+      StoreHead head = findServedHead(builder, state);
       if (builder != null
           && head != null
-          && number >= firstConfigurationNumber
-          && !builder.getStore().isDamaged()
-          && (kind == Kind.COMPLETE
-              ? height <= head.height()
-              : height >= head.baseHeight() && state.getHeight() <= head.height())) {
-        return HistoryView.open(
-            environment,
-            contractId,
-            builder.getStore(),
-            height,
-            kind == Kind.RECENT ? state : null);
+          && head.height() < maxHeight
+          && head.timeMs() > timeMs
+          // Block time can have stepped back since.
+          && BlockSource.decodeHeader(environment.blocks().readBlock(maxHeight)).timeMs()
+              > timeMs) {
+        try (HistoryView view = openStoreView(name, builder, state, head.height())) {
+          if (view.coversTime(timeMs)) {
+            return view.findHeight(timeMs);
+          }
+        }
+      }
+    }
+    try (HistoryView view = openView(state, maxHeight)) {
+      return view.findHeight(timeMs);
+    }
+  }
+
+  History.ContractStatus getStatus() {
+    for (String name : listStoresByBase().reversed()) {
+      StoreHead head = findHead(name).orElse(null);
+      if (head != null) {
+        return new History.ContractStatus(
+            getFirstHeight(name, head.baseHeight()), head.height(), failure);
+      }
+    }
+    return new History.ContractStatus(0, -1, failure);
+  }
+
+  /** Prefers the store that starts first, since a report's period can need earlier heights. */
+  private @Nullable HistoryView tryOpenView(LedgerSnapshot state, long height) {
+    for (String name : listStoresByBase()) {
+      StoreBuilder builder = builders.get(name);
+      StoreHead head = findServedHead(builder, state);
+      if (builder != null
+          && head != null
+          && height >= getFirstHeight(name, head.baseHeight())
+          && height <= head.height()) {
+        return openStoreView(name, builder, state, height);
       }
     }
     return null;
+  }
+
+  private @Nullable StoreHead findServedHead(@Nullable StoreBuilder builder, LedgerSnapshot state) {
+    long number = state.getConfiguration().getNumber();
+    return builder != null
+            && number <= configurationNumber
+            && number >= firstConfigurationNumber
+            && !builder.getStore().isDamaged()
+        ? builder.findHead().orElse(null)
+        : null;
+  }
+
+  private HistoryView openStoreView(
+      String name, StoreBuilder builder, LedgerSnapshot state, long height) {
+    return HistoryView.open(
+        environment,
+        contractId,
+        builder.getStore(),
+        height,
+        name.equals(COMPLETE)
+            ? null
+            : (storeHeight, stateKey) ->
+                builder.getPastSums().findSum(state, storeHeight, stateKey));
   }
 
   private RuntimeException describeAbsence(long height) {
@@ -181,12 +229,15 @@ final class ContractHistory {
       return new HistoryUnavailableException(
           "the history of contract " + contractId + " is paused: " + cause);
     }
-    long firstHeight = findHead(Kind.RECENT).map(StoreHead::baseHeight).orElse(0L);
-    StoreBuilder builder =
-        builders.get(
-            height < firstHeight || !builders.containsKey(Kind.RECENT)
-                ? Kind.COMPLETE
-                : Kind.RECENT);
+    long firstHeight = getStatus().firstHeight();
+    StoreBuilder builder = null;
+    for (String name : listStoresByBase()) {
+      StoreBuilder candidate = builders.get(name);
+      if (candidate != null
+          && (height >= firstHeight || height >= getFirstHeight(name, candidate.getBaseHeight()))) {
+        builder = candidate;
+      }
+    }
     if (height < firstHeight && (builder == null || builder.lacksNextBlock())) {
       return HistoryView.describeMissingHistory(firstHeight);
     }
@@ -197,8 +248,22 @@ final class ContractHistory {
             + (builder == null ? "starting" : builder.getProgress()));
   }
 
-  private Optional<StoreHead> findHead(Kind kind) {
-    return Optional.ofNullable(builders.get(kind)).flatMap(StoreBuilder::findHead);
+  private Optional<StoreHead> findHead(String name) {
+    return Optional.ofNullable(builders.get(name)).flatMap(StoreBuilder::findHead);
+  }
+
+  private List<String> listStoresByBase() {
+    return builders.entrySet().stream()
+        .sorted(
+            Comparator.comparingLong(
+                entry -> entry.getKey().equals(COMPLETE) ? -1 : entry.getValue().getBaseHeight()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** The complete store also serves the heights before its contract's installation. */
+  private static long getFirstHeight(String name, long baseHeight) {
+    return name.equals(COMPLETE) ? 0 : baseHeight;
   }
 
   private void followLedger() {
@@ -240,37 +305,41 @@ final class ContractHistory {
   private boolean takeSteps(long ledgerHeight) throws IOException, RocksDBException {
     BatchIndexer currentIndexer = refreshIndexer();
     selectStores();
-    boolean hasMoreWork = false;
-    for (Kind kind : List.of(Kind.RECENT, Kind.COMPLETE)) {
-      StoreBuilder builder = builders.get(kind);
-      // The recent store goes first, since it serves the current reports.
-      if (builder != null && !hasMoreWork) {
-        hasMoreWork = takeStep(kind, builder, currentIndexer, ledgerHeight);
+    // The store that will serve current reports soonest goes first.
+    List<Map.Entry<String, StoreBuilder>> stores = new ArrayList<>(builders.entrySet());
+    stores.sort(Map.Entry.comparingByValue(Comparator.comparingLong(ContractHistory::rankStore)));
+    for (Map.Entry<String, StoreBuilder> store : stores.reversed()) {
+      if (takeStep(store.getKey(), store.getValue(), currentIndexer, ledgerHeight)) {
+        return true;
       }
     }
-    return hasMoreWork;
+    return false;
+  }
+
+  private static long rankStore(StoreBuilder builder) {
+    return builder.getHeight() - (builder.isImporting() ? MAX_LAG_BLOCKS : 0);
   }
 
   private boolean takeStep(
-      Kind kind, StoreBuilder builder, BatchIndexer currentIndexer, long ledgerHeight)
+      String name, StoreBuilder builder, BatchIndexer currentIndexer, long ledgerHeight)
       throws IOException, RocksDBException {
     try {
       return builder.takeStep(currentIndexer)
           && (builder.isImporting() || builder.getHeight() < ledgerHeight);
     } catch (StoreBuilder.ForeignStoreException e) {
-      LOG.warn("{} is built again: {}", getDirectory(kind), e.getMessage());
-      deleteStore(kind);
+      LOG.warn("{} is built again: {}", getDirectory(name), e.getMessage());
+      deleteStore(name);
       return true;
     } catch (IOException | RocksDBException | RuntimeException e) {
       if (builder.getStore().isDamaged()) {
-        deleteStore(kind);
+        deleteStore(name);
         return true;
       }
       // An import cannot repeat a step.
       if (builder.isImporting()) {
-        deleteStore(kind);
-        if (kind == Kind.COMPLETE && e instanceof DamagedFileException damage) {
-          rejectInitialState(damage);
+        deleteStore(name);
+        if (name.equals(COMPLETE) && e instanceof DamagedFileException damage) {
+          firstStates.rejectInitialState(damage);
           return true;
         }
       }
@@ -295,45 +364,81 @@ final class ContractHistory {
   }
 
   private void selectStores() throws IOException, RocksDBException {
-    for (Kind kind : Kind.values()) {
-      StoreBuilder builder = builders.get(kind);
-      if (builder != null && builder.getStore().isDamaged()) {
-        deleteStore(kind);
-      } else if (builder != null && builder.getStore().hasFailed()) {
-        closeStore(kind);
-      }
-      if (!builders.containsKey(kind) && Files.exists(getDirectory(kind))) {
-        openStore(kind);
+    for (Map.Entry<String, StoreBuilder> entry : builders.entrySet()) {
+      if (entry.getValue().getStore().isDamaged()) {
+        deleteStore(entry.getKey());
+      } else if (entry.getValue().getStore().hasFailed()) {
+        closeStore(entry.getKey());
       }
     }
-    if (!builders.containsKey(Kind.COMPLETE)) {
-      BaseState base = findFirstState();
+    if (hasClosedStore) {
+      openClosedStores();
+      hasClosedStore = false;
+    }
+    if (!builders.containsKey(COMPLETE)) {
+      BaseState base = firstStates.findFirstState();
       if (base != null) {
-        createStore(Kind.COMPLETE, base);
+        createStore(COMPLETE, base);
       }
     }
-    StoreBuilder complete = builders.get(Kind.COMPLETE);
-    StoreBuilder recent = builders.get(Kind.RECENT);
-    if (recent != null
-        && (recent.lacksNextBlock()
-            || findHead(Kind.COMPLETE)
-                .filter(head -> head.height() >= recent.getHeight())
-                .isPresent())) {
-      deleteStore(Kind.RECENT);
-    } else if (recent == null
-        && environment.ledger().isReady()
-        && (complete == null
-            || complete.lacksNextBlock()
-            || environment.ledger().getHeight() - complete.getHeight() > MAX_LAG_BLOCKS)) {
-      createStore(
-          Kind.RECENT, new BaseState.Current(environment.ledger().acquireSnapshot(), contractId));
+    deleteCoveredStores();
+    if (environment.ledger().isReady() && needsRecentStore()) {
+      var base = new BaseState.Current(environment.ledger().acquireSnapshot(), contractId);
+      createStore(builders.containsKey(RECENT) ? RECENT + "-" + base.getHeight() : RECENT, base);
     }
   }
 
+  private void openClosedStores() throws IOException, RocksDBException {
+    String prefix = contractId + "-";
+    Files.createDirectories(environment.directory());
+    try (DirectoryStream<Path> directories =
+        Files.newDirectoryStream(
+            environment.directory(),
+            prefix + "{" + COMPLETE + "," + RECENT + "," + RECENT + "-[0-9]*}")) {
+      for (Path directory : directories) {
+        String name = directory.getFileName().toString().substring(prefix.length());
+        if (!builders.containsKey(name)) {
+          openStore(name);
+        }
+      }
+    }
+  }
+
+  /** Deletes each recent store whose heights an earlier store has. */
+  private void deleteCoveredStores() throws IOException {
+    long coveredHeight = -1;
+    for (String name : listStoresByBase()) {
+      if (Objects.requireNonNull(builders.get(name)).getHeight() <= coveredHeight) {
+        deleteStore(name);
+      } else {
+        coveredHeight = findHead(name).map(StoreHead::height).orElse(coveredHeight);
+      }
+    }
+  }
+
+  private boolean needsRecentStore() {
+    StoreBuilder latest =
+        builders.values().stream()
+            .max(Comparator.comparingLong(StoreBuilder::getHeight))
+            .orElse(null);
+    if (latest == null
+        || (builders.keySet().equals(Set.of(COMPLETE))
+            && environment.ledger().getHeight() - latest.getHeight() > MAX_LAG_BLOCKS)) {
+      return true;
+    }
+    long endHeight = latest.lacksNextBlock() ? environment.blocks().getFirstHeight() : -1;
+    if (endHeight != gapEndHeight) {
+      gapEndHeight = endHeight;
+      gapChangeNanos = System.nanoTime();
+    }
+    return latest.lacksNextBlock()
+        && System.nanoTime() - gapChangeNanos > MISSING_BLOCK_TIMEOUT.toNanos();
+  }
+
   /** Deletes a store that is unfinished or has another scope. */
-  private void openStore(Kind kind) throws IOException, RocksDBException {
+  private void openStore(String name) throws IOException, RocksDBException {
     BatchIndexer.Scope currentScope = Objects.requireNonNull(scope);
-    Store store = Store.open(engine.get(), getDirectory(kind));
+    Store store = Store.open(engine.get(), getDirectory(name));
     Optional<StoreHead> head;
     try (StoreSnapshot snapshot = store.openSnapshot()) {
       head =
@@ -342,24 +447,27 @@ final class ContractHistory {
               .filter(stored -> stored.scope().equals(StoreHead.describeScope(currentScope)));
     } catch (IndexNotReadyException | MalformedDataException _) {
       head = Optional.empty();
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
     }
     if (head.isPresent()) {
       builders.put(
-          kind,
+          name,
           new StoreBuilder(
               environment, contractId, store, currentScope, head.get(), null, this::yieldToLedger));
     } else {
       store.close();
-      Store.deleteDirectory(getDirectory(kind));
+      Store.deleteDirectory(getDirectory(name));
     }
   }
 
-  private void createStore(Kind kind, BaseState base) throws IOException, RocksDBException {
+  private void createStore(String name, BaseState base) throws IOException, RocksDBException {
     try {
-      Store store = Store.open(engine.get(), getDirectory(kind));
-      LOG.info("Building {} from the state at height {}", getDirectory(kind), base.getHeight());
+      Store store = Store.open(engine.get(), getDirectory(name));
+      LOG.info("Building {} from the state at height {}", getDirectory(name), base.getHeight());
       builders.put(
-          kind,
+          name,
           new StoreBuilder(
               environment,
               contractId,
@@ -370,60 +478,19 @@ final class ContractHistory {
               this::yieldToLedger));
     } catch (IOException | RocksDBException | RuntimeException e) {
       base.close();
+      hasClosedStore = true;
       throw e;
     }
   }
 
-  private void closeStore(Kind kind) {
-    Objects.requireNonNull(builders.remove(kind)).close();
+  private void closeStore(String name) {
+    hasClosedStore = true;
+    Objects.requireNonNull(builders.remove(name)).close();
   }
 
-  private void deleteStore(Kind kind) throws IOException {
-    closeStore(kind);
-    Store.deleteDirectory(getDirectory(kind));
-  }
-
-  /** Returns the state at which the contract starts, if the peer has that and the next block. */
-  private @Nullable BaseState findFirstState() {
-    Ledger ledger = environment.ledger();
-    long firstHeight = environment.blocks().getFirstHeight();
-    if (ledger.getGenesisConfiguration().findContract(contractId) == null) {
-      long height = findInstallationHeight();
-      return firstHeight <= height ? new BaseState.Empty(height - 1) : null;
-    }
-    ByteString hash = ledger.getGenesisConfiguration().getGenesis().getInitialStateHash();
-    Path file = environment.initialStateFile();
-    if (firstHeight > 1 || hash.isEmpty()) {
-      return firstHeight > 1 ? null : new BaseState.Empty(0);
-    }
-    if (!Files.exists(file) || file.toFile().lastModified() == damagedFileTimeMs) {
-      return null;
-    }
-    try {
-      return new BaseState.Initial(file, hash, contractId);
-    } catch (DamagedFileException e) {
-      rejectInitialState(e);
-      return null;
-    }
-  }
-
-  private void rejectInitialState(DamagedFileException damage) {
-    LOG.warn(
-        "The history cannot start at height 0 until another peer's file replaces this one: {}",
-        damage.getMessage());
-    damagedFileTimeMs = environment.initialStateFile().toFile().lastModified();
-  }
-
-  private long findInstallationHeight() {
-    long number = 1;
-    for (SignedConfigurationUpdate signed : environment.ledger().getConfiguration().listUpdates()) {
-      if (UpdateRules.parseUpdate(signed.getUpdate()).getConfiguration().getContractsList().stream()
-          .anyMatch(contract -> contract.getId() == contractId)) {
-        break;
-      }
-      number++;
-    }
-    return environment.ledger().listOrderedUpdates(number).getLast().getHeight();
+  private void deleteStore(String name) throws IOException {
+    closeStore(name);
+    Store.deleteDirectory(getDirectory(name));
   }
 
   private void recordFailure(Throwable error) {
@@ -434,7 +501,7 @@ final class ContractHistory {
     failure = message;
   }
 
-  private Path getDirectory(Kind kind) {
-    return environment.directory().resolve(contractId + "-" + kind.name().toLowerCase(Locale.ROOT));
+  private Path getDirectory(String name) {
+    return environment.directory().resolve(contractId + "-" + name);
   }
 }

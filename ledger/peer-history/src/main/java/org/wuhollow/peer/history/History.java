@@ -68,6 +68,18 @@ public final class History implements AutoCloseable {
    * @throws HistoryUnavailableException if this peer cannot serve the height
    */
   public HistoryView openView(LedgerSnapshot state, int contractId, long height) {
+    return getHistory(state, contractId).openView(state, height);
+  }
+
+  /**
+   * Returns the last height up to {@code maxHeight} whose block time is at most {@code timeMs}. It
+   * waits and throws as {@link #openView} does, unless the history has passed that time.
+   */
+  public long findHeight(LedgerSnapshot state, int contractId, long maxHeight, long timeMs) {
+    return getHistory(state, contractId).findHeight(state, maxHeight, timeMs);
+  }
+
+  private ContractHistory getHistory(LedgerSnapshot state, int contractId) {
     startContracts(state.getConfiguration());
     if (historiesByContractId.isEmpty() && isFallbackNeeded.getAsBoolean()) {
       synchronized (this) {
@@ -79,7 +91,7 @@ public final class History implements AutoCloseable {
       throw new HistoryUnavailableException(
           "the peer keeps no history; see the setting history in its node.yaml");
     }
-    return history.openView(state, height);
+    return history;
   }
 
   /** Returns no entries if the peer keeps no history. */

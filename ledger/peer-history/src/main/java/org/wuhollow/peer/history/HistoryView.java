@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.report.TermRange;
@@ -12,7 +13,6 @@ import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.ledger.HistoryUnavailableException;
-import org.wuhollow.peer.ledger.LedgerSnapshot;
 
 /** One contract's rows, terms, sums and accounts at one height. For the thread that opened it. */
 public final class HistoryView implements AutoCloseable {
@@ -30,7 +30,7 @@ public final class HistoryView implements AutoCloseable {
   private final long height;
   private final long firstHeight;
   private final long baseVersion;
-  private final @Nullable LedgerSnapshot laterState;
+  private final AccountHistory.@Nullable SumSource pastSums;
   private final Map<Long, SumReader> totalsByHeight = new HashMap<>();
   private @Nullable SumReader invariants;
 
@@ -39,27 +39,27 @@ public final class HistoryView implements AutoCloseable {
       int contractId,
       StoreSnapshot snapshot,
       long height,
-      @Nullable LedgerSnapshot laterState) {
+      AccountHistory.@Nullable SumSource pastSums) {
     this.environment = environment;
     this.contractId = contractId;
     this.height = height;
-    this.laterState = laterState;
+    this.pastSums = pastSums;
     StoreHead head = snapshot.findHead().orElseThrow();
-    firstHeight = laterState == null ? 0 : head.baseHeight();
+    firstHeight = pastSums == null ? 0 : head.baseHeight();
     baseVersion = TemporalReader.getLastVersion(head.baseHeight());
     reader = TemporalReader.afterBlock(snapshot, head.height(), height);
   }
 
-  /** {@code laterState} is null if {@code store} is complete. */
+  /** {@code pastSums} is null if {@code store} is complete. */
   static HistoryView open(
       HistoryEnvironment environment,
       int contractId,
       Store store,
       long height,
-      @Nullable LedgerSnapshot laterState) {
+      AccountHistory.@Nullable SumSource pastSums) {
     StoreSnapshot snapshot = store.openSnapshot();
     try {
-      return new HistoryView(environment, contractId, snapshot, height, laterState);
+      return new HistoryView(environment, contractId, snapshot, height, pastSums);
     } catch (RuntimeException e) {
       snapshot.close();
       throw e;
@@ -174,12 +174,25 @@ public final class HistoryView implements AutoCloseable {
                 SumLog.TOTALS, reader.withVersion(TemporalReader.getLastVersion(totalHeight))));
   }
 
+  /** Returns whether {@link #findHeight} needs no block below the store's first. */
+  boolean coversTime(long timeMs) {
+    return firstHeight == 0 || findStoredHeight(timeMs).isPresent();
+  }
+
   /** Returns the last height up to the view's whose block time is at most {@code timeMs}, or 0. */
   public long findHeight(long timeMs) {
+    OptionalLong storedHeight = findStoredHeight(timeMs);
+    if (storedHeight.isEmpty() && firstHeight > 0) {
+      throw describeMissingHistory(firstHeight);
+    }
+    return storedHeight.orElse(0);
+  }
+
+  private OptionalLong findStoredHeight(long timeMs) {
     byte[] blockTime =
         reader.snapshot().findValue(StoreKeys.createNumberKey(StoreKeys.BLOCK_TIME, height));
     if (blockTime == null || Longs.fromByteArray(blockTime) <= timeMs) {
-      return height;
+      return OptionalLong.of(height);
     }
     if (timeMs >= 0) {
       try (TemporalCursor cursor =
@@ -187,21 +200,18 @@ public final class HistoryView implements AutoCloseable {
               StoreKeys.createTimeKey(timeMs), StoreKeys.createSpaceEnd(StoreKeys.TIME))) {
         TemporalEntry entry = cursor.readNext();
         if (entry != null) {
-          return Versions.getHeight(entry.startVersion());
+          return OptionalLong.of(Versions.getHeight(entry.startVersion()));
         }
       }
     }
-    if (firstHeight > 0) {
-      throw describeMissingHistory(firstHeight);
-    }
-    return 0;
+    return OptionalLong.empty();
   }
 
   /** Returns nothing unless the peer's member guards {@code key}. */
   public Optional<AccountHistory> findAccount(ByteString key) {
     return Optional.of(StateKeys.create(contractId, key))
         .filter(environment::isOwnAccount)
-        .map(stateKey -> new AccountHistory(environment, reader, stateKey, laterState));
+        .map(stateKey -> new AccountHistory(environment, reader, stateKey, pastSums));
   }
 
   @Override

@@ -2,15 +2,9 @@ package org.wuhollow.peer.history;
 
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
-import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.wuhollow.core.codec.ByteWriter;
-import org.wuhollow.core.secret.MissingKeyException;
 import org.wuhollow.core.secret.SecretValue;
-import org.wuhollow.core.transaction.AccountKeys;
-import org.wuhollow.core.transaction.Payment;
-import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 
@@ -40,39 +34,20 @@ final class PostingWriter {
     }
   }
 
-  void addPayments(TransactionResult result, long version) {
-    List<Payment> payments = result.secrets().payments();
-    for (int index = 0; index < payments.size(); index++) {
-      for (Payment.Leg leg : payments.get(index).legs()) {
-        ByteString stateKey = result.keys().get(leg.keyIndex()).stateKey();
-        if (StateKeys.getContractId(stateKey) == contractId && environment.isOwnAccount(stateKey)) {
-          addLeg(
-              StateKeys.getContractKey(AccountKeys.getAccountKey(stateKey)),
-              version,
-              result.secrets(),
-              index,
-              leg.isDebit());
-        }
-      }
-    }
-  }
-
   /** Keeps the ciphertext of an amount that does not decrypt, since its key can still arrive. */
-  private void addLeg(
-      ByteString account, long version, ResultSecrets secrets, int paymentIndex, boolean isDebit) {
-    Payment payment = secrets.payments().get(paymentIndex);
-    SecretValue secret =
-        payment.isPublic() ? null : secrets.values().get(payment.valueIndex()).secret();
-    OptionalLong units =
-        secret == null ? OptionalLong.of(payment.publicUnits()) : tryDecrypt(secret);
-    BigInteger amount = BigInteger.valueOf(units.orElse(0));
-    StoredPosting posting =
-        addPosting(
-            account, version, paymentIndex, isDebit ? amount.negate() : amount, units.isEmpty());
-    if (secret != null && units.isEmpty()) {
-      batch.putValue(
-          posting.createKey(StoreKeys.UNDECRYPTED, account),
-          new ByteWriter().writeByte(isDebit ? 1 : 0).writeRaw(secret.encode()).toByteArray());
+  void addPayments(TransactionResult result, long version) {
+    for (OwnLeg leg : OwnLeg.listLegs(environment, contractId, result)) {
+      SecretValue secret = leg.undecrypted();
+      StoredPosting posting =
+          addPosting(leg.account(), version, leg.paymentIndex(), leg.units(), secret != null);
+      if (secret != null) {
+        batch.putValue(
+            posting.createKey(StoreKeys.UNDECRYPTED, leg.account()),
+            new ByteWriter()
+                .writeByte(leg.isDebit() ? 1 : 0)
+                .writeRaw(secret.encode())
+                .toByteArray());
+      }
     }
   }
 
@@ -94,13 +69,5 @@ final class PostingWriter {
     lastPostings.put(account, posting);
     batch.putValue(posting.createKey(StoreKeys.POSTING, account), posting.encodeValue());
     return posting;
-  }
-
-  private OptionalLong tryDecrypt(SecretValue secret) {
-    try {
-      return environment.keyring().openAmount(environment.ledger().getConfiguration(), secret);
-    } catch (MissingKeyException _) {
-      return OptionalLong.empty();
-    }
   }
 }

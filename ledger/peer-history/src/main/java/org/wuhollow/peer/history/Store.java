@@ -43,7 +43,7 @@ final class Store implements AutoCloseable {
   private long flushNanos = System.nanoTime();
   private boolean isClosed;
   private volatile boolean isDamaged;
-  private volatile boolean isDiskFull;
+  private volatile boolean hasFailedWrite;
 
   private Store(StoreEngine engine, Path directory, RocksDB database) {
     this.engine = engine;
@@ -56,7 +56,7 @@ final class Store implements AutoCloseable {
     try {
       return new Store(engine, directory, engine.openDatabase(directory));
     } catch (RocksDBException e) {
-      if (isDiskFull(e)) {
+      if (!provesDamage(e)) {
         throw e;
       }
       LOG.warn("{} is damaged, and is built again: {}", directory, e.getMessage());
@@ -87,7 +87,7 @@ final class Store implements AutoCloseable {
       lock.unlock();
       throw new IndexNotReadyException("building the history again");
     }
-    return new StoreSnapshot(database, this::recordFailure, lock::unlock);
+    return new StoreSnapshot(database, this::recordReadFailure, lock::unlock);
   }
 
   void writeBatch(StoreBatch batch) {
@@ -113,7 +113,7 @@ final class Store implements AutoCloseable {
     try {
       database.verifyChecksum();
     } catch (RocksDBException e) {
-      throw recordFailure(e);
+      throw recordReadFailure(e);
     }
   }
 
@@ -142,7 +142,7 @@ final class Store implements AutoCloseable {
 
   /** RocksDB refuses all writes after a failed one, until it is opened again. */
   boolean hasFailed() {
-    return isDamaged || isDiskFull;
+    return isDamaged || hasFailedWrite;
   }
 
   /** Waits for the readers, and flushes the writes. */
@@ -158,14 +158,34 @@ final class Store implements AutoCloseable {
     }
   }
 
+  /** Records the failure of a write. */
   RuntimeException recordFailure(RocksDBException cause) {
-    if (isDiskFull(cause)) {
-      isDiskFull = true;
-      return new HistoryUnavailableException("the disk of " + directory + " is full");
+    hasFailedWrite = true;
+    return recordReadFailure(cause);
+  }
+
+  private RuntimeException recordReadFailure(RocksDBException cause) {
+    if (!provesDamage(cause)) {
+      return new HistoryUnavailableException(
+          isDiskFull(cause)
+              ? "the disk of " + directory + " is full"
+              : "cannot use " + directory + ": " + cause.getMessage());
     }
     isDamaged = true;
     LOG.warn("{} is damaged, and is built again: {}", directory, cause.getMessage());
     return new IndexNotReadyException("building the history again: " + cause.getMessage());
+  }
+
+  /**
+   * A damaged store is deleted, and its blocks can be offline, so an error that can pass must not
+   * count. RocksDB reports a missing file, and an I/O error that it wraps, only in the message.
+   */
+  private static boolean provesDamage(RocksDBException error) {
+    String message = String.valueOf(error.getMessage());
+    return message.contains("No such file or directory")
+        || (error.getStatus() != null
+            && error.getStatus().getCode() == Status.Code.Corruption
+            && !message.contains("IO error"));
   }
 
   private static boolean isDiskFull(RocksDBException e) {

@@ -37,6 +37,8 @@ final class StoreBuilder implements AutoCloseable {
   private final Store store;
   private final BatchIndexer.Scope scope;
   private final Runnable yieldPoint;
+  private final long baseHeight;
+  private final PastPaymentSums pastSums;
   private @Nullable Writers writers;
   private @Nullable BaseImporter importer;
 
@@ -68,11 +70,21 @@ final class StoreBuilder implements AutoCloseable {
     this.store = store;
     this.scope = scope;
     this.head = head;
+    baseHeight = base == null ? Objects.requireNonNull(head).baseHeight() : base.getHeight();
+    pastSums = new PastPaymentSums(environment, contractId);
     importer = base == null ? null : new BaseImporter(environment, base, store, yieldPoint);
   }
 
   Store getStore() {
     return store;
+  }
+
+  long getBaseHeight() {
+    return baseHeight;
+  }
+
+  PastPaymentSums getPastSums() {
+    return pastSums;
   }
 
   Optional<StoreHead> findHead() {

@@ -51,9 +51,7 @@ final class StoreEngine implements AutoCloseable {
 
   StoreEngine(Path directory, long offHeapBudgetBytes) throws IOException {
     Files.createDirectories(directory);
-    // The temporary directory may forbid execution, and a killed process would leave a copy there.
-    NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
-    RocksDB.loadLibrary();
+    loadLibrary();
     // These threads run no Java code, so no safepoint and no thread of the ledger waits for them.
     for (Priority pool : List.of(Priority.LOW, Priority.HIGH)) {
       Env.getDefault().lowerThreadPoolCPUPriority(pool).lowerThreadPoolIOPriority(pool);
@@ -107,6 +105,17 @@ final class StoreEngine implements AutoCloseable {
     filter.close();
     cache.close();
     rateLimiter.close();
+  }
+
+  /** The data volume may forbid execution. A killed process must leave no copy of the library. */
+  private static void loadLibrary() throws IOException {
+    Path directory = Files.createTempDirectory("wuhollow-rocksdb");
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+      RocksDB.loadLibrary();
+    } finally {
+      Store.deleteDirectory(directory);
+    }
   }
 
   /** Each insert then searches from the previous one. The Java API has no setter for this. */

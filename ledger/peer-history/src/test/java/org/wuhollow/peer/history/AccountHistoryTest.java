@@ -84,6 +84,24 @@ class AccountHistoryTest {
   }
 
   @Test
+  void laggingHistoryThatStartsAtALaterStateHasExactBalances() throws Exception {
+    long firstHeight = ledger.get().getHeight();
+    history.setFirstHeight(firstHeight);
+    history.awaitHead();
+    commitPayments(3);
+    history.awaitHead();
+    history.stopFollowing();
+
+    for (int roundIndex = 0; roundIndex < 2; roundIndex++) {
+      commitPayments(5);
+      for (long height = firstHeight; height <= firstHeight + 3; height++) {
+        assertThat(findBalance("1/a", height)).contains(payments.getExpectedSum("1/a", height));
+        assertThat(findBalance("1/b", height)).contains(payments.getExpectedSum("1/b", height));
+      }
+    }
+  }
+
+  @Test
   void paymentsForAMissingKeyCountOnceItArrives() throws Exception {
     long lastReadableHeight = ledger.get().getHeight();
     EncryptionKey key = payments.rotateKey(1);

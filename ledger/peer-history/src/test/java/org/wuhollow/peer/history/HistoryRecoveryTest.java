@@ -24,8 +24,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.BatchIndexer;
 import org.wuhollow.contract.report.Indexer;
@@ -246,6 +249,97 @@ class HistoryRecoveryTest {
   }
 
   @Test
+  void recentStoreIsKeptDuringAGapAndContinuesAfterIt() throws Exception {
+    history.setFirstHeight(10);
+    history.awaitHead();
+    model.commitBlocks(5);
+    history.awaitHead();
+    history.close();
+    model.commitBlocks(10);
+    history.setFirstHeight(30);
+    history.awaitHead();
+    history.close();
+
+    LongStream.of(20, 25, 35).forEach(this::assertHeight);
+    assertRefusedBelow(35);
+
+    history.setFirstHeight(10);
+    Conditions.waitUntil(
+        "the earlier store has replaced the later one",
+        () -> !Files.exists(history.getStoreDirectory("recent-35")));
+    assertAllHeights(20);
+  }
+
+  @Test
+  void storeThatCannotBeOpenedForAWhileIsKept() throws Exception {
+    history.awaitHead();
+    history.close();
+    history.setFirstHeight(21);
+    Path lockFile = history.getStoreDirectory("complete").resolve("LOCK");
+    Files.delete(lockFile);
+    Files.createDirectory(lockFile);
+
+    assertThatThrownBy(() -> assertHeight(20)).hasMessageContaining("is paused");
+    Files.delete(lockFile);
+    Conditions.waitUntil(
+        "the history continues",
+        () -> history.get().getStatusByContractId().get(TestChain.CONTRACT_ID).failure() == null);
+    assertAllHeights(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "IOError, While open a file for appending: 000012.sst: Too many open files, false",
+    "IOError, Unable to persist Options file: No space left on device, false",
+    "IOError, While pread offset 0 len 4096: 000012.sst: Input/output error, false",
+    "TryAgain, Writes have been stopped, false",
+    "Corruption, Can't access /000012.sst: IO error: Permission denied, false",
+    "Corruption, block checksum mismatch, true",
+    "IOError, While open a file for random read: 000012.sst: No such file or directory, true"
+  })
+  void onlyCorruptionAndMissingFilesAreDamage(Status.Code code, String message, boolean isDamage)
+      throws Exception {
+    try (var engine = new StoreEngine(directory.resolve("engine"), 0);
+        Store store = Store.open(engine, directory.resolve("engine/store"))) {
+      var _ = store.recordFailure(new RocksDBException(new Status(code, null, message)));
+
+      assertThat(store.hasFailed()).isTrue();
+      assertThat(store.isDamaged()).isEqualTo(isDamage);
+    }
+  }
+
+  @Test
+  void laggingHistoryFindsTheHeightOfATimeThatItHasPassed() throws Exception {
+    history.awaitHead();
+    history.stopFollowing();
+    model.commitEmptyBlocks(3);
+    long timeMs = Math.min(model.getBlockTime(20), model.getBlockTime(23)) - 1;
+
+    try (LedgerSnapshot state = model.getLedger().get().acquireSnapshot()) {
+      assertThat(history.get().findHeight(state, TestChain.CONTRACT_ID, 23, timeMs))
+          .isPositive()
+          .isEqualTo(model.findHeight(timeMs, 23));
+      assertThatThrownBy(
+              () ->
+                  history
+                      .get()
+                      .findHeight(state, TestChain.CONTRACT_ID, 23, model.getBlockTime(20)))
+          .isInstanceOf(HistoryUnavailableException.class);
+    }
+  }
+
+  /** The data volume may forbid execution. */
+  @Test
+  void nativeLibraryIsNotLoadedFromTheHistoryDirectory() throws Exception {
+    history.awaitHead();
+
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .filteredOn(line -> line.contains("librocksdbjni"))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("/wuhollow-rocksdb") && line.endsWith("(deleted)"));
+  }
+
+  @Test
   void peerRestoredFromASnapshotServesFromThere() throws Exception {
     model.commitBlocks(20);
     Path restoredDirectory = Files.createDirectory(directory.resolve("restored"));
@@ -272,10 +366,18 @@ class HistoryRecoveryTest {
     byte[] bytes = Files.readAllBytes(file);
     // This is the last byte of the last value, so only the file's hash shows the damage.
     bytes[bytes.length - Integer.BYTES - 1] ^= 1;
+    Path intact = Files.copy(file, directory.resolve("intact.bin"));
     Files.write(file, bytes);
 
     assertAllHeights(20);
     assertRefusedBelow(20);
+
+    // The peer fetches only a missing file, and this fails if the damaged one is still there.
+    Files.move(intact, file);
+    Conditions.waitUntil(
+        "the complete store has replaced it",
+        () -> !Files.exists(history.getStoreDirectory("recent")));
+    assertAllHeights(0);
   }
 
   @Test

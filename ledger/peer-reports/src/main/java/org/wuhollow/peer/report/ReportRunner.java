@@ -188,9 +188,9 @@ final class ReportRunner {
                 + Instant.ofEpochMilli(request.getAsOfMs())
                 + " must be from 1970 to now");
       }
-      try (HistoryView view = history.openView(snapshot, contractId, height)) {
-        return PageCursor.ofFirstPage(view.findHeight(request.getAsOfMs()), request.getAsOfMs());
-      }
+      return PageCursor.ofFirstPage(
+          history.findHeight(snapshot, contractId, height, request.getAsOfMs()),
+          request.getAsOfMs());
     }
     if (request.hasHeight() || request.getTimestampMs() <= 0) {
       return PageCursor.ofFirstPage(

@@ -1,0 +1,16 @@
+# A passing error deleted a peer's history
+
+**Found by** a tester, which is a model.
+
+**Symptom.** A peer had no free file descriptor for a minute, or a few KiB of free disk at one retry. It called its intact store damaged and
+deleted it. With old segments offline, reports below the present height were gone until those returned.
+
+**Cause.** `Store` took every RocksDB error but the subcode `NoSpace` for damage, and RocksDB drops even that when it wraps an error.
+
+**Fix.** Only the code `Corruption`, unless it wraps an I/O error, and a missing file are damage. Any other error pauses the history, which tries again
+every 2 s. A failed read no longer closes the store, since a close that cannot flush loses the last minute.
+
+**Cost.** A sector that stays unreadable now pauses the history, with the cause in `/status`, until the operator deletes `data/history`. The Java API has no
+subcode for a missing file, so that is read from the message.
+
+**Tests.** `HistoryRecoveryTest.storeThatCannotBeOpenedForAWhileIsKept` and `onlyCorruptionAndMissingFilesAreDamage`.

@@ -1,0 +1,83 @@
+package org.wuhollow.peer.history;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.UpdateRules;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.storage.DamagedFileException;
+
+/** Finds the state from which a contract's complete store starts. Not thread-safe. */
+final class FirstStateFinder {
+  private static final Logger LOG = LoggerFactory.getLogger(FirstStateFinder.class);
+
+  private final HistoryEnvironment environment;
+  private final int contractId;
+
+  /** The modification time of an initial state file that was found damaged. */
+  private long damagedFileTimeMs = -1;
+
+  FirstStateFinder(HistoryEnvironment environment, int contractId) {
+    this.environment = environment;
+    this.contractId = contractId;
+  }
+
+  /** Returns the state at which the contract starts, if the peer has that and the next block. */
+  @Nullable BaseState findFirstState() {
+    Ledger ledger = environment.ledger();
+    long firstHeight = environment.blocks().getFirstHeight();
+    if (ledger.getGenesisConfiguration().findContract(contractId) == null) {
+      long height = findInstallationHeight();
+      return firstHeight <= height ? new BaseState.Empty(height - 1) : null;
+    }
+    ByteString hash = ledger.getGenesisConfiguration().getGenesis().getInitialStateHash();
+    Path file = environment.initialStateFile();
+    if (firstHeight > 1 || hash.isEmpty()) {
+      return firstHeight > 1 ? null : new BaseState.Empty(0);
+    }
+    if (!Files.exists(file) || file.toFile().lastModified() == damagedFileTimeMs) {
+      return null;
+    }
+    try {
+      return new BaseState.Initial(file, hash, contractId);
+    } catch (DamagedFileException e) {
+      rejectInitialState(e);
+      return null;
+    }
+  }
+
+  /** Moves the file aside, since the peer fetches only one that is missing. */
+  void rejectInitialState(DamagedFileException damage) {
+    LOG.warn(
+        "The history cannot start at height 0 until another peer's file replaces this one: {}",
+        damage.getMessage());
+    Path file = environment.initialStateFile();
+    damagedFileTimeMs = file.toFile().lastModified();
+    try {
+      Files.move(
+          file,
+          file.resolveSibling(file.getFileName() + ".damaged"),
+          StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      LOG.warn("Cannot rename {}: {}", file, e.toString());
+    }
+  }
+
+  private long findInstallationHeight() {
+    long number = 1;
+    for (SignedConfigurationUpdate signed : environment.ledger().getConfiguration().listUpdates()) {
+      if (UpdateRules.parseUpdate(signed.getUpdate()).getConfiguration().getContractsList().stream()
+          .anyMatch(contract -> contract.getId() == contractId)) {
+        break;
+      }
+      number++;
+    }
+    return environment.ledger().listOrderedUpdates(number).getLast().getHeight();
+  }
+}
