@@ -29,6 +29,7 @@ import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.ReportQuery;
+import org.wuhollow.client.reader.StateQuery;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.protocol.DeliverRequest;
@@ -142,13 +143,16 @@ class ReaderAccessTest {
 
   @Test
   void everyAnswerOfAReaderRaisesItsClientsHeight() throws IOException {
-    long height = openAccount(admin, "height").height();
+    Outcome.Committed commit = openAccount(admin, "height");
+    long height = commit.height();
     Path bank = cluster.getDirectory().getOrganizationPath("bank1");
     List<ToLongFunction<LedgerReader>> reads =
         List.of(
             reader -> reader.runReport(ReportQuery.of("grain", "accounts", Map.of())).height(),
             reader -> reader.getReferenceStatus("any", height).height(),
             LedgerReader::fetchHeight,
+            reader -> reader.readState(StateQuery.of("grain").withHeight(height)).height(),
+            reader -> reader.findVerdict(commit.transactionId()).orElseThrow().getHeight(),
             reader -> reader.findBlock(height).orElseThrow().summary().height(),
             reader -> {
               try (EventStream stream =

@@ -230,12 +230,15 @@ public final class LedgerReader implements AutoCloseable {
 
   /** Returns a page of a contract's state at a height. Pages can be read in parallel. */
   public StateScanResponse scanState(StateScanRequest request, Duration callTimeout) {
-    return caller.callHistoryPeer(
-        caller.getOrganizationId(),
-        callTimeout,
-        ignored -> {},
-        (unusedPeer, channel, timeout) ->
-            PeerCaller.createStub(channel, timeout).scanState(request));
+    StateScanResponse page =
+        caller.callHistoryPeer(
+            caller.getOrganizationId(),
+            callTimeout,
+            ignored -> {},
+            (unusedPeer, channel, timeout) ->
+                PeerCaller.createStub(channel, timeout).scanState(request));
+    caller.recordHeight(request.getHeight());
+    return page;
   }
 
   /** Returns the YAML annotations in an installed contract's JAR, or "" if it has none. */
@@ -373,9 +376,11 @@ public final class LedgerReader implements AutoCloseable {
               + transactionId.toHex()
               + " is not known: each peer that answered lacks some blocks");
     }
-    return status.getState() == TransactionStatus.State.DECIDED
-        ? Optional.of(status)
-        : Optional.empty();
+    if (status.getState() != TransactionStatus.State.DECIDED) {
+      return Optional.empty();
+    }
+    caller.recordHeight(status.getHeight());
+    return Optional.of(status);
   }
 
   /** Returns the copy of the transaction that has its {@linkplain #findVerdict verdict}. */
@@ -471,7 +476,11 @@ public final class LedgerReader implements AutoCloseable {
    */
   public byte[] exportReportProof(ReportQuery query) {
     long height =
-        query.height().orElseGet(() -> Math.max(query.minHeight(), fetchHeight(query.timeout())));
+        query.time().isPresent()
+            ? runReport(query.withCursor("")).height()
+            : query
+                .height()
+                .orElseGet(() -> Math.max(query.minHeight(), fetchHeight(query.timeout())));
     return new ProofExporter(caller, genesis, query.timeout())
         .exportProof(
             AttestationRequest.newBuilder()
@@ -528,6 +537,7 @@ public final class LedgerReader implements AutoCloseable {
                 .withDescription("sent " + results.size() + " blocks, not " + expectedCount)
                 .asRuntimeException();
           }
+          caller.recordHeight(endHeight);
           return results;
         });
   }

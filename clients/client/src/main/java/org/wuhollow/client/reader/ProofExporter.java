@@ -54,6 +54,7 @@ final class ProofExporter {
     AttestationRequest request = subject.setConfigurationNumber(configuration.getNumber()).build();
     // The own organization's statement is the one to prove, and its refusal is final.
     SignedStatement own = requestAttestation(caller.getOrganizationId(), request);
+    caller.recordHeight(request.getHeight());
     RevealedSecrets disclosed =
         names.isEmpty()
             ? RevealedSecrets.NONE
