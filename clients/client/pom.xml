@@ -22,6 +22,12 @@
       <groupId>org.wuhollow</groupId>
       <artifactId>wuhollow-contract-api</artifactId>
     </dependency>
+    <!-- Without its formatter, no grain record is decoded, and party filters match none. -->
+    <dependency>
+      <groupId>org.wuhollow</groupId>
+      <artifactId>wuhollow-contract-grain</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>

@@ -10,6 +10,11 @@
   </parent>
   <artifactId>wuhollow-contract-grain</artifactId>
   <description>The grain contract</description>
+  <properties>
+    <!-- The SDK loads its formatter. -->
+    <maven.compiler.release>${library.release}</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.wuhollow</groupId>

@@ -16,7 +16,8 @@ public interface RecordFormatter {
    * Returns the formatter of the contract on the class path that has this name, or {@link #NONE}.
    */
   static RecordFormatter load(String contractName) {
-    for (Contract contract : ServiceLoader.load(Contract.class)) {
+    // The thread's class loader can be one that lacks the application's libraries.
+    for (Contract contract : ServiceLoader.load(Contract.class, Contract.class.getClassLoader())) {
       if (contract.getDescriptor().name().equals(contractName)) {
         return contract.getRecordFormatter();
       }

@@ -80,7 +80,8 @@ final class AccountReports {
                               && scope.includes(Account.parseKey(entry.key()).customer())))
               .toList();
     } else if (scope.isOneCustomer()) {
-      page = source.findEntriesIn(List.of(buildCustomerRange(ownerId, scope)), _ -> true, filter);
+      page =
+          source.findEntriesIn(List.of(buildCustomerRange(ownerId, scope)), unused -> true, filter);
     } else {
       List<TermRange> ranges = new ArrayList<>();
       for (String segment : scope.listSegments()) {
@@ -91,7 +92,7 @@ final class AccountReports {
                         buildBankPrefix(id, segment)
                             + (listsAllOwners.test(id) ? "" : ownerId + "/"))));
       }
-      page = source.findEntriesIn(ranges, _ -> true, filter);
+      page = source.findEntriesIn(ranges, unused -> true, filter);
     }
     // Rows of accounts are short, so no page reaches the size limit.
     json.putObjects(
@@ -113,7 +114,7 @@ final class AccountReports {
                 buildCustomerTerm(Account.parseKey(entry.key())),
                 term ->
                     source
-                        .reduceEntries(term, _ -> true, new ArrayList<StateEntry>(), List::add)
+                        .reduceEntries(term, unused -> true, new ArrayList<StateEntry>(), List::add)
                         .stream()
                         .filter(filter)
                         .map(StateEntry::key)
@@ -122,7 +123,7 @@ final class AccountReports {
         source,
         source.findEntriesIn(
             List.of(buildCustomerRange(ownerId, CustomerScope.parseCustomer(request, ownerId))),
-            _ -> true,
+            unused -> true,
             filter.and(entry -> groupReader.apply(entry).getFirst().equals(entry.key()))),
         (entry, row) -> writeTotal(request.state(), groupReader.apply(entry), row));
   }

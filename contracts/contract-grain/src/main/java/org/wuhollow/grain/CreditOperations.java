@@ -51,7 +51,7 @@ final class CreditOperations {
             secrets.requireEqual(
                 amount.amount(),
                 stored.amount(),
-                _ -> id.describeCredit(state) + " already exists"));
+                unused -> id.describeCredit(state) + " already exists"));
     var terms =
         new CreditTerms(
             TermsStatus.REQUESTED,
@@ -106,7 +106,7 @@ final class CreditOperations {
 
   static void declineRequest(Request request) {
     // The ledger keeps the reason as an argument.
-    var _ = request.arguments().getOptionalText("reason");
+    var unused = request.arguments().getOptionalText("reason");
     closeRequest(request, parseAsBank(request), TermsStatus.DECLINED);
   }
 

@@ -81,7 +81,7 @@ record EffectsCheck(Request request, CommittedEffects effects) {
     Account account;
     try {
       account = Account.parseKey(key);
-    } catch (IllegalArgumentException _) {
+    } catch (IllegalArgumentException unused) {
       return false;
     }
     return key.startsWith("account/")

@@ -46,7 +46,7 @@ final class ExposureReport {
                 hasBorrower ? borrowerId : callerId,
                 scope.customer(),
                 RecordListing.Phase.OPEN),
-            _ -> true,
+            unused -> true,
             new TreeMap<Group, List<LoanId>>(Group.ORDER),
             (groups, entry) -> {
               LoanId id = KeySegments.parse(entry.key()).toLoanId();
@@ -59,7 +59,8 @@ final class ExposureReport {
                   && scope.includes(terms.customer())) {
                 groups
                     .computeIfAbsent(
-                        new Group(id.bankId(), id.borrowerId(), currency), _ -> new ArrayList<>())
+                        new Group(id.bankId(), id.borrowerId(), currency),
+                        unused -> new ArrayList<>())
                     .add(id);
               }
             });

@@ -79,7 +79,7 @@ final class FinanceQueries {
         .findStatus()
         .filter(
             status -> status == LoanDispute.Status.PENDING || status == LoanDispute.Status.BARRED)
-        .ifPresent(_ -> statuses.add("disputed"));
+        .ifPresent(unused -> statuses.add("disputed"));
     return statuses;
   }
 

@@ -339,7 +339,7 @@ final class GrainArguments {
     long durationMs;
     try {
       durationMs = Duration.parse(arguments.getText(name, MAX_TEXT_BYTES)).toMillis();
-    } catch (DateTimeParseException | ArithmeticException _) {
+    } catch (DateTimeParseException | ArithmeticException unused) {
       throw rejectValue(name, "an ISO 8601 duration in days or shorter units, such as P30D");
     }
     if (durationMs < minimumMs) {

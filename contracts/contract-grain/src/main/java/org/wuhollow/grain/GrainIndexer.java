@@ -110,7 +110,7 @@ final class GrainIndexer implements Indexer {
       return replaced.stream()
           .map(stock -> Math.subtractExact(IntegerValues.decode(value), stock))
           .findFirst();
-    } catch (RuntimeException _) {
+    } catch (RuntimeException unused) {
       // The balance's guards can endorse a result that the contract would not produce.
       return OptionalLong.empty();
     }

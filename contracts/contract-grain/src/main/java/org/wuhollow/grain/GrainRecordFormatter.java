@@ -92,7 +92,7 @@ final class GrainRecordFormatter implements RecordFormatter {
       return key.startsWith("account/")
           && !customer.isEmpty()
           && Account.parseKey(key).getOwner().equals(new Party(organizationId, customer));
-    } catch (IllegalArgumentException _) {
+    } catch (IllegalArgumentException unused) {
       return false;
     }
   }
@@ -122,7 +122,7 @@ final class GrainRecordFormatter implements RecordFormatter {
                     + Weights.formatWeight(amount));
         default -> Optional.empty();
       };
-    } catch (IllegalArgumentException _) {
+    } catch (IllegalArgumentException unused) {
       return Optional.empty();
     }
   }
@@ -137,7 +137,7 @@ final class GrainRecordFormatter implements RecordFormatter {
                 fields.accept(new RecordJson(view, object));
               });
       return Optional.of(new String(json, UTF_8));
-    } catch (IllegalArgumentException | ArithmeticException _) {
+    } catch (IllegalArgumentException | ArithmeticException unused) {
       return Optional.empty();
     }
   }

@@ -86,7 +86,7 @@ final class GrainState implements MemberView {
   static <T> Optional<T> decodeRecord(Optional<StateEntry> entry, Function<byte[], T> decoder) {
     try {
       return entry.map(StateEntry::value).map(decoder);
-    } catch (IllegalArgumentException _) {
+    } catch (IllegalArgumentException unused) {
       return Optional.empty();
     }
   }

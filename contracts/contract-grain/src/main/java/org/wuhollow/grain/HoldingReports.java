@@ -41,7 +41,7 @@ final class HoldingReports {
     }
     return ReportArguments.findConstant(request, "kind", HoldingFilter.Kind.class)
         .filter(HoldingFilter.Kind.SHIPMENT::equals)
-        .map(_ -> HoldingGroup.SHIPMENT_MARKER)
+        .map(unused -> HoldingGroup.SHIPMENT_MARKER)
         .orElse("");
   }
 
@@ -54,7 +54,7 @@ final class HoldingReports {
               + (request.arguments().isPresent("holder")
                   ? request.arguments().getOrganizationId("holder") + "/"
                   : "");
-      rows.writePage(source.findEntries(prefix, _ -> true, HoldingReports::isInForce), json);
+      rows.writePage(source.findEntries(prefix, unused -> true, HoldingReports::isInForce), json);
       return;
     }
     boolean isShort = ReportArguments.getFlag(request, "shortfall");

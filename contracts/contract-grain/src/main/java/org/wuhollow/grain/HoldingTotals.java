@@ -167,7 +167,7 @@ final class HoldingTotals {
   }
 
   private Total getTotal(Sum sum) {
-    return totals.computeIfAbsent(sum.group().commodity(), _ -> new Total());
+    return totals.computeIfAbsent(sum.group().commodity(), unused -> new Total());
   }
 
   private List<Row> takeRows(String customer) {

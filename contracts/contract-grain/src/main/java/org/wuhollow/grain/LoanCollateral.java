@@ -39,7 +39,7 @@ record LoanCollateral(GrainState state, LoanId id, String customer) {
       if (item.withoutGoods().isAmong(current)) {
         item = item.withoutGoods();
       } else if (!item.isAmong(current)) {
-        var _ = getPledgeableReceipt(item);
+        var unused = getPledgeableReceipt(item);
       }
       items.add(item);
     }
@@ -50,7 +50,7 @@ record LoanCollateral(GrainState state, LoanId id, String customer) {
       items.replaceAll(item -> item.withShare(item.quantity()));
     }
     // An overflow must reject the request, not a repayment.
-    var _ = LoanTerms.sumShares(items);
+    var unused = LoanTerms.sumShares(items);
     return items;
   }
 

@@ -50,7 +50,7 @@ final class LoanOperations {
     secrets.requireAtLeast(
         SecretAmount.ofPublic(Long.MAX_VALUE),
         principal.amount().add(interest.amount()),
-        _ -> "overflow: principal plus interest does not fit in 64 bits");
+        unused -> "overflow: principal plus interest does not fit in 64 bits");
     request.state().countMoney(principal.withAmount(principal.amount().add(interest.amount())));
     var terms =
         new LoanTerms(
@@ -71,7 +71,7 @@ final class LoanOperations {
     Optional<LoanTerms> unconfirmed =
         state.findRecord(id.buildTermsKey(), LoanTerms::decode).filter(terms::isConfirmationOf);
     if (unconfirmed.isPresent()) {
-      Secrets.Message message = _ -> id.describeLoan(state) + " already exists";
+      Secrets.Message message = unused -> id.describeLoan(state) + " already exists";
       secrets.requireEqual(principal.amount(), unconfirmed.get().principal().amount(), message);
       secrets.requireEqual(interest.amount(), unconfirmed.get().interest(), message);
     } else {
@@ -86,7 +86,7 @@ final class LoanOperations {
 
   static void declineRequest(Request request) {
     // The ledger keeps the reason as an argument.
-    var _ = request.arguments().getOptionalText("reason");
+    var unused = request.arguments().getOptionalText("reason");
     closeRequest(request, LoanId.parseAsBank(request), TermsStatus.DECLINED);
   }
 

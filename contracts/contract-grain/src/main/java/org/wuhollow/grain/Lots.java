@@ -158,7 +158,7 @@ final class Lots {
   private static String getTicket(StateEntry entry) {
     try {
       return getTicket(entry.key(), Lot.decode(entry.value()));
-    } catch (IllegalArgumentException _) {
+    } catch (IllegalArgumentException unused) {
       return KeySegments.parse(entry.key()).getName();
     }
   }

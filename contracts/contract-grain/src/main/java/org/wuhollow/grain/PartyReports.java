@@ -83,7 +83,7 @@ final class PartyReports {
           source,
           source.findEntriesIn(
               PendingAction.Kind.DISPUTE.listRanges(report.partyId, report.scope, 0),
-              _ -> true,
+              unused -> true,
               RecordRows.skipMalformed(
                   entry ->
                       PendingAction.findDisputedLoan(request, entry)
@@ -153,7 +153,7 @@ final class PartyReports {
             "correction",
             CONSENT_STATUSES,
             entry -> Correction.decode(entry.value()).status(),
-            _ -> true,
+            unused -> true,
             json);
   }
 
@@ -163,7 +163,7 @@ final class PartyReports {
             "reversal",
             CONSENT_STATUSES,
             entry -> Reversal.decode(entry.value()).status(),
-            _ -> true,
+            unused -> true,
             json);
   }
 
@@ -173,7 +173,7 @@ final class PartyReports {
             "withdrawal",
             WITHDRAWAL_STATUSES,
             entry -> Withdrawal.decode(entry.value()).status(),
-            _ -> true,
+            unused -> true,
             json);
   }
 
@@ -233,7 +233,7 @@ final class PartyReports {
             startMs,
             endMs);
     rows.writePage(
-        source.findEntriesIn(List.of(range), _ -> true, restrictToParty(fullFilter)), json);
+        source.findEntriesIn(List.of(range), unused -> true, restrictToParty(fullFilter)), json);
   }
 
   private void writeInKeyOrder(String type, Predicate<StateEntry> filter, JsonObject json) {
@@ -241,9 +241,9 @@ final class PartyReports {
         source.hasIndexes()
             ? source.findEntries(
                 RecordListing.buildTerm(type, partyId, scope.customer(), getPhase()),
-                _ -> true,
+                unused -> true,
                 restrictToParty(filter))
-            : source.scanEntries(type + "/", _ -> true, restrictToParty(filter)),
+            : source.scanEntries(type + "/", unused -> true, restrictToParty(filter)),
         json);
   }
 

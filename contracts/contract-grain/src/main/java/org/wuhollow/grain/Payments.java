@@ -41,7 +41,7 @@ final class Payments {
         .requireAccount(new Account(bankId, bankId, limit.currency(), correspondent.bankAccount()));
     String key = GrainKeys.buildCorrespondentKey(bankId, otherBankId, limit.currency());
     // Reports at earlier heights follow the version that a write read.
-    var _ = request.context().get(key);
+    var unused = request.context().get(key);
     request.context().put(key, correspondent.encode());
   }
 
@@ -58,7 +58,7 @@ final class Payments {
             payer.currency(),
             arguments.getIdentifier("to_account"));
     // The ledger keeps the memo as an argument.
-    var _ = arguments.getOptionalText("memo");
+    var unused = arguments.getOptionalText("memo");
     SecretMoney amount =
         arguments.getSecretMoney(
             "amount",
@@ -109,7 +109,7 @@ final class Payments {
           .requireAtLeast(
               SecretAmount.ofPublic(correspondent.limit()),
               amount.amount(),
-              _ ->
+              unused ->
                   describeRefusal(
                       state,
                       payer,

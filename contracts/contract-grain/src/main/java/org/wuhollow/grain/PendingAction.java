@@ -227,7 +227,7 @@ record PendingAction(Kind kind, String function, Party waiter, int counterpartyI
     LoanId id = parseDisputedLoan(KeySegments.parse(entry.key()));
     return Optional.of(id)
         .filter(
-            _ ->
+            unused ->
                 entry
                     .key()
                     .equals(

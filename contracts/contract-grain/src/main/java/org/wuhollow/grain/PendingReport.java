@@ -48,7 +48,7 @@ final class PendingReport {
             .orElseGet(() -> Stream.of(PendingAction.Kind.values()))
             .flatMap(kind -> report.listRanges(kind).stream())
             .toList();
-    List<StateEntry> page = source.findEntriesIn(ranges, _ -> true, report.createFilter());
+    List<StateEntry> page = source.findEntriesIn(ranges, unused -> true, report.createFilter());
     json.putObject(
         "counts",
         counts -> {
@@ -100,15 +100,16 @@ final class PendingReport {
     Optional<String> ownKey = Optional.of(entry.key());
     return switch (action.kind()) {
       case CORRECTION, REVERSAL, WITHDRAWAL, LOAN_REQUEST, CREDIT_REQUEST -> ownKey;
-      case OFFER -> ownKey.filter(_ -> GrainState.decodeReceipt(entry).offer() != null);
+      case OFFER -> ownKey.filter(unused -> GrainState.decodeReceipt(entry).offer() != null);
       case SHIPMENT_REQUEST, DELIVERY ->
           ownKey.filter(
-              _ -> GrainState.decodeShipment(entry).holding().status() != TitleStatus.UNGUARDED);
+              unused ->
+                  GrainState.decodeShipment(entry).holding().status() != TitleStatus.UNGUARDED);
       case COLLATERAL_CHANGE, OVERDUE_LOAN ->
-          ownKey.filter(_ -> isLoanPending(action, key.toLoanId()));
+          ownKey.filter(unused -> isLoanPending(action, key.toLoanId()));
       case OPEN_CREDIT ->
           ownKey.filter(
-              _ -> FinanceQueries.listStatuses(request, key.toCreditId()).contains("open"));
+              unused -> FinanceQueries.listStatuses(request, key.toCreditId()).contains("open"));
       case PRESENTATION -> {
         Credit credit = Credit.decode(entry.value());
         var id =
@@ -118,7 +119,7 @@ final class PendingReport {
                 credit.beneficiaryId(),
                 key.getName());
         yield Optional.of(id.buildTermsKey())
-            .filter(_ -> FinanceQueries.listStatuses(request, id).contains("presented"));
+            .filter(unused -> FinanceQueries.listStatuses(request, id).contains("presented"));
       }
       case DISPUTE ->
           PendingAction.findDisputedLoan(request, entry)

@@ -202,7 +202,7 @@ final class PresentationOperations {
         .or(
             () ->
                 Optional.ofNullable(opened.credit().presentation())
-                    .filter(_ -> opened.isFromVersionOne())
+                    .filter(unused -> opened.isFromVersionOne())
                     .map(presentation -> new SignedPresentation(1, id.applicantId(), presentation)))
         .filter(signed -> signed.applicantId() == id.applicantId())
         .orElseThrow(

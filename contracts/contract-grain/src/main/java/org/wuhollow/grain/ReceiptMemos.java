@@ -38,7 +38,7 @@ record ReceiptMemos(ContractContext context, Title.OfReceipt title, Receipt rece
     boolean isMovedOriginal = context.get(title.buildKey()).isPresent() && isFromWarehouse();
     String key = GrainKeys.buildMemoKey(title);
     // Reports at earlier heights follow the version that a write read.
-    var _ = context.get(key);
+    var unused = context.get(key);
     context.put(key, memos.inlineMemo().getBytes(UTF_8));
     return new Receipt.Memos(true, isMovedOriginal, "", note);
   }

@@ -29,7 +29,7 @@ final class ReceiptReports {
     json.putRows(
         source,
         source.selectPage(List.of(receipt)),
-        (_, row) -> {
+        (unused, row) -> {
           RecordQueries.writeReceipt(state, title, receipt, row);
           RecordRows.writePricePerBushel(state, receipt, row);
           GrainState.decodeRecord(
@@ -163,14 +163,17 @@ final class ReceiptReports {
             : GrainKeys.buildReceiptPrefix(title.warehouseId());
     Predicate<StateEntry> filter =
         entry ->
-            request.state().findRecord(entry.key(), _ -> isSuccessor(entry, title)).orElse(false);
+            request
+                .state()
+                .findRecord(entry.key(), unused -> isSuccessor(entry, title))
+                .orElse(false);
     List<StateEntry> page = List.of();
     if (!status.isInForce() && status != TitleStatus.REDEEMED) {
       List<String> keys = source.listKeysChangedWith(title.buildKey());
       // A receipt that ended in the initial state has no transaction.
       page =
           keys.isEmpty()
-              ? source.scanEntries(keyPrefix, _ -> true, filter)
+              ? source.scanEntries(keyPrefix, unused -> true, filter)
               : source.selectPage(
                   keys.stream()
                       .filter(key -> key.startsWith(keyPrefix))

@@ -115,7 +115,7 @@ final class RecordQueries {
     GrainState state = request.state();
     Account account = request.arguments().getAccount(request.arguments().getOrganizationId("bank"));
     String key = account.buildKey();
-    var _ = state.getValue(key, () -> state.describeAccount(account));
+    var unused = state.getValue(key, () -> state.describeAccount(account));
     writeAccount(state, key, json);
   }
 

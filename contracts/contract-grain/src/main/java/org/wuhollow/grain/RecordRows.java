@@ -38,7 +38,7 @@ final class RecordRows {
     return entry -> {
       try {
         return filter.test(entry);
-      } catch (IllegalArgumentException | ArithmeticException | ContractRejection _) {
+      } catch (IllegalArgumentException | ArithmeticException | ContractRejection unused) {
         return false;
       }
     };

@@ -30,7 +30,7 @@ final class ReportArguments {
   /** Accepts the organization in argument {@code name}, and without it all. */
   static IntPredicate parseOrganizationFilter(Request request, String name) {
     if (!request.arguments().isPresent(name)) {
-      return _ -> true;
+      return unused -> true;
     }
     int expectedId = request.arguments().getOrganizationId(name);
     return id -> id == expectedId;
@@ -40,7 +40,7 @@ final class ReportArguments {
   static Predicate<String> parseCurrencyFilter(Request request) {
     return request.arguments().isPresent("currency")
         ? request.arguments().getCurrency()::equals
-        : _ -> true;
+        : unused -> true;
   }
 
   static boolean getFlag(Request request, String name) {
@@ -63,7 +63,7 @@ final class ReportArguments {
     String text = request.context().getArguments().findText("time_zone").orElse("UTC");
     try {
       return ZoneId.of(text);
-    } catch (DateTimeException _) {
+    } catch (DateTimeException unused) {
       throw new ContractRejection(
           "argument time_zone is '"
               + text
@@ -85,7 +85,7 @@ final class ReportArguments {
     Optional<String> text = request.context().getArguments().findText(name);
     try {
       return text.map(LocalDate::parse).map(date -> Day.of(date, zone));
-    } catch (DateTimeException | ArithmeticException _) {
+    } catch (DateTimeException | ArithmeticException unused) {
       throw new ContractRejection(
           "argument "
               + name

@@ -32,7 +32,7 @@ record Request(ContractContext context, GrainArguments arguments, GrainState sta
   static ContractFunction defineRetired(String name, String replacement, String... parameterNames) {
     return ContractFunction.ofTransaction(
         name,
-        _ -> {
+        unused -> {
           throw new ContractRejection(name + " is retired; its replacement is " + replacement);
         },
         parameterNames);

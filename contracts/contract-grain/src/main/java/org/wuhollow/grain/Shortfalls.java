@@ -41,7 +41,7 @@ final class Shortfalls {
 
   /** Returns the weight of the receipts in force less the stock. A surplus is negative. */
   BigInteger computeExcess(Stock stock) {
-    return excessByStock.computeIfAbsent(stock, _ -> source.getInvariant(buildSumName(stock)));
+    return excessByStock.computeIfAbsent(stock, unused -> source.getInvariant(buildSumName(stock)));
   }
 
   /** No stock backs a bill of lading, or a group without a site. */

@@ -66,7 +66,7 @@ final class StatementReport {
         arguments.getAccount(
             arguments.getOrganizationId("bank"),
             new Party(ownerId, CustomerScope.parseCustomer(request, ownerId).customer()));
-    var _ = state.getValue(account.buildKey(), () -> state.describeAccount(account));
+    var unused = state.getValue(account.buildKey(), () -> state.describeAccount(account));
     if (state.getSecretReader(account.getOwner()).findBalance(account.buildKey()).isEmpty()) {
       throw new ContractRejection(
           "only its owner and its bank can read the statement of "
@@ -103,7 +103,7 @@ final class StatementReport {
         posting.units().signum() < 0 ? posting.creditedKeys().reversed() : posting.debitedKeys();
     try {
       return keys.stream().findFirst().map(Account::parseKey);
-    } catch (IllegalArgumentException _) {
+    } catch (IllegalArgumentException unused) {
       // The guards of another key can pay from it, which must not fail the payee's statement.
       return Optional.empty();
     }

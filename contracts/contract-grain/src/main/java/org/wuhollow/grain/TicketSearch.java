@@ -23,7 +23,7 @@ final class TicketSearch {
   private final String ticket;
   private final String significantCharacters;
   private final BiFunction<String, String, Optional<String>> firstKeyFinder;
-  private Predicate<String> spellingFilter = _ -> true;
+  private Predicate<String> spellingFilter = unused -> true;
   private int seekCount;
 
   /** {@code firstKeyFinder} returns the first key of a range. */

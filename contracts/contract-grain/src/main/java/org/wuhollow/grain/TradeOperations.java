@@ -29,7 +29,7 @@ final class TradeOperations {
     Title.OfReceipt title = request.arguments().getReceiptTitle();
     Receipt receipt = request.state().getOwnLiveReceipt(title);
     // The ledger keeps terms_hash as an argument, so the record need not.
-    var _ = request.arguments().getOptionalHash("terms_hash");
+    var unused = request.arguments().getOptionalHash("terms_hash");
     request.putReceiptWithNote(
         title, receipt.withHolding(Holding.ofHolder(request.getCounterparty("to", "to_customer"))));
     request.emitCustomerEvent(receipt.holding().getHolder());
@@ -150,7 +150,9 @@ final class TradeOperations {
             secrets.getAmount("price_per_bushel", UNIT_PRICE_SCALE, 1, List.of(buyerId)),
             UNIT_PRICE_SCALE - Money.getScale(currency));
     secrets.requireAtLeast(
-        total, SecretAmount.ofPublic(1), _ -> "argument price_per_bushel gives a total price of 0");
+        total,
+        SecretAmount.ofPublic(1),
+        unused -> "argument price_per_bushel gives a total price of 0");
     return new SecretMoney(currency, total);
   }
 

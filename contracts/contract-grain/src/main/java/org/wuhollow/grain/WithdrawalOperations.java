@@ -39,7 +39,7 @@ final class WithdrawalOperations {
         request.arguments().getConstant("confirmation", WithdrawalPolicy.class);
     String key = GrainKeys.buildWithdrawalPolicyKey(bankId, getPolicyOwnerId(request));
     // Reports at earlier heights follow the version that a write read.
-    var _ = request.context().get(key);
+    var unused = request.context().get(key);
     request.context().put(key, policy.encode());
   }
 
@@ -83,7 +83,7 @@ final class WithdrawalOperations {
   }
 
   static void declineWithdrawal(Request request) {
-    var _ =
+    var unused =
         closeWithdrawal(
             request,
             parseAsBank(request),
