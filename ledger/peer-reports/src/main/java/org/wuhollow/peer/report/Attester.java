@@ -108,7 +108,8 @@ final class Attester {
     TransactionResult result = TransactionResult.decode(proposal, entry.result());
     for (ExecutedCall call : result.listCalls(proposal)) {
       runner
-          .listEffectsCheckers(configuration, call.function().contractId())
+          .listEffectsCheckers(
+              configuration, context.configurationNumber(), call.function().contractId())
           .forEach(
               contract ->
                   EffectsVerifier.verifyEffects(

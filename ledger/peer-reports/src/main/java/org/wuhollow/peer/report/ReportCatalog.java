@@ -116,12 +116,24 @@ public final class ReportCatalog {
         findAttestingJar(configuration, definition));
   }
 
-  /** An installed upgrade of a bundled contract must pass the checks of both. */
-  List<ContractReports> listEffectsCheckers(NetworkConfiguration configuration, int contractId) {
-    ContractDefinition definition = Objects.requireNonNull(configuration.findContract(contractId));
+  /**
+   * Returns the checks for a transaction of configuration {@code configurationNumber}. A later
+   * version of a bundled contract would refuse the functions that it has retired or changed. An
+   * installed upgrade of a bundled contract must pass the checks of both, and only its current JAR
+   * is sure to be installed.
+   */
+  List<ContractReports> listEffectsCheckers(
+      NetworkConfiguration configuration, long configurationNumber, int contractId) {
+    NetworkConfiguration original = configuration.rewindTo(configurationNumber);
+    boolean wasInstalled =
+        !Objects.requireNonNull(original.findContract(contractId)).getCodeHash().isEmpty();
     return Stream.concat(
-            findContract(configuration, contractId).map(BundledReports::new).stream(),
-            findAttestingJar(configuration, definition).stream())
+            findContract(original, contractId).map(BundledReports::new).stream(),
+            wasInstalled
+                ? findAttestingJar(
+                    configuration, Objects.requireNonNull(configuration.findContract(contractId)))
+                    .stream()
+                : Stream.<ContractReports>empty())
         .toList();
   }
 

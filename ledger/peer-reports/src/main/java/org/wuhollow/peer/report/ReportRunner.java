@@ -255,8 +255,9 @@ final class ReportRunner {
     }
   }
 
-  List<ContractReports> listEffectsCheckers(NetworkConfiguration configuration, int contractId) {
-    return catalog.listEffectsCheckers(configuration, contractId);
+  List<ContractReports> listEffectsCheckers(
+      NetworkConfiguration configuration, long configurationNumber, int contractId) {
+    return catalog.listEffectsCheckers(configuration, configurationNumber, contractId);
   }
 
   static void requireHeight(LedgerSnapshot snapshot, long height) {

@@ -49,9 +49,11 @@ record OpenBusiness(TestCluster cluster, int initialGrainVersion) {
             + deadline);
   }
 
-  /** A tender, which grain version 4 has retired, counts as a dispute. */
-  void disputeLoan() throws Exception {
-    commitCall(
+  /**
+   * Returns the transaction's ID. A tender, which grain version 4 has retired, counts as a dispute.
+   */
+  String disputeLoan() throws Exception {
+    return commitCall(
         "trader1",
         (initialGrainVersion < 4 ? "tender_repayment" : "dispute_loan") + " bank=bank1 loan=open");
   }
@@ -79,11 +81,18 @@ record OpenBusiness(TestCluster cluster, int initialGrainVersion) {
   }
 
   /** Waits for all peers, since the next call can be another member's. */
-  private void commitCall(String memberName, String call) throws Exception {
-    cluster.invokeGrain(memberName, call).assertSuccess();
+  private String commitCall(String memberName, String call) throws Exception {
+    String id =
+        cluster
+            .invokeGrain(memberName, call)
+            .assertSuccess()
+            .parseJson()
+            .path("transaction_id")
+            .asText();
     cluster
         .getProcesses()
         .waitUntilCaughtUp(cluster.getDirectory().listNodeNames(), TestCluster.TIMEOUT);
+    return id;
   }
 
   private void assertField(String memberName, String query, String field, String expected)

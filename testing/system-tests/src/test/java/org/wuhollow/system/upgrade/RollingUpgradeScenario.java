@@ -76,7 +76,7 @@ abstract class RollingUpgradeScenario {
     assertServing(oldGateway, newGateway);
     assertBothReleasesAreShownAndAttest(newGateway);
     mixed.upgradeNodes(mixed.listNodeNames("trader1"));
-    business.disputeLoan();
+    String disputeId = business.disputeLoan();
     for (String name : mixed.listMemberNames()) {
       if (!List.of("bank1", "trader1").contains(name)) {
         assertProposalIsRefused(mixed.listNodeNames(name));
@@ -114,6 +114,11 @@ abstract class RollingUpgradeScenario {
         .assertInvalidRequest("already active");
     assertServing(newGateway);
     business.completeAll();
+    cluster
+        .runCommand(
+            "proof export --as trader1 --transaction " + disputeId + " --output",
+            directory.resolve("dispute-proof").toString())
+        .assertSuccess();
     newLoad.stopAndAssertCommitted();
     upgradedLoad.stopAndAssertCommitted();
 
