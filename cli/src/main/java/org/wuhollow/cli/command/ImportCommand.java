@@ -113,7 +113,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
             ledger::importRow);
       } else {
         var ledger = new WarehouseLedger(client, reader, identity, kind, timeout);
-        ImportPlanner.Plan plan = ImportPlanner.createPlan(table, options, ledger.fetchWarehouse());
+        ImportPlanner.Plan plan = ledger.planRows(table, options);
         errors.addAll(plan.errors());
         totals = errors.isEmpty() ? ControlTotal.computeTotals(plan.receipts()) : List.of();
         importRows(rowCount, plan.receipts(), ledger::compareRow, ledger::importRow);

@@ -5,9 +5,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
@@ -54,10 +60,63 @@ public final class WarehouseLedger {
   }
 
   /**
-   * Reads at the height of the highest own peer. A client's heights never fall, so later
-   * comparisons do not read a peer that had missed an earlier ticket either.
+   * Plans each row under the configuration in force, or under the earlier one that issued it. A
+   * repeated file thus gives the same result after a change of the commodities or the members.
    */
-  public Warehouse fetchWarehouse() {
+  public ImportPlanner.Plan planRows(CsvTable table, ReadOptions options)
+      throws InterruptedException {
+    List<Warehouse> warehouses = fetchWarehouses();
+    ImportPlanner.Plan current = ImportPlanner.createPlan(table, options, warehouses.getFirst());
+    Map<Long, PlannedReceipt> receiptsByRow = new TreeMap<>();
+    current.receipts().forEach(receipt -> receiptsByRow.put(receipt.rowNumber(), receipt));
+    Set<Long> issuedRows = new HashSet<>();
+    for (Warehouse earlier : warehouses.subList(1, warehouses.size())) {
+      List<PlannedReceipt> candidates =
+          ImportPlanner.createPlan(table, options, earlier).receipts().stream()
+              .filter(
+                  receipt ->
+                      !issuedRows.contains(receipt.rowNumber())
+                          && !receipt.equals(receiptsByRow.get(receipt.rowNumber())))
+              .toList();
+      for (PlannedReceipt issued : selectIssuedRows(candidates)) {
+        receiptsByRow.put(issued.rowNumber(), issued);
+        issuedRows.add(issued.rowNumber());
+      }
+    }
+    return new ImportPlanner.Plan(
+        List.copyOf(receiptsByRow.values()),
+        current.errors().stream().filter(error -> !issuedRows.contains(error.row())).toList());
+  }
+
+  private List<PlannedReceipt> selectIssuedRows(List<PlannedReceipt> rows)
+      throws InterruptedException {
+    // A difference is no error here, so it must not count toward the runner's limit of errors.
+    List<RowResult> results =
+        RowRunner.runRows(
+            rows,
+            row ->
+                compareRow(row) instanceof RowResult.Present present
+                    ? present
+                    : new RowResult.Absent(),
+            _ -> {});
+    List<PlannedReceipt> issuedRows = new ArrayList<>();
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index) instanceof RowResult.Unresolved unresolved) {
+        throw new LedgerException(ErrorCode.UNAVAILABLE, unresolved.error().formatMessage());
+      } else if (results.get(index) instanceof RowResult.Present) {
+        issuedRows.add(rows.get(index));
+      }
+    }
+    return issuedRows;
+  }
+
+  /**
+   * Returns the warehouse under the configuration in force, and then under each earlier table of
+   * commodities, with the former members too. It reads at the height of the highest own peer. A
+   * client's heights never fall, so later comparisons do not read a peer that had missed an earlier
+   * ticket either.
+   */
+  public List<Warehouse> fetchWarehouses() {
     long minHeight = reader.fetchHighestHeight();
     Map<String, String> unitsBySite = new HashMap<>();
     Map<String, String> arguments = new HashMap<>(Map.of("warehouse", warehouseName));
@@ -75,19 +134,31 @@ public final class WarehouseLedger {
               + " has no sites; import as the warehouse, after 'wuhollow invoke grain register_site'");
     }
     NetworkConfiguration configuration = client.refreshConfiguration().join();
-    return new Warehouse(
-        warehouseName,
-        unitsBySite,
-        configuration.getOrganizations().stream().map(Organization::getName).toList(),
-        CommodityRules.listEntriesInForce(configuration.getMessage()).stream()
-            .map(
-                entry ->
-                    new CommodityDefinition(
-                        entry.getName(),
-                        entry.getPoundsPerBushel(),
-                        entry.getBaseMoistureBasisPoints(),
-                        entry.getIsRetired()))
-            .toList());
+    Set<Warehouse> warehouses = new LinkedHashSet<>();
+    List<String> names =
+        configuration.getOrganizations().stream().map(Organization::getName).sorted().toList();
+    warehouses.add(
+        new Warehouse(warehouseName, unitsBySite, names, listCommodities(configuration)));
+    List<String> allNames =
+        configuration.listAllOrganizationNames().stream().distinct().sorted().toList();
+    for (NetworkConfiguration each = configuration; ; each = each.rewindTo(each.getNumber() - 1)) {
+      warehouses.add(new Warehouse(warehouseName, unitsBySite, allNames, listCommodities(each)));
+      if (each.getNumber() == 0) {
+        return List.copyOf(warehouses);
+      }
+    }
+  }
+
+  private static List<CommodityDefinition> listCommodities(NetworkConfiguration configuration) {
+    return CommodityRules.listEntriesInForce(configuration.getMessage()).stream()
+        .map(
+            entry ->
+                new CommodityDefinition(
+                    entry.getName(),
+                    entry.getPoundsPerBushel(),
+                    entry.getBaseMoistureBasisPoints(),
+                    entry.getIsRetired()))
+        .toList();
   }
 
   /** Returns {@code Absent}, {@code Present} or {@code Failed}. */

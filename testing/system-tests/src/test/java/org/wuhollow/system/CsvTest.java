@@ -29,7 +29,7 @@ final class CsvTest {
   static void startCluster() {
     cluster = new TestCluster(directory.resolve("cluster"));
     cluster.startCluster("--orgs", "3", "--ordering", "raft").assertSuccess();
-    for (String site : List.of("ames", "boone", "colo", "dows")) {
+    for (String site : List.of("ames", "boone", "colo", "dows", "elgin")) {
       cluster
           .invokeGrain("warehouse1", "register_site location=IA license=1", "site=" + site)
           .assertSuccess();
@@ -94,6 +94,38 @@ final class CsvTest {
     runImport("tickets", writeTickets(newRow), "--expect-rows=2").assertFailure("--expect-rows");
     runImport("tickets", writeTickets(newRow), "--expect-gross=8000").assertFailure("80000.000");
     assertThat(queryStock("boone")).isEqualByComparingTo("50000");
+  }
+
+  @Test
+  void repeatedFileOmitsItsIssuedRowsAfterAChangeOfTheCommodities() throws Exception {
+    String dried = "E1,50001,elgin,trader1,sorghum,2,80000,26480,18.5,";
+    String retired = "E2,50002,elgin,trader1,oats,2,80000,26480,0,";
+    runImport("tickets", writeTickets(dried, retired)).assertSuccess();
+    List<String> members = cluster.getDirectory().listOrganizationNames();
+    cluster.updateConfiguration(
+        "commodity sorghum --base-moisture 12", directory.resolve("moisture"), members);
+    cluster.updateConfiguration(
+        "commodity oats --retired", directory.resolve("retirement"), members);
+    waitUntilCaughtUp();
+
+    String newRow = "E3,50003,elgin,trader1,sorghum,2,80000,26480,18.5,";
+    JsonNode repeated =
+        runImport("tickets", writeTickets(dried, retired, newRow)).assertSuccess().parseJson();
+
+    assertThat(repeated.path("present_count").asInt()).isEqualTo(2);
+    assertThat(repeated.path("imported_count").asInt()).isEqualTo(1);
+    JsonNode stock =
+        cluster
+            .queryGrain(
+                "warehouse1", "get_balance warehouse=warehouse1 commodity=sorghum site=elgin")
+            .assertSuccess()
+            .parseJson();
+    assertThat(repeated.path("totals").findValuesAsText("net"))
+        .contains(stock.at("/value/quantity").asText());
+    runImport("tickets", writeTickets(retired.replace("E2,50002", "E4,50004")))
+        .assertFailure("retired");
+    runImport("tickets", writeTickets(dried.replace("18.5", "18.4")))
+        .assertFailure("column moisture");
   }
 
   @Test

@@ -519,7 +519,7 @@ final class ScriptedNodeReaderTest {
       try (LedgerClient client = LedgerClient.open(cluster.getOrganizationPath("bank1"))) {
         var ledger =
             new WarehouseLedger(client, reader, admin, ImportKind.TICKETS, TestCluster.TIMEOUT);
-        assertThat(ledger.fetchWarehouse().unitsBySite()).containsOnlyKeys("site2");
+        assertThat(ledger.fetchWarehouses().getFirst().unitsBySite()).containsOnlyKeys("site2");
         assertThat(client.getHeight()).isEqualTo(2);
       }
     }

@@ -79,7 +79,7 @@ final class ImportPlanRoute {
               caller.identity(),
               options.kind(),
               LedgerReader.DEFAULT_TIMEOUT);
-      ImportPlanner.Plan plan = ImportPlanner.createPlan(table, options, ledger.fetchWarehouse());
+      ImportPlanner.Plan plan = ledger.planRows(table, options);
       errors.addAll(plan.errors());
       compareRows(ledger, plan.receipts(), rows, errors);
       totals = errors.isEmpty() ? ControlTotal.computeTotals(plan.receipts()) : totals;
