@@ -1,13 +1,21 @@
 package org.wuhollow.transport;
 
 import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.netty.channel.ConnectTimeoutException;
+import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -24,8 +32,8 @@ import org.wuhollow.protocol.NodeDescription;
  * The release that a node reports.
  *
  * @param release null if the node did not answer
- * @param isStopped whether its host refused the connection. A node that is merely silent can be
- *     paused or partitioned.
+ * @param isStopped whether every address of its host refused the connection. A node that is merely
+ *     silent can be paused or partitioned.
  */
 public record NodeRelease(NodeDefinition node, @Nullable Release release, boolean isStopped) {
   private static final Pattern RELEASE_NAME = Pattern.compile("[0-9A-Za-z.+-]{1,32}");
@@ -44,9 +52,20 @@ public record NodeRelease(NodeDefinition node, @Nullable Release release, boolea
                         .withDeadlineAfter(timeout)
                         .describeNode(DescribeNodeRequest.getDefaultInstance()))
             .toList();
-    return IntStream.range(0, nodes.size())
-        .mapToObj(index -> awaitRelease(nodes.get(index), responses.get(index)))
-        .toList();
+    // Concurrently, since the check of a refusal can wait for a silent address.
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      return IntStream.range(0, nodes.size())
+          .mapToObj(
+              index ->
+                  CompletableFuture.supplyAsync(
+                      () ->
+                          awaitRelease(transport, nodes.get(index), responses.get(index), timeout),
+                      executor))
+          .toList()
+          .stream()
+          .map(CompletableFuture::join)
+          .toList();
+    }
   }
 
   /** Another member chose the name, and it is printed, so a malformed one is replaced. */
@@ -60,20 +79,46 @@ public record NodeRelease(NodeDefinition node, @Nullable Release release, boolea
             description.getMaxRulesVersion());
   }
 
-  private static NodeRelease awaitRelease(NodeDefinition node, Future<NodeDescription> response) {
+  private static NodeRelease awaitRelease(
+      Transport transport,
+      NodeDefinition node,
+      Future<NodeDescription> response,
+      Duration timeout) {
     try {
       return new NodeRelease(
           node,
           parseRelease(Objects.requireNonNull(Uninterruptibles.getUninterruptibly(response))),
           false);
     } catch (ExecutionException e) {
-      boolean isRefused =
-          Throwables.getCausalChain(e).stream()
-              .anyMatch(
-                  cause ->
-                      cause instanceof ConnectException
-                          && !(cause instanceof ConnectTimeoutException));
-      return new NodeRelease(node, null, isRefused);
+      // gRPC tries each address of a host, and reports only the failure at the last one.
+      boolean isLastRefused =
+          Throwables.getCausalChain(e).stream().anyMatch(ConnectException.class::isInstance);
+      return new NodeRelease(
+          node, null, isLastRefused && isPortClosed(transport.resolveAddress(node), timeout));
     }
+  }
+
+  private static boolean isPortClosed(HostAndPort address, Duration timeout) {
+    try {
+      return isPortClosed(
+          List.of(InetAddress.getAllByName(address.getHost())), address.getPort(), timeout);
+    } catch (UnknownHostException e) {
+      return false;
+    }
+  }
+
+  /** Returns whether each of {@code addresses} refuses a connection. */
+  static boolean isPortClosed(List<InetAddress> addresses, int port, Duration timeout) {
+    for (InetAddress address : addresses) {
+      try (var socket = new Socket(Proxy.NO_PROXY)) {
+        socket.connect(new InetSocketAddress(address, port), Math.toIntExact(timeout.toMillis()));
+        return false;
+      } catch (ConnectException refused) {
+        // The next address can still have a listener.
+      } catch (IOException silentOrUnreachable) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -1,5 +1,6 @@
 package org.wuhollow.transport;
 
+import com.google.common.net.HostAndPort;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
@@ -155,6 +156,10 @@ public final class Transport implements AutoCloseable {
   }
 
   /** Returns the configuration that decides whom this transport trusts and can reach. */
+  HostAndPort resolveAddress(NodeDefinition node) {
+    return addressOverrides.resolveAddress(node.getHost(), node.getPort());
+  }
+
   public NetworkConfiguration getConfiguration() {
     return verifier.getConfiguration();
   }
