@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.protocol.ConfigurationUpdate;
@@ -56,16 +59,22 @@ public final class UpdateSubmitter {
     member.checkNetwork(base);
     NetworkConfiguration next = base.applyUpdate(update);
     NetworkConfiguration current = member.fetchConfiguration(base.getNumber());
+    var record = new SubmissionRecord(member.getPath(), next.getHash());
     if (!next.isReachedBy(current.listUpdates())) {
       NetworkConfiguration updated = current.applyUpdate(update);
-      if (!canConnect(updated)) {
-        throw new IllegalArgumentException(
-            "the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it"
-                .formatted(member.getName()));
+      try {
+        checkEffects(current, updated, update);
+      } catch (IOException | IllegalArgumentException refusal) {
+        if (!record.exists()) {
+          throw refusal;
+        }
+        throw new CompletionException(
+            new LedgerException(
+                ErrorCode.UNAVAILABLE,
+                "the update was submitted earlier, but is not sent again: "
+                    + refusal.getMessage()));
       }
-      checkRunningOrderers(current, updated, PROBE_TIMEOUT);
-      EncryptionKeyProbe.checkPeers(member, current, updated);
-      checkActivation(current, UpdateRules.parseUpdate(update.getUpdate()));
+      record.create();
     }
     long height = orderUpdate(update);
 
@@ -79,7 +88,21 @@ public final class UpdateSubmitter {
               height,
               next.getNumber()));
     }
+    record.delete();
     return new Result(height, confirmed);
+  }
+
+  private void checkEffects(
+      NetworkConfiguration current, NetworkConfiguration updated, SignedConfigurationUpdate update)
+      throws IOException, InterruptedException {
+    if (!canConnect(updated)) {
+      throw new IllegalArgumentException(
+          "the certificate of %s is not valid under this update, so no answer could reach it; another member must submit it"
+              .formatted(member.getName()));
+    }
+    checkRunningOrderers(current, updated, PROBE_TIMEOUT);
+    EncryptionKeyProbe.checkPeers(member, current, updated);
+    checkActivation(current, UpdateRules.parseUpdate(update.getUpdate()));
   }
 
   private long orderUpdate(SignedConfigurationUpdate update) throws IOException {
@@ -119,11 +142,21 @@ public final class UpdateSubmitter {
         new ArrayList<>(
             next.getOrderers().stream().filter(current.getOrderers()::contains).toList());
     // An orderer whose roots are all replaced can get its new certificate only after the update.
-    unready.removeIf(
-        orderer ->
-            Collections.disjoint(
-                getOwner(current, orderer).getTlsRootsList(),
-                getOwner(next, orderer).getTlsRootsList()));
+    List<NodeDefinition> interrupted =
+        unready.stream()
+            .filter(
+                orderer ->
+                    Collections.disjoint(
+                        getOwner(current, orderer).getTlsRootsList(),
+                        getOwner(next, orderer).getTlsRootsList()))
+            .toList();
+    unready.removeAll(interrupted);
+    if (unready.size() < next.getOrdererQuorum()
+        && !isOneMembersRecovery(current, next, interrupted)) {
+      throw new IOException(
+          "the update would lose the quorum: it replaces every TLS root that %s can have a certificate of; change one member at a time, and retire a root in a later update than the one that adds its successor"
+              .formatted(interrupted.stream().map(NodeDefinition::getName).toList()));
+    }
     int toleratedCount = Math.max(0, unready.size() - next.getOrdererQuorum());
     if (!tryAwaitOrderers(next, unready, toleratedCount, timeout)) {
       throw new IOException(
@@ -133,6 +166,18 @@ public final class UpdateSubmitter {
               next.getOrdererQuorum(),
               unready.stream().map(NodeDefinition::getName).toList()));
     }
+  }
+
+  /** A member that has lost its keys has no way to keep its orderers' certificates valid. */
+  private static boolean isOneMembersRecovery(
+      NetworkConfiguration current, NetworkConfiguration next, List<NodeDefinition> orderers) {
+    return orderers.stream().map(NodeDefinition::getOrganizationId).distinct().count() <= 1
+        && orderers.stream()
+            .allMatch(
+                orderer ->
+                    Collections.disjoint(
+                        getOwner(current, orderer).getAdminKeysList(),
+                        getOwner(next, orderer).getAdminKeysList()));
   }
 
   private void checkActivation(NetworkConfiguration current, ConfigurationUpdate update)

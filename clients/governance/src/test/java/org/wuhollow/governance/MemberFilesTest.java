@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.protocol.CommodityEntry;
@@ -369,6 +370,27 @@ final class MemberFilesTest {
       member.renewCertificates(authority, Duration.ofDays(1));
       submitter.checkRunningOrderers(configuration, next, Duration.ofMinutes(1));
     }
+  }
+
+  @Test
+  void onlyARecoveryMayReplaceAllRootsOfAQuorumAtOnce() throws Exception {
+    var authority = CertificateAuthority.generate("alder", Instant.now());
+    var draft = new ConfigurationDraft(configuration.getMessage());
+    draft
+        .getOrganization("alder")
+        .clearTlsRoots()
+        .addTlsRoots(ByteString.copyFrom(authority.root().encodeCertificate()));
+    NetworkConfiguration rotated = approveDraft(draft);
+    var submitter = new UpdateSubmitter(member);
+
+    assertThatThrownBy(() -> submitter.checkRunningOrderers(configuration, rotated, Duration.ZERO))
+        .hasMessageContainingAll("would lose the quorum", "o1", "in a later update");
+
+    draft
+        .getOrganization("alder")
+        .clearAdminKeys()
+        .addAdminKeys(SigningKey.generate().getVerifyingKey().getBytes());
+    submitter.checkRunningOrderers(configuration, approveDraft(draft), Duration.ZERO);
   }
 
   @Test

@@ -16,6 +16,41 @@ class EncryptionKeyTest {
   @TempDir Path directory;
 
   @Test
+  void failedCheckAfterAnUnsettledSubmissionIsNoRefusal() throws Exception {
+    try (var cluster = new TestCluster(directory.resolve("cluster"))) {
+      cluster.startCluster("--orgs", "3", "--orderers", "1", "--ordering", "raft").assertSuccess();
+      Path member = cluster.getDirectory().getOrganizationPath("bank1");
+      String proposal = directory.resolve("rotation").toString();
+      CommandResult.runCommand(
+              List.of(
+                  "config",
+                  "propose",
+                  "rotate-keys",
+                  "--encryption",
+                  "--dir=" + member,
+                  "--out=" + proposal))
+          .assertSuccess();
+      cluster.runCommand("config sign --as bank1", proposal).assertSuccess();
+      cluster.runCommand("config sign --as trader1", proposal).assertSuccess();
+      String submission = "config submit --as trader1";
+      cluster.runCommand(submission, proposal).assertFailure("lack the private encryption key");
+
+      cluster.signalNode("bank1-peer1", "STOP");
+      cluster.signalNode("orderer1", "STOP");
+      try {
+        cluster.runCommand(submission, proposal).assertUnsettled("the outcome is unknown");
+        cluster.signalNode("bank1-peer1", "CONT");
+        cluster
+            .runCommand(submission, proposal)
+            .assertUnsettled("submitted earlier", "lack the private encryption key");
+      } finally {
+        cluster.signalNode("bank1-peer1", "CONT");
+        cluster.signalNode("orderer1", "CONT");
+      }
+    }
+  }
+
+  @Test
   void rotatedKeyReachesEveryPeerBeforeItIsListedAndIsRestoredFromABackup() throws Exception {
     try (var cluster = new TestCluster(directory.resolve("cluster"))) {
       cluster.startCluster("--orgs", "3", "--peers-per-org", "2").assertSuccess();

@@ -1,0 +1,10 @@
+# An update takes effect after its refusal
+
+Found by a tester, which is a model. `config submit` exited with 3, and its repeat with 1, because a check now failed. An orderer still held the update, and ordered it.
+
+**Cause.** The repeat did not know of the first submission.
+
+**Fix.** The member's directory records a submission before it is sent. After that, a failed check exits with 3 and sends nothing. Skipping the checks instead could activate
+a release after a member has gone back. Another member's directory has no such record, so the submitter should stay the same.
+
+**Test.** `EncryptionKeyTest.failedCheckAfterAnUnsettledSubmissionIsNoRefusal`.
