@@ -320,7 +320,8 @@ final class ProposeCommand {
           "Activates the next stage of this release: its validation rules, or else its bundled contracts.")
   void upgradeNetwork(@Mixin LeaveBehindOption nodes, @Mixin ProposalOptions options)
       throws IOException, InterruptedException {
-    options.proposeChange(nodes.getNames(), (draft, _) -> ReleaseUpgrade.applyNextStage(draft));
+    options.proposeChange(
+        nodes.getNames(), (draft, _) -> ReleaseUpgrade.applyNextStage(draft, nodes.getNames()));
   }
 
   @Command(

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.wuhollow.cli.doctor.Finding.Severity;
 import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.governance.ReplacedContracts;
+import org.wuhollow.governance.ReleaseUpgrade;
 import org.wuhollow.node.FailureText;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -74,8 +74,8 @@ public final class NetworkDoctor {
               futures.stream().flatMap(future -> future.join().stream()),
               Stream.concat(
                   PlacementDoctor.checkPlacement(configuration).stream(),
-                  ReplacedContracts.describeJarsWithoutSecrets(configuration.getMessage()).stream()
-                      .map(text -> new Finding(Severity.WARNING, "network", "contracts", text))))
+                  ReleaseUpgrade.listGaps(configuration.getMessage()).stream()
+                      .map(text -> new Finding(Severity.WARNING, "network", "upgrade", text))))
           .toList();
     }
   }

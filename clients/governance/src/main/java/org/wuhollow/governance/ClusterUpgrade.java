@@ -108,18 +108,22 @@ public final class ClusterUpgrade {
   private static String draftNextStep(ClusterDirectory cluster, ConfigurationDraft draft)
       throws IOException {
     if (draft.getBuilder().getRulesVersion() < NetworkConfiguration.RULES_VERSION) {
-      ReleaseUpgrade.applyNextStage(draft);
+      ReleaseUpgrade.applyNextStage(draft, List.of());
       return ReleaseUpgrade.isComplete(draft.build())
           ? COMPLETION_MESSAGE
           : "Activated rules version " + NetworkConfiguration.RULES_VERSION;
     }
-    List<String> names = ReleaseUpgrade.listMembersWithoutKey(draft.build());
+    List<String> names =
+        draft.build().getOrganizationsList().stream()
+            .filter(member -> member.getEncryptionKeysCount() == 0)
+            .map(Organization::getName)
+            .toList();
     if (names.isEmpty()) {
-      Optional<String> obstacle = ReleaseUpgrade.findContractObstacle(draft.build());
+      Optional<String> obstacle = ReleaseUpgrade.findContractObstacle(draft.build(), List.of());
       if (obstacle.isPresent()) {
         throw new ActivationRefusedException(obstacle.get());
       }
-      ReleaseUpgrade.applyNextStage(draft);
+      ReleaseUpgrade.applyNextStage(draft, List.of());
       return COMPLETION_MESSAGE;
     }
     for (String name : names) {

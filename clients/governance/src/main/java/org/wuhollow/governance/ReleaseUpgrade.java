@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.spi.ContractVersions;
@@ -16,6 +17,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.Release;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Limits;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 
 /**
@@ -54,9 +56,10 @@ public final class ReleaseUpgrade {
    * Keeps each limit that the members have changed, and each contract that they have replaced by a
    * JAR.
    *
+   * @param leftBehindNames the nodes whose service the members give up
    * @throws IllegalArgumentException with what is missing, if no stage is possible
    */
-  public static void applyNextStage(ConfigurationDraft draft) {
+  public static void applyNextStage(ConfigurationDraft draft, List<String> leftBehindNames) {
     Configuration current = draft.build();
     if (isComplete(current)) {
       List<String> replacements = ReplacedContracts.describeAll(current);
@@ -67,7 +70,7 @@ public final class ReleaseUpgrade {
                   + " are already active"
               : "nothing remains to activate, but " + String.join("; ", replacements));
     }
-    Optional<String> obstacle = findContractObstacle(current);
+    Optional<String> obstacle = findContractObstacle(current, leftBehindNames);
     if (current.getRulesVersion() < NetworkConfiguration.RULES_VERSION) {
       upgradeDefaultLimits(draft);
       draft.getBuilder().setRulesVersion(NetworkConfiguration.RULES_VERSION);
@@ -88,16 +91,53 @@ public final class ReleaseUpgrade {
   }
 
   /** Says why the members cannot activate the contracts yet. */
-  static Optional<String> findContractObstacle(Configuration current) {
+  static Optional<String> findContractObstacle(
+      Configuration current, List<String> leftBehindNames) {
     if (!listMembersWithoutKey(current).isEmpty()) {
       return Optional.of(
           "this release's contracts need an encryption key of every unsuspended member; "
               + describeMissingKeys(current));
     }
+    if (hasConfidentialAmounts(current)) {
+      return Optional.empty();
+    }
+    for (Organization member : current.getOrganizationsList()) {
+      List<String> peerNames =
+          current.getPeersList().stream()
+              .filter(peer -> peer.getOrganizationId() == member.getId())
+              .map(NodeDefinition::getName)
+              .toList();
+      if (member.getEncryptionKeysCount() == 0 && !leftBehindNames.containsAll(peerNames)) {
+        return Optional.of(
+            describeFrozenAmounts(member)
+                + ". To activate the contracts all the same, pass --leave-behind "
+                + String.join(",", peerNames));
+      }
+    }
     // The activation would let admins set amount limits that such a JAR ignores.
-    return current.getContractsList().contains(ConfigurationDefaults.IDENTITY_CONTRACT)
-        ? ReplacedContracts.describeJarsWithoutSecrets(current).stream().findFirst()
-        : Optional.empty();
+    return ReplacedContracts.describeJarsWithoutSecrets(current).stream().findFirst();
+  }
+
+  /** Describes what an earlier upgrade has left undone, although the members have completed it. */
+  public static List<String> listGaps(Configuration current) {
+    if (!hasConfidentialAmounts(current)) {
+      return List.of();
+    }
+    return Stream.concat(
+            current.getOrganizationsList().stream()
+                .filter(member -> member.getEncryptionKeysCount() == 0)
+                .map(ReleaseUpgrade::describeFrozenAmounts),
+            ReplacedContracts.describeJarsWithoutSecrets(current).stream())
+        .toList();
+  }
+
+  private static boolean hasConfidentialAmounts(Configuration current) {
+    return !current.getContractsList().contains(ConfigurationDefaults.IDENTITY_CONTRACT);
+  }
+
+  private static String describeFrozenAmounts(Organization member) {
+    return "the suspended member %s has no encryption key, so under confidential amounts no account, loan or offer that involves it can change, also another member's. It, or its successor, must register one with 'wuhollow config propose rotate-keys --encryption'"
+        .formatted(member.getName());
   }
 
   /** Says what remains to do, if the update from {@code base} to {@code next} is a step of it. */

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.Suspension;
 
 final class ReleaseUpgradeTest {
   private static final ByteString JAR_HASH = ByteString.copyFrom(new byte[32]);
@@ -51,9 +54,30 @@ final class ReleaseUpgradeTest {
         .hasMessageNotContaining("public");
   }
 
+  @Test
+  void suspendedMemberWithoutAKeyBlocksConfidentialAmountsUnlessItIsLeftBehind() {
+    Configuration suspended =
+        applyNextStage(createNetwork(3, 3, ByteString.EMPTY)).toBuilder()
+            .addOrganizations(Organization.newBuilder().setId(2).setName("larch"))
+            .addPeers(NodeDefinition.newBuilder().setOrganizationId(2).setName("larch-p1"))
+            .addSuspensions(Suspension.newBuilder().setOrganizationId(2))
+            .build();
+
+    assertThatThrownBy(() -> applyNextStage(suspended))
+        .hasMessageContaining("--leave-behind larch-p1");
+
+    var draft = new ConfigurationDraft(suspended);
+    ReleaseUpgrade.applyNextStage(draft, List.of("larch-p1"));
+    assertThat(ReleaseUpgrade.isComplete(draft.build())).isTrue();
+    assertThat(ReleaseUpgrade.listGaps(draft.build()))
+        .singleElement()
+        .asString()
+        .contains("larch has no encryption key");
+  }
+
   private static Configuration applyNextStage(Configuration current) {
     var draft = new ConfigurationDraft(current);
-    ReleaseUpgrade.applyNextStage(draft);
+    ReleaseUpgrade.applyNextStage(draft, List.of());
     return draft.build();
   }
 
