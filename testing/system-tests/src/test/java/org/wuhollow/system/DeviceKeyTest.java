@@ -31,7 +31,7 @@ import org.xipki.pkcs11.wrapper.PKCS11Module;
 import org.xipki.pkcs11.wrapper.Session;
 import org.xipki.pkcs11.wrapper.Slot;
 
-/** Keys in SoftHSM. It reads its tokens once per process, so all its tests are in this class. */
+/** Keys in SoftHSM. A process has one configuration of it, so all its tests are in this class. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class DeviceKeyTest {
   private static final String PIN = "pin-7391-secret";
@@ -40,15 +40,17 @@ class DeviceKeyTest {
   @TempDir Path root;
   private Path module;
   private Path pinFile;
+  private Path tokenDirectory;
 
   @BeforeAll
   void createTokens(@TempDir Path directory) throws Exception {
     Path program = InstalledPrograms.requireProgram("softhsm2-util");
     module = program.resolveSibling("../lib/softhsm/libsofthsm2.so").toRealPath();
     pinFile = Files.writeString(directory.resolve("pin"), PIN + "\n");
+    tokenDirectory = Files.createDirectory(directory.resolve("tokens"));
     Files.writeString(
         Path.of(Objects.requireNonNull(System.getenv("SOFTHSM2_CONF"), "the POM sets it")),
-        "directories.tokendir = " + Files.createDirectory(directory.resolve("tokens")) + "\n");
+        "directories.tokendir = " + tokenDirectory + "\n");
     for (String label : List.of("bank keys", "unused")) {
       List<String> command = new ArrayList<>(List.of(program.toString(), "--init-token", "--free"));
       command.addAll(List.of("--module", module.toString(), "--label", label));
@@ -127,6 +129,23 @@ class DeviceKeyTest {
     assertThat(signer.signMessage(MESSAGE)).isEqualTo(expected);
     assertThatThrownBy(() -> new SigningKey(signer).toPkcs8())
         .hasMessageContaining("cannot be exported");
+  }
+
+  @Test
+  void signerWorksAgainAfterItsDeviceHasReturned() throws Exception {
+    Pkcs11Signer signer = Pkcs11Signer.openKey(generateKey());
+    byte[] expected = signer.signMessage(MESSAGE);
+
+    Path absentDirectory = Files.move(tokenDirectory, tokenDirectory.resolveSibling("absent"));
+    try {
+      assertThatThrownBy(() -> signer.signMessage(MESSAGE)).isInstanceOf(SignerException.class);
+    } finally {
+      Files.move(absentDirectory, tokenDirectory);
+    }
+    // A module restarts at most every 2 s.
+    Thread.sleep(2_100);
+
+    assertThat(signer.signMessage(MESSAGE)).isEqualTo(expected);
   }
 
   @Test

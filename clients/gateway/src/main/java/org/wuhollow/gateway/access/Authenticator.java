@@ -36,6 +36,17 @@ public final class Authenticator {
   /** Loads the signing key of an identity. */
   public interface IdentityLoader {
     ClientIdentity loadIdentity(String name) throws IOException;
+
+    /** Throws {@link Problem} if the key's file or device is absent, which can pass. */
+    default ClientIdentity requireIdentity(String name) {
+      try {
+        return loadIdentity(name);
+      } catch (IOException e) {
+        throw new Problem(
+            ProblemCode.UNAVAILABLE,
+            "the gateway cannot load the key of identity " + name + ": " + e.getMessage());
+      }
+    }
   }
 
   /** A token that was not revoked at {@code checkedNanos}. */
@@ -206,11 +217,7 @@ public final class Authenticator {
   }
 
   private ClientIdentity loadAdmin() {
-    try {
-      return identityLoader.loadIdentity(ClientIdentity.ADMIN_NAME);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return identityLoader.requireIdentity(ClientIdentity.ADMIN_NAME);
   }
 
   private @Nullable Lease findLease(String text) {
@@ -228,7 +235,7 @@ public final class Authenticator {
       if (store.isRevoked(stored.id())) {
         throw createUnknownTokenProblem();
       }
-      ClientIdentity identity = identityLoader.loadIdentity(stored.identity());
+      ClientIdentity identity = identityLoader.requireIdentity(stored.identity());
       if (!stored.publicKey().isEmpty()
           && !stored.publicKey().equals(TokenStore.formatPublicKey(identity))) {
         throw new Problem(

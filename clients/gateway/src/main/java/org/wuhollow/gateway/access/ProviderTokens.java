@@ -2,8 +2,6 @@ package org.wuhollow.gateway.access;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Predicate;
 import org.wuhollow.core.transaction.Proposal;
@@ -61,16 +59,12 @@ public final class ProviderTokens {
               + user.identity()
               + "; 'wuhollow identity enroll' creates one");
     }
-    try {
-      return new Caller(
-          user.tokenId(),
-          user.expiry(),
-          user.access() == AccessRule.Access.READ_ONLY,
-          user.access() == AccessRule.Access.GOVERNANCE,
-          identityLoader.loadIdentity(user.identity()),
-          user.name());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return new Caller(
+        user.tokenId(),
+        user.expiry(),
+        user.access() == AccessRule.Access.READ_ONLY,
+        user.access() == AccessRule.Access.GOVERNANCE,
+        identityLoader.requireIdentity(user.identity()),
+        user.name());
   }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.gateway.http.ProblemCode;
 import org.wuhollow.testsupport.ByteMutator;
 import org.wuhollow.transport.OrganizationDirectory;
 
@@ -33,6 +34,24 @@ class AuthenticatorTest {
     store = new TokenStore(directory, () -> now);
     authenticator = new Authenticator(store, name -> new ClientIdentity(name, key), () -> now);
     token = store.createToken(new ClientIdentity("clerk", key), false, Duration.ofDays(1));
+  }
+
+  @Test
+  void absentSigningDeviceMakesItsIdentityUnavailable() throws IOException {
+    String token =
+        store.createToken(new ClientIdentity("clerk", key), false, Duration.ofDays(1)).text();
+    var withoutDevice =
+        new Authenticator(
+            store,
+            _ -> {
+              throw new IOException("the module has no such token");
+            },
+            () -> now);
+
+    assertThatThrownBy(() -> withoutDevice.identifyCaller(token, (_, _) -> {}))
+        .isInstanceOfSatisfying(
+            Problem.class,
+            problem -> assertThat(problem.getCode()).isEqualTo(ProblemCode.UNAVAILABLE));
   }
 
   @Test

@@ -1,14 +1,12 @@
 package org.wuhollow.transport.pkcs11;
 
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKF_USER_PIN_FINAL_TRY;
-import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKR_CRYPTOKI_ALREADY_INITIALIZED;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKR_PIN_INCORRECT;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKR_USER_ALREADY_LOGGED_IN;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKU_USER;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +17,6 @@ import org.xipki.pkcs11.wrapper.PKCS11Exception;
 import org.xipki.pkcs11.wrapper.PKCS11Module;
 import org.xipki.pkcs11.wrapper.Session;
 import org.xipki.pkcs11.wrapper.Slot;
-import org.xipki.pkcs11.wrapper.StaticLogger;
 import org.xipki.pkcs11.wrapper.Token;
 import org.xipki.pkcs11.wrapper.TokenInfo;
 
@@ -30,7 +27,6 @@ final class TokenSession {
     T run(Session session) throws PKCS11Exception, IOException;
   }
 
-  private static final Map<String, PKCS11Module> MODULES_BY_PATH = new HashMap<>();
   private static final Map<String, TokenSession> SESSIONS_BY_URI = new ConcurrentHashMap<>();
 
   /** A token locks its PIN after a few wrong ones, so each of these pairs is tried only once. */
@@ -38,6 +34,7 @@ final class TokenSession {
 
   private final Pkcs11Uri uri;
   private @Nullable Session session;
+  private int sessionRestartCount;
 
   private TokenSession(Pkcs11Uri uri) {
     this.uri = uri;
@@ -49,18 +46,16 @@ final class TokenSession {
   }
 
   synchronized <T> T runCall(Call<T> call) throws IOException {
-    if (session != null) {
-      try {
-        return call.run(session);
-      } catch (PKCS11Exception | IOException e) {
-        // A restart of the device ends its sessions, and a logout hides its private keys.
-        closeSession();
-      }
-    }
     try {
-      return call.run(openSession());
+      LoadedModule module = LoadedModule.loadModule(uri.findText("module-path").orElseThrow());
+      module.restartIfFailed();
+      module.getCallLock().lock();
+      try {
+        return runInSession(module, call);
+      } finally {
+        module.getCallLock().unlock();
+      }
     } catch (PKCS11Exception | IOException e) {
-      closeSession();
       throw new IOException(
           "PKCS #11 token '%s': %s"
               .formatted(
@@ -70,8 +65,32 @@ final class TokenSession {
     }
   }
 
-  private Session openSession() throws PKCS11Exception, IOException {
-    Token token = findToken(loadModule(uri.findText("module-path").orElseThrow()));
+  private <T> T runInSession(LoadedModule module, Call<T> call)
+      throws PKCS11Exception, IOException {
+    if (sessionRestartCount != module.getRestartCount()) {
+      sessionRestartCount = module.getRestartCount();
+      session = null;
+    }
+    if (session != null) {
+      try {
+        return call.run(session);
+      } catch (PKCS11Exception | IOException e) {
+        // A restart of the device ends its sessions, and a logout hides its private keys.
+        closeSession();
+      }
+    }
+    try {
+      return call.run(openSession(module));
+    } catch (PKCS11Exception | IOException e) {
+      closeSession();
+      // A token that has been away can fail in any step, or appear to lack its keys.
+      module.recordFailure();
+      throw e;
+    }
+  }
+
+  private Session openSession(LoadedModule module) throws PKCS11Exception, IOException {
+    Token token = findToken(module.getModule());
     Session opened = token.openSession(/* rwSession= */ true);
     session = opened;
     TokenInfo information = token.getTokenInfo();
@@ -143,24 +162,5 @@ final class TokenSession {
         .allMatch(
             field ->
                 uri.findText(field.getKey()).map(field.getValue().strip()::equals).orElse(true));
-  }
-
-  private static synchronized PKCS11Module loadModule(String path)
-      throws PKCS11Exception, IOException {
-    PKCS11Module module = MODULES_BY_PATH.get(path);
-    if (module == null) {
-      StaticLogger.setLogger(new WrapperLogger());
-      module = PKCS11Module.getInstance(path);
-      try {
-        module.initialize();
-      } catch (PKCS11Exception e) {
-        // The application uses the module too, or two paths name one library.
-        if (e.getErrorCode() != CKR_CRYPTOKI_ALREADY_INITIALIZED) {
-          throw e;
-        }
-      }
-      MODULES_BY_PATH.put(path, module);
-    }
-    return module;
   }
 }
