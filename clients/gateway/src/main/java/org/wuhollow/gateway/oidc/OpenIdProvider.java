@@ -8,11 +8,13 @@ import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.BadJWSException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import java.io.IOException;
@@ -89,6 +91,10 @@ public final class OpenIdProvider implements AutoCloseable {
     } catch (ParseException e) {
       throw new Problem(ProblemCode.UNAUTHENTICATED, "the token is unknown, and is no signed JWT");
     } catch (BadJOSEException | JOSEException e) {
+      // A provider can replace a key and keep its ID.
+      if (e instanceof BadJWSException) {
+        hasSeenUnknownKey = true;
+      }
       throw new Problem(ProblemCode.UNAUTHENTICATED, "the token is not valid: " + e.getMessage());
     }
   }
@@ -118,7 +124,7 @@ public final class OpenIdProvider implements AutoCloseable {
                     .strip());
       }
       String token = answer.path("id_token").asText();
-      if (!hasKey(SignedJWT.parse(token))) {
+      if (!isSignedByKnownKey(SignedJWT.parse(token))) {
         metadata = client.fetchMetadata();
       }
       Duration lifetime = Duration.between(Instant.now(), verifyToken(token, listener).expiry());
@@ -153,7 +159,11 @@ public final class OpenIdProvider implements AutoCloseable {
     var processor = new DefaultJWTProcessor<SecurityContext>();
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+            JOSEObjectType.JWT,
+            new JOSEObjectType("application/jwt"),
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            null));
     processor.setJWSKeySelector(
         new JWSVerificationKeySelector<>(algorithms, new ImmutableJWKSet<>(getMetadata().keys())));
     // The claim events marks a provider's notice of a logout, which has the same audience.
@@ -164,6 +174,14 @@ public final class OpenIdProvider implements AutoCloseable {
             Set.of("sub", "exp"),
             Set.of("events")));
     return processor;
+  }
+
+  private boolean isSignedByKnownKey(SignedJWT jwt) {
+    try {
+      return hasKey(jwt) && createProcessor(jwt).process(jwt, null) != null;
+    } catch (BadJOSEException | JOSEException e) {
+      return e instanceof BadJWTException;
+    }
   }
 
   private boolean hasKey(SignedJWT jwt) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,8 +22,10 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -31,10 +34,13 @@ import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.gateway.http.Json;
 
 /** Makes the blocking HTTP requests to an OpenID provider. Thread-safe. */
 final class ProviderClient implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProviderClient.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
 
@@ -75,11 +81,11 @@ final class ProviderClient implements AutoCloseable {
       return new Metadata(
           parseEndpoint(document, "authorization_endpoint"),
           parseEndpoint(document, "token_endpoint"),
-          document.has("end_session_endpoint")
+          !document.path("end_session_endpoint").asText("").isEmpty()
               ? parseEndpoint(document, "end_session_endpoint")
               : null,
-          JWKSet.parse(fetchDocument(parseEndpoint(document, "jwks_uri"))));
-    } catch (ParseException | IllegalArgumentException e) {
+          parseKeys(fetchDocument(parseEndpoint(document, "jwks_uri"))));
+    } catch (IllegalArgumentException e) {
       throw new IOException("the provider's metadata is invalid: " + e.getMessage(), e);
     }
   }
@@ -138,6 +144,19 @@ final class ProviderClient implements AutoCloseable {
       throw new IOException(
           request.uri() + " did not answer within " + TIMEOUT.toSeconds() + " s", e);
     }
+  }
+
+  /** RFC 7517 says to ignore a key of an unsupported kind, which must not block the others. */
+  private static JWKSet parseKeys(String text) throws IOException {
+    List<JWK> keys = new ArrayList<>();
+    for (JsonNode key : Json.MAPPER.readTree(text).required("keys")) {
+      try {
+        keys.add(JWK.parse(key.toString()));
+      } catch (ParseException | IllegalArgumentException | IllegalStateException e) {
+        LOGGER.debug("Ignoring the provider's key {}: {}", key.path("kid"), e.getMessage());
+      }
+    }
+    return new JWKSet(keys);
   }
 
   private static URI parseEndpoint(JsonNode document, String name) {

@@ -212,12 +212,19 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
   private static @Nullable Problem findProtocolProblem(HttpObject message) {
     if (message.decoderResult().isFailure()) {
-      String limit = ": the limit is " + ServerLimits.MAX_HEADER_BYTES + " bytes";
       return switch (message.decoderResult().cause()) {
         case TooLongHttpLineException _ ->
-            new Problem(414, ProblemCode.TOO_LARGE, "URI Too Long" + limit);
+            new Problem(
+                414,
+                ProblemCode.TOO_LARGE,
+                "URI Too Long: the limit is " + ServerLimits.MAX_REQUEST_LINE_BYTES + " bytes");
         case TooLongHttpHeaderException _ ->
-            new Problem(431, ProblemCode.TOO_LARGE, "Request Header Fields Too Large" + limit);
+            new Problem(
+                431,
+                ProblemCode.TOO_LARGE,
+                "Request Header Fields Too Large: the limit is "
+                    + ServerLimits.MAX_HEADER_BYTES
+                    + " bytes");
         case Throwable cause ->
             Problem.ofInvalidRequest("the request is not valid HTTP: " + cause.getMessage());
       };

@@ -132,7 +132,7 @@ final class Pipelines {
   private static HttpServerCodec createHttp1Codec() {
     return new HttpServerCodec(
         new HttpDecoderConfig()
-            .setMaxInitialLineLength(ServerLimits.MAX_HEADER_BYTES)
+            .setMaxInitialLineLength(ServerLimits.MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(ServerLimits.MAX_HEADER_BYTES));
   }
 

@@ -12,7 +12,11 @@ import org.wuhollow.gateway.http.MemoryBudget;
  */
 public record ServerLimits(
     int maxConnectionCount, MemoryBudget requestMemory, long maxUnsentBytes, Duration idleTimeout) {
-  static final int MAX_HEADER_BYTES = 8_192;
+  static final int MAX_REQUEST_LINE_BYTES = 8_192;
+
+  /** A provider's token with 200 group IDs has 12 KiB. */
+  static final int MAX_HEADER_BYTES = 32_768;
+
   static final int MAX_STREAM_COUNT = 16_384;
 
   /** Codecs, TLS and waiting input take a fraction of this, partly in direct memory. */
