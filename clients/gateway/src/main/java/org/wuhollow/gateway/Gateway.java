@@ -84,6 +84,7 @@ public final class Gateway implements AutoCloseable {
             health.close();
             // A load balancer sends requests until it has seen the failing readiness check.
             Uninterruptibles.sleepUninterruptibly(settings.drainDelay());
+            health.endService();
             server.drainRequests(DRAIN_TIMEOUT);
           });
       // The server closes after the SDK, so that requests which outlast the drain get an answer.

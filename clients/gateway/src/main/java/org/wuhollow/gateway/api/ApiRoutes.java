@@ -252,7 +252,7 @@ public final class ApiRoutes {
    * streams have revealed only while its identity is known not to be confined to a customer.
    */
   private EventSharing checkStreamAccess(Caller caller) {
-    if (health.isStopping()) {
+    if (health.hasEndedService()) {
       throw Problem.ofShutdown();
     }
     authenticator.checkToken(caller);

@@ -20,6 +20,7 @@ public final class HealthMonitor implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("health-", 0).factory());
+  private volatile boolean hasEndedService;
   private volatile long answerNanos = System.nanoTime() - MAX_ANSWER_AGE.toNanos();
   private volatile boolean isWarm;
   private volatile boolean hasWarmPeer;
@@ -53,13 +54,18 @@ public final class HealthMonitor implements AutoCloseable {
     return System.nanoTime() - answerNanos < MAX_ANSWER_AGE.toNanos();
   }
 
-  public boolean isStopping() {
-    return executor.isShutdown();
+  /** Marks the end of the drain delay, in which an unready gateway still serves everything. */
+  public void endService() {
+    hasEndedService = true;
+  }
+
+  public boolean hasEndedService() {
+    return hasEndedService;
   }
 
   /** Returns why the gateway is not ready, or empty if it is. */
   public Optional<String> findUnreadyReason() {
-    if (isStopping()) {
+    if (executor.isShutdown()) {
       return Optional.of("the gateway is stopping");
     }
     if (!hasCurrentPeer()) {

@@ -58,6 +58,7 @@ public final class HttpServer implements AutoCloseable {
           Epoll.isAvailable() ? HalfClosureIoHandler.createFactory() : NioIoHandler.newFactory());
   private final Map<EventExecutor, ServerLoop> loops = new HashMap<>();
   private final ServerLimits limits;
+  private final SharedBudgets budgets;
   private final @Nullable Supplier<SslContext> tls;
   private final Channel listener;
   private int connectionCount;
@@ -76,7 +77,7 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     this.limits = limits;
     this.tls = tls;
-    var budgets = new SharedBudgets(limits);
+    budgets = new SharedBudgets(limits);
     group.forEach(
         executor ->
             loops.put(
@@ -157,7 +158,8 @@ public final class HttpServer implements AutoCloseable {
     // After these tasks, every admitted request has reserved its memory.
     loops.forEach((executor, loop) -> executor.submit(loop::stopAdmission).awaitUninterruptibly());
     long startNanos = System.nanoTime();
-    while (limits.requestMemory().getUsedBytes() > 0
+    // A request releases its memory when its last write is queued, not when that is sent.
+    while ((limits.requestMemory().getUsedBytes() > 0 || budgets.hasUnsentBytes())
         && System.nanoTime() - startNanos < timeout.toNanos()) {
       LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
     }

@@ -34,6 +34,10 @@ final class SharedBudgets {
     }
   }
 
+  boolean hasUnsentBytes() {
+    return unsentBytes.get() > 0;
+  }
+
   /** A loop can exceed an equal share for as long as the total is within the limit. */
   boolean isOverUnsentLimit(long loopUnsentBytes) {
     return loopUnsentBytes > maxUnsentBytes / loops.size() && unsentBytes.get() > maxUnsentBytes;

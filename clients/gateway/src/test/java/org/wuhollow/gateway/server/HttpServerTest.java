@@ -122,8 +122,10 @@ class HttpServerTest {
     assertThat(sendRaw("GET /text/a HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 400");
     assertThat(sendRaw("GET /text/" + "a".repeat(9_000) + " HTTP/1.1\r\n" + CLOSE))
         .startsWith("HTTP/1.1 414");
-    assertThat(sendRaw("GET /text/a HTTP/1.1\r\nA: " + "a".repeat(9_000) + "\r\n" + CLOSE))
+    assertThat(sendRaw("GET /text/a HTTP/1.1\r\nA: " + "a".repeat(33_000) + "\r\n" + CLOSE))
         .startsWith("HTTP/1.1 431");
+    assertThat(sendRaw("GET /text/a HTTP/1.1\r\nA: " + "a".repeat(32_000) + "\r\n" + CLOSE))
+        .startsWith("HTTP/1.1 200");
   }
 
   @ParameterizedTest
@@ -254,6 +256,26 @@ class HttpServerTest {
       responder.sendResponse(Response.ofText("text/plain", "committed"));
       assertThat(admitted.getInputStream()).asString(UTF_8).contains(" 200 ", "committed");
       drain.join();
+    }
+  }
+
+  @Test
+  void stopSendsTheWholeResponseToASlowReader() throws Exception {
+    try (Socket socket = openSocket("GET /open HTTP/1.1\r\n" + CLOSE)) {
+      socket.setReceiveBufferSize(1 << 16);
+      openRequests.take().sendResponse(Response.ofText("text/plain", "a".repeat(3 << 20) + "end"));
+      waitUntil(() -> requestMemory.getUsedBytes() == 0);
+      Thread stop =
+          Thread.startVirtualThread(
+              () -> {
+                server.drainRequests(Duration.ofMinutes(1));
+                server.close();
+              });
+
+      assertThat(stop.join(Duration.ofMillis(300))).isFalse();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).endsWith("end"))
+          .isTrue();
+      stop.join();
     }
   }
 
