@@ -39,6 +39,9 @@ class CpuBoundOverloadTest {
         assertThat(countRefusals(offered)).isLessThanOrEqualTo(offered.size() / 100);
       }
     }
+
+    load.offerLoad(sustainableRate / 2, 2);
+    assertNothingRefused(load, sustainableRate / 2, 1_000);
   }
 
   @Test

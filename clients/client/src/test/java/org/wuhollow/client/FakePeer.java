@@ -66,6 +66,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   long queryTransferTimeMs;
   boolean closesSessionOnQuery;
   boolean signsWrongly;
+  boolean isRecovering;
   boolean checksAdminSignatures;
   boolean alwaysMismatches;
   boolean hasWrongClock;
@@ -144,7 +145,9 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
       return;
     }
     SessionResponse.Builder response = createResponse().setRequestId(request.getRequestId());
-    if (request.getMinHeight() > getHeight()) {
+    if (isRecovering) {
+      response.setHeight(0).setFailure(createFailure(Failure.Code.UNAVAILABLE));
+    } else if (request.getMinHeight() > getHeight()) {
       response.setFailure(createFailure(Failure.Code.BEHIND));
     } else if (request.hasEndorse() && requestFailure != null) {
       response.setFailure(createFailure(requestFailure));

@@ -4,50 +4,51 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.wuhollow.client.internal.runtime.EventLoop;
 
 /**
  * Holds operations back while their organization's limit is reached. Excess load waits briefly and
- * is then refused here, before it costs a signature.
+ * is then refused here, before it costs a signature. What a stall or a transition has held back is
+ * no excess load: it forms a backlog, which gets the capacity that new items leave.
  */
 public final class AdmissionQueue<T> {
   private static final long MAX_WAIT_MS = 500;
   // While some are refused, a longer wait would add latency and bursts but no throughput.
   private static final long MAX_WAIT_WHILE_SHEDDING_MS = 100;
-  private static final long DEFERRAL_CHECK_INTERVAL_MS = 100;
-  // An eighth of the limit is 0.4 s of the completion rate, so a backlog adds at most that delay.
-  private static final int BACKLOG_LIMIT_DIVISOR = 8;
 
   private record Waiter<T>(T item, long arrivalTimeMs) {}
 
   private final EventLoop loop;
   private final GradientLimit limit;
   private final Consumer<T> admitter;
+  private final Consumer<T> backlogAdmitter;
   private final Consumer<T> refuser;
-  private final LongPredicate defersRefusal;
+  private final BooleanSupplier transitionCheck;
   private final Deque<Waiter<T>> waiters = new ArrayDeque<>();
   private final SequencedSet<T> backlog = new LinkedHashSet<>();
-  private long sheddingEndMs;
+  private final SequencedSet<T> deferredItems = new LinkedHashSet<>();
   private boolean isTimerSet;
   private boolean isServing;
 
   /**
-   * The {@code admitter} acquires from {@code limit}, unless its item has ended meanwhile. An
-   * overdue item stays for as long as {@code defersRefusal} accepts its wait in milliseconds.
+   * Both admitters acquire from {@code limit}, unless their item has ended meanwhile. No item is
+   * refused while {@code transitionCheck} returns true.
    */
   public AdmissionQueue(
       EventLoop loop,
       GradientLimit limit,
       Consumer<T> admitter,
+      Consumer<T> backlogAdmitter,
       Consumer<T> refuser,
-      LongPredicate defersRefusal) {
+      BooleanSupplier transitionCheck) {
     this.loop = loop;
     this.limit = limit;
     this.admitter = admitter;
+    this.backlogAdmitter = backlogAdmitter;
     this.refuser = refuser;
-    this.defersRefusal = defersRefusal;
+    this.transitionCheck = transitionCheck;
   }
 
   public void addItem(T item) {
@@ -67,23 +68,24 @@ public final class AdmissionQueue<T> {
 
   public void removeFromBacklog(T item) {
     backlog.remove(item);
+    deferredItems.remove(item);
   }
 
   /** Call this after releasing from the limit. */
   public void serveWaiters() {
-    if (isServing || (waiters.isEmpty() && backlog.isEmpty())) {
+    if (isServing || (waiters.isEmpty() && backlog.isEmpty() && deferredItems.isEmpty())) {
       return;
     }
     isServing = true;
     try {
       while (!waiters.isEmpty() && !limit.isReached()) {
         // While some must be refused, the newest go first: the oldest would all wait in full.
-        admitter.accept((isShedding() ? waiters.removeLast() : waiters.remove()).item());
+        admitter.accept((limit.isShedding() ? waiters.removeLast() : waiters.remove()).item());
       }
       // One per call, so that completions pace the backlog.
-      if (!backlog.isEmpty()
-          && limit.getInFlightCount() <= limit.getLimit() / BACKLOG_LIMIT_DIVISOR) {
-        admitter.accept(backlog.removeFirst());
+      SequencedSet<T> olderItems = backlog.isEmpty() ? deferredItems : backlog;
+      if (!olderItems.isEmpty() && limit.admitsBacklog()) {
+        backlogAdmitter.accept(olderItems.removeFirst());
       }
       refuseOverdueWaiters();
     } finally {
@@ -91,28 +93,30 @@ public final class AdmissionQueue<T> {
     }
   }
 
-  /** Returns whether an item has lately been refused. */
-  public boolean isShedding() {
-    return loop.getTimeMs() < sheddingEndMs;
-  }
-
   private long getNextDeadlineMs() {
     return waiters.element().arrivalTimeMs()
-        + (isShedding() ? MAX_WAIT_WHILE_SHEDDING_MS : MAX_WAIT_MS);
+        + (limit.isShedding() ? MAX_WAIT_WHILE_SHEDDING_MS : MAX_WAIT_MS);
   }
 
   private void refuseOverdueWaiters() {
     long nowMs = loop.getTimeMs();
-    while (!waiters.isEmpty()
-        && nowMs >= getNextDeadlineMs()
-        && !defersRefusal.test(nowMs - waiters.element().arrivalTimeMs())) {
-      sheddingEndMs = nowMs + MAX_WAIT_MS;
-      refuser.accept(waiters.remove().item());
+    while (!waiters.isEmpty() && nowMs >= getNextDeadlineMs()) {
+      Waiter<T> waiter = waiters.remove();
+      if (limit.hasStalledSince(waiter.arrivalTimeMs()) || transitionCheck.getAsBoolean()) {
+        deferredItems.add(waiter.item());
+      } else {
+        limit.recordShedding();
+        refuser.accept(waiter.item());
+        // Overload leaves no capacity for the deferred items, which would wait for their timeouts.
+        if (!deferredItems.isEmpty()) {
+          refuser.accept(deferredItems.removeLast());
+        }
+      }
     }
     if (!waiters.isEmpty() && !isTimerSet) {
       isTimerSet = true;
       loop.schedule(
-          nowMs < getNextDeadlineMs() ? getNextDeadlineMs() - nowMs : DEFERRAL_CHECK_INTERVAL_MS,
+          getNextDeadlineMs() - nowMs,
           () -> {
             isTimerSet = false;
             serveWaiters();

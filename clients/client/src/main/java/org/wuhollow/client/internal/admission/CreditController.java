@@ -13,14 +13,13 @@ public final class CreditController {
   // A client also counts the operations that wait in its window.
   private static final double MAX_CREDIT_PER_LARGEST_COUNT = 1.5;
   private static final double SHEDDING_UTILIZATION = 0.9;
-  private static final long SHEDDING_MEMORY_MS = 500;
 
   private double credit = Double.MAX_VALUE;
   private long updateTimeMs;
-  private long sheddingEndMs;
 
   /** {@code counts} summarizes the operations in flight of each client that has any. */
-  public void updateCredit(int limit, IntSummaryStatistics counts, long nowMs) {
+  public void updateCredit(GradientLimit sharedLimit, IntSummaryStatistics counts, long nowMs) {
+    int limit = sharedLimit.getLimit();
     double elapsedMs = Math.min((double) nowMs - updateTimeMs, TIME_CONSTANT_MS);
     updateTimeMs = nowMs;
     double totalCount = Math.max(1, counts.getSum());
@@ -31,16 +30,11 @@ public final class CreditController {
     double nextCredit = credit * Math.pow(limit / totalCount, elapsedMs / TIME_CONSTANT_MS);
     credit = Math.max(equalShare, Math.min(nextCredit, maxCredit));
     if (totalCount >= SHEDDING_UTILIZATION * limit) {
-      sheddingEndMs = nowMs + SHEDDING_MEMORY_MS;
+      sharedLimit.recordShedding();
     }
   }
 
   public int getCredit() {
     return Math.clamp(Math.round(credit), 1, Integer.MAX_VALUE / 2);
-  }
-
-  /** Returns whether the credit has lately held clients back. */
-  public boolean isShedding(long nowMs) {
-    return nowMs < sheddingEndMs;
   }
 }

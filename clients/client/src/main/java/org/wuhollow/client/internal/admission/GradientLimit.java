@@ -1,38 +1,52 @@
 package org.wuhollow.client.internal.admission;
 
+import org.wuhollow.client.internal.runtime.EventLoop;
+
 /**
  * Limits the transactions in flight at one organization. Those that start with {@code n} in flight
  * and take {@code delay} show, by Little's law, a throughput of {@code n / delay}. The limit is
  * that throughput times {@code target * gradient}, where the gradient is {@code target / delay},
- * from 1 to 3.
+ * from 1 to 3. A short delay thus leaves room for a stall, and a long one converges on the target.
  *
- * <p>A short delay thus leaves room for a stall, and a long one converges on the target. A stall
- * has few completions or none, and does not change the limit.
+ * <p>Only a queue gets shorter by refusals. What the base delay exceeds that of a normal network by
+ * is therefore left out of the gradient, and added to the time that the limit covers.
  */
 public final class GradientLimit {
-  // The mean delay under overload. Up to this delay, nothing is refused.
+  // The mean delay at which refusals begin, on a normal network.
   private static final long TARGET_DELAY_MS = 1_000;
   private static final long MAX_TARGET_DELAY_MS = 1_700;
   private static final long TARGET_MS_PER_DEFICIT_PERCENT = 25;
-  // The slowest transactions of saturated orderers take over twice the mean.
+  // The targets include this base delay. A longer gap between completions is a stall.
+  private static final long NORMAL_BASE_DELAY_MS = 300;
+  // Once operations are refused, a longer queue adds no throughput. And the slowest transactions
+  // of saturated orderers take over twice the mean.
   private static final double SHEDDING_TARGET_RATIO = 0.6;
-  private static final double MIN_DELAY_DRIFT = 0.001;
+  private static final long SHEDDING_MEMORY_MS = 500;
+  // Refusals pause while a probe's drained queue fills again. A client that then admitted a burst,
+  // or missed the next probe, would spoil the measurements of all others.
+  private static final long OVERLOAD_MEMORY_MS = 5_000;
   // Lets the transactions in flight outlast a leader change.
   private static final double MAX_GRADIENT = 3;
   // A node that is slow for a moment must not cause refusals.
   private static final double LIMIT_HALF_LIFE_MS = 1_000;
   // A slow leader still commits a little until it is replaced.
-  private static final double STALL_THROUGHPUT_RATIO = 0.4;
+  private static final double SLOWDOWN_THROUGHPUT_RATIO = 0.4;
   private static final double PEAK_TIME_CONSTANT_MS = 20_000;
-  // A sample this far below the mean shows a queue that drains, as after a stall.
+  // A sample this far below the mean shows a queue that drains.
   private static final double FALLING_DELAY_RATIO = 0.95;
   private static final double SAMPLE_TIME_CONSTANT_MS = 200;
   // Covers a step in the offered rate until completions show it.
   private static final int BURST_ALLOWANCE = 4_096;
   // Keeps a slow network usable. A thousand clients with this much each would fill it.
   private static final int MIN_LIMIT_OF_ALL_CLIENTS = 256;
+  private static final double MIN_PROBED_DELAY_RATIO = 1.15;
+  private static final long MAX_BACKLOG_QUEUE_MS = 300;
 
-  private long targetMs = TARGET_DELAY_MS;
+  private final EventLoop loop;
+  private final BaseDelayProbe baseDelay = new BaseDelayProbe();
+  private final StallDetector stalls = new StallDetector();
+  private long fairTargetMs = TARGET_DELAY_MS;
+  private long batchingMs;
   private int clientCount = 1;
   private int credit;
   private double limit;
@@ -47,31 +61,29 @@ public final class GradientLimit {
   private double delaySumMs;
   private double inFlightSum;
   private double peakSampleCount;
-  // The lowest mean delay. It drifts upwards, to follow a network that has become slower.
-  private double minDelayMs = Double.POSITIVE_INFINITY;
   private long updateTimeMs;
+  private long sheddingEndMs;
+  private long overloadEndMs;
+  private long height;
+  private boolean areSamplesOutdated;
   private int inFlightCount;
 
+  public GradientLimit(EventLoop loop) {
+    this.loop = loop;
+  }
+
   /**
-   * Returns the target of an organization that commits {@code deficitPercent} less than an equal
+   * Raises the target of an organization that commits {@code deficitPercent} less than an equal
    * share. All organizations wait for the same validators, so those with the lowest target yield.
    */
-  public static long computeTargetMs(int deficitPercent) {
+  public void setShareDeficit(int deficitPercent) {
     long extraMs = TARGET_MS_PER_DEFICIT_PERCENT * Integer.toUnsignedLong(deficitPercent);
-    return Math.min(MAX_TARGET_DELAY_MS, TARGET_DELAY_MS + extraMs);
+    fairTargetMs = Math.min(MAX_TARGET_DELAY_MS, TARGET_DELAY_MS + extraMs);
   }
 
-  public void setTargetMs(long targetMs) {
-    this.targetMs = targetMs;
-  }
-
-  /**
-   * Returns the target while the limit refuses operations, when a queue adds no throughput. It
-   * stays well above the delay without a queue, or refusals would never end.
-   */
-  public long computeSheddingTargetMs(long normalTargetMs) {
-    return (long)
-        Math.clamp(2 * minDelayMs, SHEDDING_TARGET_RATIO * normalTargetMs, (double) normalTargetMs);
+  /** Sets the time that a transaction can wait for its bundle and its block to be cut. */
+  public void setBatchingMs(long batchingMs) {
+    this.batchingMs = batchingMs;
   }
 
   /** Sets the number of clients that the caller's organization runs. */
@@ -87,11 +99,70 @@ public final class GradientLimit {
     return inFlightCount >= getLimit();
   }
 
+  /** Returns whether an operation of a backlog would delay new ones by no more than 300 ms. */
+  boolean admitsBacklog() {
+    double horizonMs = baseDelay.getBaseDelayMs() + MAX_BACKLOG_QUEUE_MS;
+    return !isReached()
+        && (inFlightCount <= getLimit() / 8
+            || (sampleCount > 0 && inFlightCount < inFlightSum / delaySumMs * horizonMs));
+  }
+
+  /** Records that the limit holds load back. In a stall, that says nothing about capacity. */
+  public void recordShedding() {
+    if (!isStalled()) {
+      sheddingEndMs = loop.getTimeMs() + SHEDDING_MEMORY_MS;
+      overloadEndMs = loop.getTimeMs() + OVERLOAD_MEMORY_MS;
+    }
+  }
+
+  public boolean isShedding() {
+    return loop.getTimeMs() < sheddingEndMs;
+  }
+
+  private boolean isOverloaded() {
+    return updateTimeMs < overloadEndMs;
+  }
+
+  /** Returns whether a stall, or the recovery from one, overlaps the time since {@code timeMs}. */
+  boolean hasStalledSince(long timeMs) {
+    return !stalls.hasRecoveredAt(timeMs) || isStalled();
+  }
+
+  private boolean isStalled() {
+    return stalls.isStalled(getStallThresholdMs(), loop.getTimeMs());
+  }
+
+  /** Saturated nodes commit in bursts, so a gap during overload is a part of that overload. */
+  private long getStallThresholdMs() {
+    return isOverloaded()
+        ? Long.MAX_VALUE
+        : StallDetector.computeThresholdMs(
+            NORMAL_BASE_DELAY_MS + batchingMs, sampleCount == 0 ? 0 : delaySumMs / inFlightSum);
+  }
+
+  /** Records a height that one of the client's own peers has reported. */
+  public void recordHeight(long reportedHeight) {
+    if (reportedHeight > height && inFlightCount > 0) {
+      recordProgress();
+    }
+    height = Math.max(height, reportedHeight);
+  }
+
+  private void recordProgress() {
+    long stallMs = stalls.recordProgress(getStallThresholdMs(), loop.getTimeMs());
+    baseDelay.recordStall(stallMs);
+    areSamplesOutdated |= stallMs > 0;
+  }
+
   /**
    * Counts {@code count} more transactions as in flight, whatever the limit, and returns the total.
    */
   public int acquire(int count) {
+    if (inFlightCount == 0) {
+      stalls.recordWaitStart(loop.getTimeMs());
+    }
     inFlightCount += count;
+    baseDelay.recordStart(inFlightCount, loop.getTimeMs());
     return inFlightCount;
   }
 
@@ -104,20 +175,43 @@ public final class GradientLimit {
    *
    * @param startInFlightCount what {@link #acquire} returned for them
    */
-  public void recordCompletions(int count, int startInFlightCount, long delayMs, long nowMs) {
+  public void recordCompletions(int count, int startInFlightCount, long delayMs) {
+    long nowMs = loop.getTimeMs();
     long elapsedMs = nowMs - updateTimeMs;
-    updateTimeMs = nowMs;
     double weight = elapsedMs == 0 ? 1 : Math.exp(-elapsedMs / SAMPLE_TIME_CONSTANT_MS);
+    recordProgress();
+    if (areSamplesOutdated) {
+      // The mean from before the stall would lower the base delay again.
+      areSamplesOutdated = false;
+      weight = 0;
+    }
+    updateTimeMs = nowMs;
     sampleCount = weight * sampleCount + count;
     delaySumMs = weight * delaySumMs + (double) count * Math.max(1, delayMs);
     inFlightSum = weight * inFlightSum + (double) count * startInFlightCount;
+    double meanDelayMs = delaySumMs / sampleCount;
+    baseDelay.recordMeanDelay(meanDelayMs);
+    baseDelay.recordCompletions(count, startInFlightCount, delayMs, nowMs);
     if (elapsedMs > 0) {
       peakSampleCount =
           Math.max(sampleCount, peakSampleCount * Math.exp(-elapsedMs / PEAK_TIME_CONSTANT_MS));
-      minDelayMs = Math.min(delaySumMs / sampleCount, minDelayMs + MIN_DELAY_DRIFT * elapsedMs);
-      updateBounds(elapsedMs, delayMs < FALLING_DELAY_RATIO * delaySumMs / sampleCount);
+      // After the overload, a probe would only refuse more.
+      boolean needsProbe =
+          isOverloaded()
+              && credit == 0
+              && (isShedding()
+                  || meanDelayMs > MIN_PROBED_DELAY_RATIO * baseDelay.getBaseDelayMs());
+      if (baseDelay.advanceProbe(
+          needsProbe, meanDelayMs, inFlightCount, nowMs, loop.getWallClockMs())) {
+        sheddingEndMs = nowMs;
+        overloadEndMs = nowMs;
+      }
+      baseDelay.recordMeanDelay(meanDelayMs);
+      updateBounds(elapsedMs, delayMs < FALLING_DELAY_RATIO * meanDelayMs);
     }
-    updateLimit();
+    if (!baseDelay.isProbing()) {
+      updateLimit();
+    }
   }
 
   /** Replaces the limit with a collector's credit, unless {@code credit} is 0. */
@@ -131,36 +225,46 @@ public final class GradientLimit {
     }
     int minLimit = (isCongested ? MIN_LIMIT_OF_ALL_CLIENTS : BURST_ALLOWANCE) / clientCount;
     // The root lets a small client grow faster than a large one, so that their shares converge.
-    return (int) Math.max(limit + Math.sqrt(limit), allowsBursts ? BURST_ALLOWANCE : minLimit);
+    double fullLimit =
+        Math.max(limit + Math.sqrt(limit), allowsBursts ? BURST_ALLOWANCE : minLimit);
+    return Math.min((int) fullLimit, baseDelay.getProbeLimit());
+  }
+
+  private double getTargetMs() {
+    return (isOverloaded() ? SHEDDING_TARGET_RATIO : 1) * fairTargetMs + batchingMs;
   }
 
   /** Bounds the change of the limit by the completions of the current millisecond. */
   private void updateBounds(long elapsedMs, boolean isDelayFalling) {
     // Before congestion, a long gap is a stall or idleness, and says nothing about capacity.
-    double busyMs = Math.min((double) elapsedMs, isCongested ? targetMs : SAMPLE_TIME_CONSTANT_MS);
+    double busyMs =
+        Math.min((double) elapsedMs, isCongested ? getTargetMs() : SAMPLE_TIME_CONSTANT_MS);
     double maxFactor = Math.pow(2, busyMs / LIMIT_HALF_LIFE_MS);
-    lowerBound = isDelayFalling || isStalled() ? limit : limit / maxFactor;
+    lowerBound = isDelayFalling || isSlowedDown() ? limit : limit / maxFactor;
     // A sudden rise under congestion would admit a burst, which would recur in each round trip.
     upperBound = isCongested ? limit * maxFactor : Double.MAX_VALUE;
   }
 
-  /** In a stall, the completion rate is far below its peak and the rate behind the limit. */
-  private boolean isStalled() {
-    double maxStallMs = MAX_GRADIENT * targetMs;
-    double normalCount = Math.min(peakSampleCount, limit * SAMPLE_TIME_CONSTANT_MS / maxStallMs);
-    return sampleCount < STALL_THROUGHPUT_RATIO * normalCount
-        && delaySumMs / sampleCount < maxStallMs;
+  /** Returns whether the completion rate is far below its peak and the rate behind the limit. */
+  private boolean isSlowedDown() {
+    double maxDelayMs = MAX_GRADIENT * getTargetMs();
+    double normalCount = Math.min(peakSampleCount, limit * SAMPLE_TIME_CONSTANT_MS / maxDelayMs);
+    return sampleCount < SLOWDOWN_THROUGHPUT_RATIO * normalCount
+        && delaySumMs / sampleCount < maxDelayMs;
   }
 
   private void updateLimit() {
-    double gradient = Math.min(MAX_GRADIENT, targetMs * sampleCount / delaySumMs);
-    double nextLimit = inFlightSum / delaySumMs * targetMs * Math.max(1, gradient);
+    double targetMs = getTargetMs();
+    double excessBaseMs =
+        Math.max(0, baseDelay.getBaseDelayMs() - NORMAL_BASE_DELAY_MS - batchingMs);
+    double gradient = Math.min(MAX_GRADIENT, targetMs / (delaySumMs / sampleCount - excessBaseMs));
+    double nextLimit = inFlightSum / delaySumMs * (excessBaseMs + targetMs * Math.max(1, gradient));
     if (allowsBursts) {
       // When the burst allowance ends, the limit falls from what is in flight.
       lowerBound = Math.max(lowerBound, inFlightCount);
     }
     limit = Math.max(Math.min(nextLimit, upperBound), Math.max(1, lowerBound));
-    allowsBursts = gradient >= 2;
+    allowsBursts = gradient >= 2 && !isOverloaded();
     isCongested = gradient < 1 || (isCongested && !allowsBursts);
   }
 }

@@ -16,7 +16,7 @@ public final class InFlightPermit {
     limit.release(1);
     inFlightMs += nowMs;
     if (isCompletion) {
-      limit.recordCompletions(1, startInFlightCount, inFlightMs, nowMs);
+      limit.recordCompletions(1, startInFlightCount, inFlightMs);
     }
   }
 }

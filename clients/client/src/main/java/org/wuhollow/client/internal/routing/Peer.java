@@ -65,7 +65,7 @@ public final class Peer extends Node {
               listener.onMessage(this, response);
             },
             () -> {
-              if (isConnected) {
+              if (isConnected && !isInOutage) {
                 startTransition();
               }
               isConnected = false;
@@ -136,12 +136,16 @@ public final class Peer extends Node {
   }
 
   private void detectTransition(SessionResponse response) {
+    // A restarted peer answers with this code until it has caught up. It takes no load meanwhile,
+    // so it must not defer the refusals of its siblings.
+    if (isInOutage && response.getFailure().getCode() == Failure.Code.UNAVAILABLE) {
+      return;
+    }
     if (isInOutage
         || (configurationNumber >= 0 && response.getConfigurationNumber() > configurationNumber)) {
       startTransition();
     }
-    // A restarted peer answers with this code until it has caught up.
-    isInOutage &= response.getFailure().getCode() == Failure.Code.UNAVAILABLE;
+    isInOutage = false;
     configurationNumber = Math.max(configurationNumber, response.getConfigurationNumber());
   }
 

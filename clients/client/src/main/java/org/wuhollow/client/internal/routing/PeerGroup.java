@@ -37,7 +37,7 @@ public final class PeerGroup {
   private final DebitRouter debitRouter;
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final LatencyEstimator endorsementLatency = new LatencyEstimator();
-  private final GradientLimit endorsementLimit = new GradientLimit();
+  private final GradientLimit endorsementLimit;
   private final OverloadThrottle throttle;
   private final DecayingRate proposalRate = new DecayingRate(REFUSAL_MEMORY_MS);
   private final DecayingRate refusalRate = new DecayingRate(REFUSAL_MEMORY_MS);
@@ -63,6 +63,7 @@ public final class PeerGroup {
     this.selector = new NodeSelector<>(peers, Math.max(MIN_TOLERANCE_MS, 2 * rootWindowMs), random);
     this.prober = prober;
     this.debitRouter = new DebitRouter(loop, selector, clientMemberId, prober);
+    this.endorsementLimit = new GradientLimit(loop);
     this.throttle = new OverloadThrottle(random);
     this.requestsBeforeSecondConnection =
         MIN_REQUESTS_BEFORE_SECOND_CONNECTION

@@ -83,7 +83,7 @@ public final class Collector implements AutoCloseable {
     this.context = new RoundContext(topology, follower, advice, new Listener());
     this.load = new CollectorLoad(loop, advice, sessions);
     this.window = loop.createWindow(MAX_WINDOW_SIZE, this::startRounds);
-    List.of(tracker, advice, follower, heightWaiter).forEach(topology::addOwnPeerListener);
+    List.of(load, tracker, advice, follower, heightWaiter).forEach(topology::addOwnPeerListener);
     topology.addPeerListener(keyTurns);
   }
 

@@ -3,12 +3,14 @@ package org.wuhollow.client.internal.submission;
 import java.util.Collection;
 import org.wuhollow.client.internal.admission.CreditController;
 import org.wuhollow.client.internal.admission.GradientLimit;
+import org.wuhollow.client.internal.routing.Peer;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.rate.DecayingRate;
+import org.wuhollow.protocol.SessionResponse;
 
 /** Counts what a collector holds, and derives its clients' credit and window from that. */
-final class CollectorLoad {
+final class CollectorLoad implements Peer.Listener {
   private static final int MAX_OPERATION_COUNT = 65_536;
   private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 8;
   private static final long CREDIT_INTERVAL_MS = 50;
@@ -29,7 +31,7 @@ final class CollectorLoad {
   private final EventLoop loop;
   private final LoadAdvice advice;
   private final Collection<CollectorSession> sessions;
-  private final GradientLimit limit = new GradientLimit();
+  private final GradientLimit limit;
   private final CreditController credits = new CreditController();
   private final DecayingRate requestRate = new DecayingRate(REQUEST_RATE_TIME_CONSTANT_MS);
   private int operationCount;
@@ -38,8 +40,14 @@ final class CollectorLoad {
 
   CollectorLoad(EventLoop loop, LoadAdvice advice, Collection<CollectorSession> sessions) {
     this.loop = loop;
+    this.limit = new GradientLimit(loop);
     this.advice = advice;
     this.sessions = sessions;
+  }
+
+  @Override
+  public void onMessage(Peer peer, SessionResponse response) {
+    limit.recordHeight(response.getHeight());
   }
 
   /** The only assignment of a remote operation's state. */
@@ -86,7 +94,7 @@ final class CollectorLoad {
         Math.max(
             advice.computeWindowMs(operationCount),
             computeClientWindowMs(isOverloaded) / ROUNDS_PER_CLIENT_WINDOW);
-    advice.updateTarget(limit, credits.isShedding(loop.getTimeMs()), windowMs, configuration);
+    advice.updateTarget(limit, windowMs, configuration);
     return windowMs;
   }
 
@@ -95,7 +103,7 @@ final class CollectorLoad {
     if (nowMs >= creditTimeMs) {
       creditTimeMs = nowMs + CREDIT_INTERVAL_MS;
       credits.updateCredit(
-          limit.getLimit(),
+          limit,
           sessions.stream()
               .mapToInt(session -> session.inFlightCount)
               .filter(count -> count > 0)
@@ -112,8 +120,6 @@ final class CollectorLoad {
         Math.max(
             excessRate / EXCESS_REQUESTS_PER_WINDOW_MS,
             advice.getNetworkRate() / NETWORK_RATE_PER_WINDOW_MS);
-    return isOverloaded || credits.isShedding(loop.getTimeMs())
-        ? maxWindowMs
-        : Math.min(maxWindowMs, windowMs);
+    return isOverloaded || limit.isShedding() ? maxWindowMs : Math.min(maxWindowMs, windowMs);
   }
 }

@@ -290,7 +290,7 @@ final class EndorsementCollector {
       long nowMs = loop.getTimeMs();
       group
           .getEndorsementLimit()
-          .recordCompletions(indexes.cardinality(), startInFlightCount, nowMs - startTimeMs, nowMs);
+          .recordCompletions(indexes.cardinality(), startInFlightCount, nowMs - startTimeMs);
       WitnessSelector selector = new WitnessSelector(topology, configuration, requiredInBundle);
       int refusalCount = 0;
       int position = 0;

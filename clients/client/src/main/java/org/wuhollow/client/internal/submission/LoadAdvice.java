@@ -48,13 +48,9 @@ final class LoadAdvice implements Peer.Listener {
     return report.getTransactionsPerSecond();
   }
 
-  void updateTarget(
-      GradientLimit limit, boolean isShedding, long windowMs, NetworkConfiguration configuration) {
+  void updateTarget(GradientLimit limit, long windowMs, NetworkConfiguration configuration) {
     limit.setClientCount(getClientCount());
-    long targetMs = GradientLimit.computeTargetMs(report.getEqualShareDeficitPercent());
-    limit.setTargetMs(
-        (isShedding ? limit.computeSheddingTargetMs(targetMs) : targetMs)
-            + windowMs
-            + configuration.getLimits().getBlockTimeoutMs());
+    limit.setShareDeficit(report.getEqualShareDeficitPercent());
+    limit.setBatchingMs(windowMs + configuration.getLimits().getBlockTimeoutMs());
   }
 }

@@ -57,7 +57,7 @@ public final class OperationCoordinator {
   private final EventLoop loop;
   private final Topology topology;
   private final TimerWheel timeouts;
-  private final GradientLimit limit = new GradientLimit();
+  private final GradientLimit limit;
   private final AdmissionQueue<MutableOperation> admission;
   private final RetryScheduler retryScheduler;
   private final StatusTracker tracker;
@@ -87,13 +87,15 @@ public final class OperationCoordinator {
     this.executionWindow = loop.createWindow(MAX_WINDOW_SIZE, batch -> startRounds(batch, 0));
     this.retryWindow = loop.createWindow(MAX_WINDOW_SIZE, batch -> startRounds(batch, 0));
     this.cancellationWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startCancellations);
+    this.limit = new GradientLimit(loop);
     this.admission =
         new AdmissionQueue<>(
             loop,
             limit,
             this::admitOperation,
+            this::resumeOperation,
             this::refuseOperation,
-            ageMs -> topology.getOwnGroup().defersRefusal(ageMs));
+            () -> topology.getOwnGroup().defersRefusal(0));
     this.retryScheduler = new RetryScheduler(topology, heightWaiter, random);
     this.tracker = new StatusTracker(topology, follower, this::handleVerdict);
     this.submitter = new BundleSubmitter(topology, tracker, random, this::startCancellations);
@@ -102,6 +104,7 @@ public final class OperationCoordinator {
     this.collectors = new CollectorRouter(context, submitter, random, this::applyCredit);
     retryWindow.setInterval(RETRY_WINDOW);
     cancellationWindow.setInterval(RETRY_WINDOW);
+    topology.addOwnPeerListener((peer, response) -> limit.recordHeight(response.getHeight()));
     topology.addOwnPeerListener(tracker);
     topology.addOwnPeerListener(advice);
     topology.addOwnPeerListener(collectors);
@@ -207,13 +210,18 @@ public final class OperationCoordinator {
     (isUrgent ? retryWindow : executionWindow).add(operation);
   }
 
+  private void resumeOperation(MutableOperation operation) {
+    operation.activeSinceMs = loop.getTimeMs();
+    admitOperation(operation);
+  }
+
   private void applyCredit(int credit) {
     limit.setCredit(credit);
     admission.serveWaiters();
   }
 
   private void throttleOperation(MutableOperation operation) {
-    if (topology.getOwnGroup().defersRefusal(loop.getTimeMs() - operation.request.startTimeMs())) {
+    if (topology.getOwnGroup().defersRefusal(loop.getTimeMs() - operation.activeSinceMs)) {
       roundListener.retry(
           operation,
           new RetryCause(
@@ -232,7 +240,7 @@ public final class OperationCoordinator {
   }
 
   private void refuseIfOverdue(MutableOperation operation, PeerGroup awaitedGroup) {
-    long ageMs = loop.getTimeMs() - operation.request.startTimeMs();
+    long ageMs = loop.getTimeMs() - operation.activeSinceMs;
     if (OverloadDeadline.isExceeded(ageMs, awaitedGroup)
         && operation.state.findSuccessor(Event.REPORT) != null) {
       String message = "not settled: " + OverloadDeadline.describeCause(awaitedGroup);
@@ -243,7 +251,7 @@ public final class OperationCoordinator {
 
   private void startRounds(List<OpenOperation> operations, int peerIndex) {
     NetworkConfiguration configuration = topology.getConfiguration();
-    advice.updateTarget(limit, admission.isShedding(), windowMs, configuration);
+    advice.updateTarget(limit, windowMs, configuration);
     List<OpenOperation> open = operations.stream().filter(item -> !item.isDone()).toList();
     open.forEach(operation -> applyEvent((MutableOperation) operation, Event.EXECUTE));
     CollectorConnection collector = collectors.selectCollector();
@@ -331,7 +339,7 @@ public final class OperationCoordinator {
     if (operation.state == OperationState.TIMED_OUT) {
       reportTimeout(operation);
     } else if (!retryScheduler.hasBudget(
-        cause, retries, operation.orderedCount, operation.request.startTimeMs())) {
+        cause, retries, operation.orderedCount, operation.activeSinceMs)) {
       String reason = "not settled after " + operation.retryCount + " attempts";
       reportOutcome(operation, cause.toOutcome(reason, operation.orderedCount));
     } else {
@@ -533,6 +541,9 @@ public final class OperationCoordinator {
     List<Integer> refusingOrganizationIds = List.of();
     InFlightPermit permit = new InFlightPermit();
     long attemptBytes;
+    // Its start, or its return from the backlog. The deadlines for overload count from here, or
+    // the first busy moment would refuse everything that has waited through an outage.
+    long activeSinceMs;
 
     int orderedCount;
     int retryCount;
@@ -547,6 +558,7 @@ public final class OperationCoordinator {
     MutableOperation(OperationRequest request, int operationNumber) {
       this.operationNumber = operationNumber;
       this.request = request;
+      this.activeSinceMs = request.startTimeMs();
       this.trace =
           request.listener().equals(AttemptListener.NONE)
               ? TraceRecorder.DISABLED

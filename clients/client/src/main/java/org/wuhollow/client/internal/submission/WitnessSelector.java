@@ -119,7 +119,11 @@ final class WitnessSelector {
     for (int id : ids) {
       PeerGroup group = topology.getGroup(id);
       // In a transition, requests wait in order at the peers.
-      if ((group.getEndorsementLimit().isReached() && !group.defersRefusal(0))
+      boolean isLimitReached = group.getEndorsementLimit().isReached() && !group.defersRefusal(0);
+      if (isLimitReached) {
+        group.getEndorsementLimit().recordShedding();
+      }
+      if (isLimitReached
           || !admissionsById.computeIfAbsent(id, unused -> group.tryStartEndorsement())) {
         String message =
             "organization "
