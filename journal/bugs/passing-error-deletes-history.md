@@ -10,7 +10,10 @@ deleted it. With old segments offline, reports below the present height were gon
 **Fix.** Only the code `Corruption`, unless it wraps an I/O error, and a missing file are damage. Any other error pauses the history, which tries again
 every 2 s. A failed read no longer closes the store, since a close that cannot flush loses the last minute.
 
+That was not enough: the tester's case still lost the history. RocksDB drops its unflushed writes after a failed flush, and their blocks had just gone offline.
+A store now also flushes as soon as blocks that it has passed are archived.
+
 **Cost.** A sector that stays unreadable now pauses the history, with the cause in `/status`, until the operator deletes `data/history`. The Java API has no
 subcode for a missing file, so that is read from the message.
 
-**Tests.** `HistoryRecoveryTest.storeThatCannotBeOpenedForAWhileIsKept` and `onlyCorruptionAndMissingFilesAreDamage`.
+**Tests.** `HistoryRecoveryTest.storeThatCannotBeOpenedForAWhileIsKept` and `onlyCorruptionAndMissingFilesAreDamage`, and `archivedBlocksAreFlushedAtOnce`.

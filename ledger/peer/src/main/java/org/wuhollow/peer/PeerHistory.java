@@ -10,6 +10,7 @@ import org.wuhollow.core.config.HistoryKeepers;
 import org.wuhollow.node.HistoryMode;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.commit.Segment;
 import org.wuhollow.peer.history.History;
 import org.wuhollow.peer.history.HistoryEnvironment;
 import org.wuhollow.peer.ledger.BlockSource;
@@ -35,6 +36,7 @@ final class PeerHistory {
             new HistoryEnvironment(
                 ledger,
                 blocks,
+                () -> findArchivedHeight(ledger),
                 context.getDataDirectory().resolve("history"),
                 context.getDirectory().getInitialStateFile(),
                 context.getKeyring(self.getOrganizationId()),
@@ -73,5 +75,20 @@ final class PeerHistory {
               contracts.add(fields);
             });
     return contracts;
+  }
+
+  private static long findArchivedHeight(Ledger ledger) {
+    return ledger
+        .getBlockLog()
+        .getSegmentStore()
+        .getManifest()
+        .streamSegments()
+        .filter(
+            segment ->
+                segment.state() == Segment.State.ARCHIVED
+                    || segment.state() == Segment.State.OFFLINE)
+        .mapToLong(Segment::lastHeight)
+        .max()
+        .orElse(0);
   }
 }

@@ -2,6 +2,7 @@ package org.wuhollow.peer.history;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.report.BatchIndexer;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -17,11 +18,13 @@ import org.wuhollow.peer.ledger.PaymentSums;
  * What the history takes from its peer.
  *
  * @param blocks those of {@code ledger}
+ * @param archivedHeight supplies that of the last block that the operator can take offline
  * @param paymentSums supplies the payments below the start of a history that lacks blocks
  */
 public record HistoryEnvironment(
     Ledger ledger,
     BlockSource blocks,
+    LongSupplier archivedHeight,
     Path directory,
     Path initialStateFile,
     Keyring keyring,

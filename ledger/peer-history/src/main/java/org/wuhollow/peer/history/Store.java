@@ -117,10 +117,12 @@ final class Store implements AutoCloseable {
     }
   }
 
-  void flushIfDue() {
-    if (System.nanoTime() - flushNanos > FLUSH_INTERVAL_NANOS) {
-      flushWrites(false);
-    }
+  boolean isFlushDue() {
+    return System.nanoTime() - flushNanos > FLUSH_INTERVAL_NANOS;
+  }
+
+  void startFlush() {
+    flushWrites(false);
   }
 
   void flushWrites() {

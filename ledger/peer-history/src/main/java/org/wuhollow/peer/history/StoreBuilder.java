@@ -39,6 +39,7 @@ final class StoreBuilder implements AutoCloseable {
   private final Runnable yieldPoint;
   private final long baseHeight;
   private final PastPaymentSums pastSums;
+  private long flushedHeight;
   private @Nullable Writers writers;
   private @Nullable BaseImporter importer;
 
@@ -127,7 +128,7 @@ final class StoreBuilder implements AutoCloseable {
       return true;
     }
     StoreHead current = Objects.requireNonNull(head);
-    store.flushIfDue();
+    flushIfDue(current.height());
     if (verifiedHead == null) {
       verifyHead(current);
     }
@@ -148,6 +149,17 @@ final class StoreBuilder implements AutoCloseable {
       importer.close();
     }
     store.close();
+  }
+
+  /**
+   * After a crash or a failed write, the store needs its unflushed blocks, which can be offline.
+   */
+  private void flushIfDue(long height) {
+    long archivedHeight = environment.archivedHeight().getAsLong();
+    if (store.isFlushDue() || (flushedHeight < archivedHeight && archivedHeight <= height)) {
+      store.startFlush();
+      flushedHeight = height;
+    }
   }
 
   /** If the ledger lacks the hash, the next block's link verifies the head. */

@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -212,6 +213,25 @@ class HistoryRecoveryTest {
     model.commitBlocks(5);
 
     assertAllHeights(0);
+  }
+
+  /** A crash or a failed write would otherwise leave the store below its blocks. */
+  @Test
+  void archivedBlocksAreFlushedAtOnce() throws Exception {
+    history.awaitHead();
+    Path store = history.getStoreDirectory("complete");
+    List<Path> files = listFiles(store);
+    long startNanos = System.nanoTime();
+
+    history.setFirstHeight(21);
+
+    while (listFiles(store).stream()
+        .noneMatch(file -> file.toString().endsWith(".sst") && !files.contains(file))) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("the time to the flush, which is otherwise a minute")
+          .isLessThan(Duration.ofSeconds(45));
+      Thread.sleep(20);
+    }
   }
 
   @Test
