@@ -1,3 +1,4 @@
+import org.wuhollow.core.crypto.Hash;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -34,6 +35,10 @@ static final long BLOCK_INTERVAL_MS = 25;
 
 final List<StoredBlock> blocks = new ArrayList<>();
 long startHeight;
+
+/** Those of the blocks from {@link #startHeight} on. */
+final List<Hash> hashes = new ArrayList<>();
+
 long startMs;
 
 void main(String[] arguments) throws Exception {
@@ -107,14 +112,28 @@ long getHeight() {
   return startHeight + (System.currentTimeMillis() - startMs) / BLOCK_INTERVAL_MS;
 }
 
+BlockHeader createHeader(long height, BlockHeader recorded, Hash previousHash) {
+  return new BlockHeader(
+      recorded.kind(), height, recorded.configurationNumber(), startMs + (height - startHeight) * BLOCK_INTERVAL_MS,
+      previousHash, recorded.payloadDigests(), recorded.orderingMetadata());
+}
+
+/** A stream checks that each block follows the one before. */
+synchronized Hash getPreviousHash(long height) {
+  while (hashes.size() < height - startHeight) {
+    long nextHeight = startHeight + hashes.size();
+    StoredBlock block = blocks.get((int) (nextHeight % blocks.size()));
+    BlockHeader recorded = BlockHeader.decode(block.getBlock().getSignedHeader().getHeader());
+    hashes.add(BlockHeader.computeHash(createHeader(nextHeight, recorded, getPreviousHash(nextHeight)).encode()));
+  }
+  return height > startHeight ? hashes.get((int) (height - startHeight - 1)) : new Hash(0, 0, 0, 0);
+}
+
 /** Its time is that at which it becomes available. */
 StoredBlock createBlock(long height) {
   StoredBlock.Builder block = blocks.get((int) (height % blocks.size())).toBuilder();
   BlockHeader recorded = BlockHeader.decode(block.getBlock().getSignedHeader().getHeader());
-  var header =
-      new BlockHeader(
-          recorded.kind(), height, recorded.configurationNumber(), startMs + (height - startHeight) * BLOCK_INTERVAL_MS,
-          recorded.previousHash(), recorded.payloadDigests(), recorded.orderingMetadata());
+  var header = createHeader(height, recorded, getPreviousHash(height));
   block.getBlockBuilder().setSignedHeader(SignedHeader.newBuilder().setHeader(header.encode()));
   return block.build();
 }
@@ -130,6 +149,10 @@ DeliveryServiceGrpc.DeliveryServiceImplBase createDeliveryService() {
             for (long height = request.getStartHeight(); !stream.isCancelled(); ) {
               if (stream.isReady() && height <= getHeight()) {
                 stream.onNext(createBlock(height++));
+                if (height - 1 == request.getEndHeight()) {
+                  stream.onCompleted();
+                  return;
+                }
               } else {
                 LockSupport.parkNanos(1_000_000);
               }

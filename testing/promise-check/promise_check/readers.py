@@ -155,7 +155,7 @@ class Reader:
                     self.client.cluster.add_record(event)
                 if "cursor" in body:
                     self.event_cursor = body["cursor"]
-                    height, index = map(int, self.event_cursor.split(":"))
+                    height, index = map(int, self.event_cursor.split(":")[:2])
                     self.event_height = height if index == END_OF_BLOCK else height - 1
                 if time.monotonic() > start + duration_s or not self.progress.is_reading:
                     return

@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.LedgerEvent;
@@ -41,10 +43,21 @@ final class Batch {
     }
     addTransaction(event.cursor(), event.content());
     List<TransactionContent.KeyChange> changes = event.content().changes();
+    // The readable payments of such an account are not its net delta.
+    Set<List<String>> unreadableKeys = new HashSet<>();
+    for (TransactionContent.KeyChange change : changes) {
+      if (change.amount() == null) {
+        unreadableKeys.add(List.of(change.contract(), change.key()));
+      }
+    }
     for (int index = 0; index < changes.size(); index++) {
       TransactionContent.KeyChange change = changes.get(index);
       ContractChanges target = findChanges(change.contract());
-      if (target != null) {
+      boolean isPartial =
+          change.kind() == TransactionContent.KeyChange.Kind.ADD
+              && change.amount() != null
+              && unreadableKeys.contains(List.of(change.contract(), change.key()));
+      if (target != null && !isPartial) {
         target.addChange(change, new ContractChanges.Origin(event.cursor(), index, blockTime));
         String record = change.record();
         changeBytes +=

@@ -15,6 +15,8 @@ public final class DatabaseAddress {
   /** The driver logs a malformed URL. A logger keeps its level only while it is referenced. */
   private static final Logger DRIVER_LOGGER = Logger.getLogger("org.postgresql");
 
+  private static final int LOGIN_TIMEOUT_SECONDS = 30;
+
   private final String url;
   private final Properties defaults = new Properties();
   private final String description;
@@ -46,6 +48,7 @@ public final class DatabaseAddress {
     this.url = url;
     description = location;
     PGProperty.APPLICATION_NAME.set(defaults, "wuhollow replicate");
+    PGProperty.LOGIN_TIMEOUT.set(defaults, LOGIN_TIMEOUT_SECONDS);
     PGProperty.TCP_KEEP_ALIVE.set(defaults, true);
     if (password != null) {
       PGProperty.PASSWORD.set(defaults, password);

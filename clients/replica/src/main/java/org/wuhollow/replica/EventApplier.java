@@ -68,7 +68,11 @@ final class EventApplier {
           return false;
         }
         writer.startWrite(
-            isCommit ? takeCommit(cursor.height(), events.findBlockTimeMs()) : takeBatch());
+            isCommit
+                ? takeCommit(
+                    events.findBlockHash().map(cursor::withBlockHash).orElse(cursor),
+                    events.findBlockTimeMs())
+                : takeBatch());
         writtenHeight = isCommit ? cursor.height() : writtenHeight;
       }
       writer.awaitWrite();
@@ -105,7 +109,7 @@ final class EventApplier {
     return () -> taken.writeRows(database);
   }
 
-  private BackgroundWriter.Write takeCommit(long height, OptionalLong blockTimeMs) {
+  private BackgroundWriter.Write takeCommit(EventCursor cursor, OptionalLong blockTimeMs) {
     BackgroundWriter.Write rows = takeBatch();
     int transactionCount = uncommittedCount;
     OptionalLong firstTimeMs = oldestTimeMs;
@@ -115,8 +119,8 @@ final class EventApplier {
     commitNanos = System.nanoTime();
     return () -> {
       rows.run();
-      position.commitHeight(height, blockTimeMs, progress.getLedgerHeight());
-      progress.recordCommit(height, transactionCount, firstTimeMs);
+      position.commitHeight(cursor, blockTimeMs, progress.getLedgerHeight());
+      progress.recordCommit(cursor.height(), transactionCount, firstTimeMs);
     };
   }
 }

@@ -2,6 +2,7 @@ package org.wuhollow.replica;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.wuhollow.client.LedgerException;
@@ -10,6 +11,7 @@ import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.StatePage;
 import org.wuhollow.client.reader.StateQuery;
 import org.wuhollow.contract.RecordType;
+import org.wuhollow.core.crypto.Hash;
 
 /** What a replicator reads of the ledger. Methods block, and throw {@link LedgerException}. */
 interface LedgerSource {
@@ -23,6 +25,8 @@ interface LedgerSource {
 
     OptionalLong findBlockTimeMs();
 
+    Optional<Hash> findBlockHash();
+
     Optional<String> findFailure();
 
     @Override
@@ -34,12 +38,18 @@ interface LedgerSource {
   /** Does not block. No record that was returned so far comes from a later version. */
   List<ContractVersion> listContracts();
 
+  /** Returns the names by which records show present and former members. Does not block. */
+  Map<Integer, String> getMemberNames();
+
   List<RecordType> listRecordTypes(String contract);
 
   /** Brings {@link #listContracts} up to date. Throws if the identity may not read all secrets. */
   void prepareSession();
 
   long fetchHeight();
+
+  /** {@code height} is from 1 to {@code ledgerHeight}. */
+  Hash fetchBlockHash(long height, long ledgerHeight);
 
   StatePage readState(StateQuery query);
 

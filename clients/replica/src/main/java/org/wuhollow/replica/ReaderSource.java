@@ -11,11 +11,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Query;
+import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.EventCursor;
-import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.LedgerReader;
@@ -23,6 +25,8 @@ import org.wuhollow.client.reader.StatePage;
 import org.wuhollow.client.reader.StateQuery;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.RecordType;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.StateKeys;
 
 /** Reads the ledger through the SDK. It omits the identities, which have no record types. */
@@ -44,6 +48,11 @@ final class ReaderSource implements LedgerSource {
     }
 
     @Override
+    public Optional<Hash> findBlockHash() {
+      return stream.findBlockHash();
+    }
+
+    @Override
     public Optional<String> findFailure() {
       return stream.findFailure();
     }
@@ -54,9 +63,12 @@ final class ReaderSource implements LedgerSource {
     }
   }
 
+  private record MemberNames(long configurationNumber, Map<Integer, String> namesById) {}
+
   private final LedgerClient client;
   private final ClientIdentity identity;
   private final LedgerReader reader;
+  private MemberNames memberNames = new MemberNames(-1, Map.of());
 
   ReaderSource(LedgerClient client, LedgerReader reader, ClientIdentity identity) {
     this.client = client;
@@ -78,6 +90,20 @@ final class ReaderSource implements LedgerSource {
         .filter(contract -> contract.getId() != StateKeys.IDENTITY_CONTRACT_ID)
         .map(contract -> new ContractVersion(contract.getName(), contract.getVersion()))
         .toList();
+  }
+
+  @Override
+  public Map<Integer, String> getMemberNames() {
+    NetworkConfiguration configuration = reader.getConfiguration();
+    if (memberNames.configurationNumber() != configuration.getNumber()) {
+      memberNames =
+          new MemberNames(
+              configuration.getNumber(),
+              IntStream.range(1, configuration.getMessage().getNextOrganizationId())
+                  .boxed()
+                  .collect(Collectors.toMap(id -> id, configuration::getLastOrganizationName)));
+    }
+    return memberNames.namesById();
   }
 
   @Override
@@ -105,6 +131,13 @@ final class ReaderSource implements LedgerSource {
     return reader.fetchHeight();
   }
 
+  /** Prefers the next block, which the replica needs anyway. Its own can be offline. */
+  @Override
+  public Hash fetchBlockHash(long height, long ledgerHeight) {
+    BlockSummary block = reader.listBlocks(Math.min(height + 1, ledgerHeight), 1).getFirst();
+    return block.height() == height ? block.hash() : block.previousHash();
+  }
+
   @Override
   public StatePage readState(StateQuery query) {
     return reader.readState(query);
@@ -112,7 +145,7 @@ final class ReaderSource implements LedgerSource {
 
   @Override
   public Events openEvents(EventCursor cursor) {
-    return new StreamEvents(reader.openEvents(cursor, EventFilter.ALL));
+    return new StreamEvents(reader.openDecodedEvents(cursor));
   }
 
   private static List<String> parseRoles(String record) {

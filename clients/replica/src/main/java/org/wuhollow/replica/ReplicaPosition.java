@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.wuhollow.client.reader.EventCursor;
 
 /** The row of {@code wuhollow.replica}: whose replica the database is, and how far it has come. */
 final class ReplicaPosition {
@@ -25,9 +26,13 @@ final class ReplicaPosition {
   private final Database database;
   private long height;
 
+  /** Has the hash of its block, unless that is unknown. */
+  private EventCursor cursor;
+
   private ReplicaPosition(Database database, long height) {
     this.database = database;
     this.height = height;
+    cursor = EventCursor.atEndOfBlock(height);
   }
 
   /** Returns false while another session is the database's replicator. */
@@ -94,18 +99,66 @@ final class ReplicaPosition {
     return height;
   }
 
+  EventCursor getCursor() {
+    return cursor;
+  }
+
   /**
-   * Commits the open transaction as the change to {@code newHeight}. The condition on the old
+   * Throws if the replica's last block is not the ledger's, and otherwise keeps its hash. The
+   * caller holds the lock. Does not commit.
+   */
+  void checkChain(LedgerSource ledger, long ledgerHeight) throws SQLException {
+    addCursorColumn();
+    // Release 0.4.0 advances the height without this column.
+    cursor =
+        database
+            .executeQuery(
+                "SELECT block_cursor FROM wuhollow.replica WHERE block_cursor IS NOT NULL",
+                row -> EventCursor.parse(row.getString(1)))
+            .stream()
+            .filter(cursor::equals)
+            .findFirst()
+            .orElse(cursor);
+    // The stream checks a cursor that the peer has not reached.
+    if (height == 0 || height > ledgerHeight) {
+      return;
+    }
+    EventCursor actual = cursor.withBlockHash(ledger.fetchBlockHash(height, ledgerHeight));
+    if (!cursor.blockHash().isEmpty() && !cursor.blockHash().equals(actual.blockHash())) {
+      throw new ReplicaException(
+          "the replica's block %s is of a chain that the members have discarded; use a new database"
+              .formatted(height));
+    }
+    cursor = actual;
+    database.executeUpdate("UPDATE wuhollow.replica SET block_cursor = ?", cursor.toString());
+  }
+
+  /** Checks first, since the statement waits for every reader of the table. */
+  private void addCursorColumn() throws SQLException {
+    if (database
+        .executeQuery(
+            "SELECT 1 FROM pg_attribute WHERE attrelid = 'wuhollow.replica'::regclass AND attname = 'block_cursor'",
+            row -> row.getInt(1))
+        .isEmpty()) {
+      // A publication refuses the updates of a table that has no replica identity.
+      database.execute(
+          "ALTER TABLE wuhollow.replica ADD COLUMN block_cursor text, REPLICA IDENTITY FULL");
+    }
+  }
+
+  /**
+   * Commits the open transaction as the change to {@code newCursor}. The condition on the old
    * height keeps it exactly once even without the lock, as behind a pool that shares sessions.
    */
-  void commitHeight(long newHeight, OptionalLong blockTimeMs, long ledgerHeight)
+  void commitHeight(EventCursor newCursor, OptionalLong blockTimeMs, long ledgerHeight)
       throws SQLException {
+    long newHeight = newCursor.height();
     int rowCount =
         database.executeUpdate(
             """
             UPDATE wuhollow.replica
             SET height = ?, block_time = coalesce(?::timestamptz, block_time), ledger_height = ?,
-                updated_at = clock_timestamp()
+                block_cursor = ?, updated_at = clock_timestamp()
             WHERE height = ?
             """,
             newHeight,
@@ -113,6 +166,7 @@ final class ReplicaPosition {
                 ? null
                 : SqlValues.convertTime(Instant.ofEpochMilli(blockTimeMs.getAsLong())),
             Math.max(ledgerHeight, newHeight),
+            newCursor.toString(),
             height);
     if (rowCount != 1) {
       throw new ReplicaException(
@@ -120,6 +174,7 @@ final class ReplicaPosition {
     }
     database.commit();
     height = newHeight;
+    cursor = newCursor;
   }
 
   private static void checkRow(StoredRow stored, Owner expected) {

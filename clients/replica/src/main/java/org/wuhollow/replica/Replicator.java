@@ -1,6 +1,7 @@
 package org.wuhollow.replica;
 
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,6 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
-import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.contract.RecordType;
 import org.wuhollow.replica.LedgerSource.ContractVersion;
@@ -23,6 +23,12 @@ import org.wuhollow.replica.LedgerSource.ContractVersion;
  */
 public final class Replicator {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(60);
+
+  /** For the statements that read or change a whole table. */
+  private static final int SETUP_TIMEOUT_FACTOR = 60;
+
+  private static final int MAX_TIMEOUT_DOUBLINGS = 6;
 
   /**
    * The heights to replicate.
@@ -36,7 +42,11 @@ public final class Replicator {
   private final DatabaseAddress address;
   private final Range range;
   private final Consumer<String> progressConsumer;
+  private final Duration statementTimeout;
   private boolean hasConnected;
+
+  /** Doubles the timeout until a batch commits, since the database may just be that slow. */
+  private int timeoutCount;
 
   /** {@code reader} must have been opened with {@code client}. */
   public Replicator(
@@ -46,14 +56,21 @@ public final class Replicator {
       DatabaseAddress address,
       Range range,
       Consumer<String> progressConsumer) {
-    this(new ReaderSource(client, reader, identity), address, range, progressConsumer);
+    this(
+        new ReaderSource(client, reader, identity),
+        address,
+        range,
+        progressConsumer,
+        STATEMENT_TIMEOUT);
   }
 
   Replicator(
       LedgerSource ledger,
       DatabaseAddress address,
       Range range,
-      Consumer<String> progressConsumer) {
+      Consumer<String> progressConsumer,
+      Duration statementTimeout) {
+    this.statementTimeout = statementTimeout;
     this.ledger = ledger;
     this.address = address;
     this.range = range;
@@ -70,7 +87,7 @@ public final class Replicator {
   public long replicate() throws InterruptedException {
     try (var progress = new ProgressReporter(ledger, progressConsumer)) {
       while (true) {
-        try (Database database = Database.open(address)) {
+        try (Database database = Database.open(address, getTimeout())) {
           hasConnected = true;
           OptionalLong height = runSession(database, progress);
           if (height.isPresent()) {
@@ -82,6 +99,7 @@ public final class Replicator {
           if (!hasConnected || !Database.isTransient(e)) {
             throw new ReplicaException(message);
           }
+          timeoutCount += e instanceof SQLTimeoutException ? 1 : 0;
           progress.reportFailure("Reconnecting to " + message);
         } catch (LedgerException e) {
           if (e.getCode() != ErrorCode.UNAVAILABLE && e.getCode() != ErrorCode.OVERLOADED) {
@@ -94,7 +112,11 @@ public final class Replicator {
     }
   }
 
-  /** Returns empty if a contract has changed. */
+  private Duration getTimeout() {
+    return statementTimeout.multipliedBy(1L << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLINGS));
+  }
+
+  /** Returns empty if a contract or a member's name has changed, or a load is still pending. */
   private OptionalLong runSession(Database database, ProgressReporter progress)
       throws SQLException, InterruptedException {
     Optional<ReplicaPosition> stored = awaitLock(database, progress);
@@ -105,29 +127,80 @@ public final class Replicator {
             ? stored.get()
             : ReplicaPosition.createPosition(
                 database, ledger.getOwner(), chooseStart(ledgerHeight));
+    position.checkChain(ledger, ledgerHeight);
     var loader = new StateLoader(database, position, ledger, progress);
+    Map<Integer, String> memberNames = ledger.getMemberNames();
+    database.setTimeout(getTimeout().multipliedBy(SETUP_TIMEOUT_FACTOR));
     List<ContractVersion> contracts = ledger.listContracts();
     Map<String, List<RecordTable>> tablesByContract = new LinkedHashMap<>();
     for (ContractVersion contract : contracts) {
       tablesByContract.put(contract.name(), updateSchema(database, loader, contract));
     }
+    new MemberNameUpdater(database, loader)
+        .updateNames(
+            memberNames,
+            tablesByContract.values().stream().flatMap(List::stream).toList(),
+            stored.isEmpty());
+    database.setTimeout(getTimeout());
     database.commit();
     progress.reportStatus("Replicating to " + address + " from height " + position.getHeight());
 
-    loader.completeLoads(tablesByContract);
+    OptionalLong loadHeight = completeLoads(loader, tablesByContract);
+    if (loadHeight.isEmpty()) {
+      createIndexes(database, tablesByContract);
+    }
+    database.commit();
+    long startHeight = position.getHeight();
+    try (LedgerSource.Events events = ledger.openEvents(position.getCursor())) {
+      boolean isDone =
+          new EventApplier(database, position, progress, tablesByContract)
+              .applyEvents(
+                  events,
+                  loadHeight.orElse(range.endHeight()),
+                  () ->
+                      ledger.listContracts().equals(contracts)
+                          && ledger.getMemberNames().equals(memberNames));
+      return isDone && loadHeight.isEmpty()
+          ? OptionalLong.of(position.getHeight())
+          : OptionalLong.empty();
+    } finally {
+      timeoutCount = position.getHeight() > startHeight ? 0 : timeoutCount;
+    }
+  }
+
+  /**
+   * Returns a later height at which to try again if no peer serves the state at the replica's.
+   * After an upgrade, a peer with offline blocks has it only from the height of its new history on.
+   */
+  private OptionalLong completeLoads(
+      StateLoader loader, Map<String, List<RecordTable>> tablesByContract) throws SQLException {
+    try {
+      loader.completeLoads(tablesByContract);
+      return OptionalLong.empty();
+    } catch (LedgerException e) {
+      if (e.getCode() != ErrorCode.UNAVAILABLE || !loader.canPostponeLoads()) {
+        throw e;
+      }
+      long height = Math.min(ledger.fetchHeight(), range.endHeight());
+      if (height <= loader.position().getHeight()) {
+        throw e;
+      }
+      loader
+          .progress()
+          .reportFailure("Loading at height " + height + " instead: " + e.getMessage());
+      loader.restartLoads();
+      return OptionalLong.of(height);
+    }
+  }
+
+  private void createIndexes(Database database, Map<String, List<RecordTable>> tablesByContract)
+      throws SQLException {
+    database.setTimeout(getTimeout().multipliedBy(SETUP_TIMEOUT_FACTOR));
     for (Map.Entry<String, List<RecordTable>> entry : tablesByContract.entrySet()) {
       new SchemaUpdater(database, entry.getKey())
           .createIndexes(entry.getValue().stream().map(RecordTable::getType).toList());
     }
-    database.commit();
-    try (LedgerSource.Events events =
-        ledger.openEvents(EventCursor.atEndOfBlock(position.getHeight()))) {
-      return new EventApplier(database, position, progress, tablesByContract)
-              .applyEvents(
-                  events, range.endHeight(), () -> ledger.listContracts().equals(contracts))
-          ? OptionalLong.of(position.getHeight())
-          : OptionalLong.empty();
-    }
+    database.setTimeout(getTimeout());
   }
 
   /** Checks the owner before it waits, so that a wrong database is refused at once. */

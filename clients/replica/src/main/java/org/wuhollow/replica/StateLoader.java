@@ -25,6 +25,22 @@ record StateLoader(
         keyPrefix.getBytes(UTF_8));
   }
 
+  /**
+   * Returns whether the pending loads can be made at a later height. The first one cannot, since
+   * only the opening state has the balances of other members' accounts.
+   */
+  boolean canPostponeLoads() throws SQLException {
+    return database
+        .executeQuery(
+            "SELECT height > start_height FROM wuhollow.replica", row -> row.getBoolean(1))
+        .getFirst();
+  }
+
+  /** A page's cursor is valid at one height only. Does not commit. */
+  void restartLoads() throws SQLException {
+    database.execute("UPDATE wuhollow.pending_loads SET page_cursor = ''");
+  }
+
   void completeLoads(Map<String, List<RecordTable>> tablesByContract) throws SQLException {
     for (PendingLoad load :
         database.executeQuery(
@@ -72,7 +88,7 @@ record StateLoader(
           load.contract(),
           load.keyPrefix().getBytes(UTF_8));
     }
-    position.commitHeight(page.height(), OptionalLong.empty(), progress.getLedgerHeight());
+    position.commitHeight(position.getCursor(), OptionalLong.empty(), progress.getLedgerHeight());
     progress.recordPage(load.contract(), page.height(), page.rows().size());
   }
 }

@@ -13,6 +13,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.LedgerEvent;
 import org.wuhollow.client.reader.OperationContent;
@@ -35,7 +37,10 @@ final class FakeLedger implements LedgerSource {
 
   private volatile Version version;
   private ReplicaPosition.Owner owner = new ReplicaPosition.Owner("network1", 1, "bank1");
-  private Runnable readListener = () -> {};
+  private volatile Runnable readListener = () -> {};
+  private volatile Map<Integer, String> memberNames = Map.of(1, "bank1");
+  private volatile long chainId;
+  private volatile long firstStateHeight;
 
   FakeLedger(List<RecordType> types, KeyChange... openingState) {
     version = new Version(1, types, json -> json);
@@ -93,6 +98,19 @@ final class FakeLedger implements LedgerSource {
     version = new Version(number, types, formatter);
   }
 
+  void setMemberNames(Map<Integer, String> namesById) {
+    memberNames = namesById;
+  }
+
+  /** Gives every block another hash. */
+  void replaceChain() {
+    chainId = 1;
+  }
+
+  void setFirstStateHeight(long height) {
+    firstStateHeight = height;
+  }
+
   void setOwner(ReplicaPosition.Owner newOwner) {
     owner = newOwner;
   }
@@ -119,6 +137,16 @@ final class FakeLedger implements LedgerSource {
   }
 
   @Override
+  public Map<Integer, String> getMemberNames() {
+    return memberNames;
+  }
+
+  @Override
+  public Hash fetchBlockHash(long height, long ledgerHeight) {
+    return new Hash(height << 8 | chainId, 0, 0, 0);
+  }
+
+  @Override
   public void prepareSession() {}
 
   @Override
@@ -131,6 +159,9 @@ final class FakeLedger implements LedgerSource {
     readListener.run();
     NavigableMap<String, KeyChange> state = new TreeMap<>();
     long height = query.height().orElseThrow();
+    if (height < firstStateHeight) {
+      throw new LedgerException(ErrorCode.UNAVAILABLE, "the history starts later");
+    }
     blocks.stream()
         .limit(height + 1)
         .flatMap(List::stream)
@@ -186,6 +217,11 @@ final class FakeLedger implements LedgerSource {
       @Override
       public OptionalLong findBlockTimeMs() {
         return OptionalLong.of(1_000 * cursor.height());
+      }
+
+      @Override
+      public Optional<Hash> findBlockHash() {
+        return Optional.of(fetchBlockHash(cursor.height(), fetchHeight()));
       }
 
       @Override

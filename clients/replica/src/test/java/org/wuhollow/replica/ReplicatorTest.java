@@ -56,6 +56,7 @@ class ReplicatorTest {
 
   private final List<String> messages = new CopyOnWriteArrayList<>();
   private String url;
+  private Duration statementTimeout = TIMEOUT;
 
   private static final class SimulatedCrash extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -344,6 +345,170 @@ class ReplicatorTest {
   }
 
   @Test
+  void refusesALedgerThatHasDiscardedItsBlocks() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    ledger.addBlock(createAddition("account/1", 1_000L));
+    replicate(ledger);
+
+    ledger.replaceChain();
+    assertRefused(ledger, "block 1 is of a chain that the members have discarded");
+    ledger.addBlock(createAddition("account/1", 7L));
+    assertRefused(ledger, "block 1 is of a chain that the members have discarded");
+  }
+
+  /** That release has no hash, and leaves an existing one behind. */
+  @Test
+  void continuesAReplicaThatThePreviousReleaseHasWritten() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    ledger.addBlock(createAddition("account/1", 3L));
+    replicate(ledger);
+    PostgresServer.executeSql(
+        url, "ALTER TABLE wuhollow.replica DROP COLUMN block_cursor; DROP TABLE wuhollow.members");
+    ledger.addBlock(createAddition("account/1", 4L));
+    replicate(ledger);
+    ledger.addBlock();
+    PostgresServer.executeSql(url, "UPDATE wuhollow.replica SET height = 3");
+    ledger.addBlock(createAddition("account/1", 5L));
+
+    replicate(ledger);
+
+    assertThat(select("balance FROM shop.accounts")).containsExactly("12");
+  }
+
+  @Test
+  void rowsOfTwoMembersWithOneNameStayApart() throws Exception {
+    List<RecordType> types =
+        List.of(
+            ITEMS.withFields(RecordType.FieldType.MEMBER, "holder"),
+            ACCOUNTS.withFields(RecordType.FieldType.MEMBER, "owner"));
+    var ledger = new FakeLedger(types);
+    ledger.addBlock(
+        createWrite("item/1", "{\"name\":\"bank1/a\",\"holder\":\"bank1\"}"),
+        new KeyChange(
+            "shop",
+            "account/1",
+            KeyChange.Kind.ADD,
+            ByteString.EMPTY,
+            3L,
+            "{\"delta\":3,\"owner\":\"bank1\"}"));
+    Future<Long> replicator = startReplicator(ledger, 2);
+    waitUntil(() -> messages.stream().anyMatch(message -> message.startsWith("Replicating")));
+    waitUntil(() -> select("height FROM wuhollow.replica").equals(List.of("1")));
+
+    ledger.installVersion(
+        1, types, json -> json.contains("bank1/a") ? json.replace("bank1", "1") : json);
+    ledger.setMemberNames(Map.of(1, "1", 2, "bank1"));
+    ledger.addBlock(createWrite("item/2", "{\"holder\":\"bank1\"}"));
+
+    assertThat(replicator).succeedsWithin(TIMEOUT).isEqualTo(2L);
+    assertThat(select("name, holder FROM shop.items ORDER BY key"))
+        .containsExactly("1/a|1", "null|bank1");
+    assertThat(select("owner, balance FROM shop.accounts")).containsExactly("1|3");
+    assertThat(select("owner FROM shop.postings")).containsExactly("1");
+    assertThat(select("organization FROM wuhollow.transactions ORDER BY height"))
+        .containsExactly("1", "1", "bank1");
+  }
+
+  @Test
+  void upgradeLoadsAtALaterHeightIfNoPeerHasTheReplicas() throws Exception {
+    var ledger = new FakeLedger(List.of(ITEMS));
+    ledger.addBlock(
+        createWrite("item/1", "{\"name\":\"a\"}"), createWrite("item/2", "{\"name\":\"b\"}"));
+    replicate(ledger);
+    ledger.installVersion(
+        2, List.of(ITEMS.withFields(INTEGER, "grade")), json -> json.replace("}", ",\"grade\":2}"));
+    ledger.addBlock(createDeletion("item/2"));
+    ledger.addBlock(createWrite("item/3", "{\"name\":\"c\"}"));
+    ledger.setFirstStateHeight(3);
+
+    replicate(ledger);
+
+    assertThat(select("name, grade FROM shop.items ORDER BY name")).containsExactly("a|2", "c|2");
+    assertThat(select("contract FROM wuhollow.pending_loads")).isEmpty();
+  }
+
+  @Test
+  void partlyReadablePaymentsOfAnAccountMakeNoPosting() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    ledger.addBlock(
+        List.of(
+            createTransaction(
+                "",
+                ByteString.EMPTY,
+                List.of(
+                    createAddition("account/1", -3L),
+                    createAddition("account/1", null),
+                    createAddition("account/2", 3L)))));
+
+    replicate(ledger);
+
+    assertThat(select("key, delta FROM shop.postings")).containsExactly("account/2|3");
+  }
+
+  @Test
+  void reconnectsWhenAStatementGetsNoAnswer() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    replicate(ledger);
+    // Only the first insertion gets no answer.
+    PostgresServer.executeSql(
+        url,
+        """
+        CREATE SEQUENCE calls;
+        CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS
+          $$ BEGIN IF nextval('calls') = 1 THEN PERFORM pg_sleep(3600); END IF; RETURN NEW; END $$;
+        CREATE TRIGGER stall BEFORE INSERT ON shop.accounts FOR EACH ROW EXECUTE FUNCTION stall()
+        """);
+    ledger.addBlock(createAddition("account/1", 3L));
+    statementTimeout = Duration.ofSeconds(1);
+
+    Future<Long> replicator = startReplicator(ledger, 1);
+    waitUntil(() -> messages.stream().anyMatch(message -> message.contains("no answer within")));
+    waitUntil(
+        () ->
+            !select("pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+                .isEmpty());
+
+    assertThat(replicator).succeedsWithin(TIMEOUT).isEqualTo(1L);
+    assertThat(select("balance FROM shop.accounts")).containsExactly("3");
+  }
+
+  @Test
+  void waitsWhileTheDatabaseIsReadOnly() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    ledger.addBlock(createAddition("account/1", 3L));
+    String alter =
+        "ALTER DATABASE "
+            + select("current_database()").getFirst()
+            + " SET default_transaction_read_only = ";
+    PostgresServer.executeSql(url, alter + "on");
+
+    Future<Long> replicator = startReplicator(ledger, 1);
+    waitUntil(
+        () ->
+            replicator.isDone()
+                || messages.stream().anyMatch(message -> message.contains("read-only")));
+    PostgresServer.executeSql(url, "SET TRANSACTION READ WRITE; " + alter + "off");
+
+    assertThat(replicator).succeedsWithin(TIMEOUT).isEqualTo(1L);
+  }
+
+  @Test
+  void publicationOfAllTablesAndFreezingWorkWhileItRuns() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    PostgresServer.executeSql(url, "CREATE PUBLICATION everything FOR ALL TABLES");
+    ledger.addBlock(createAddition("account/1", 3L));
+    Future<Long> replicator = startReplicator(ledger, 2);
+    String temporaryTables = "relname FROM pg_class WHERE relpersistence = 't' AND relkind = 'r'";
+    waitUntil(() -> replicator.isDone() || !select(temporaryTables).isEmpty());
+
+    waitUntil(() -> select(temporaryTables).isEmpty());
+    ledger.addBlock(createAddition("account/1", 4L));
+
+    assertThat(replicator).succeedsWithin(TIMEOUT).isEqualTo(2L);
+    assertThat(select("balance FROM shop.accounts")).containsExactly("7");
+  }
+
+  @Test
   void refusesAnotherNetworkMemberOrEncoding() throws Exception {
     var ledger = new FakeLedger(List.of(ACCOUNTS));
     replicate(ledger);
@@ -430,7 +595,8 @@ class ReplicatorTest {
         ledger,
         new DatabaseAddress(url, null),
         new Replicator.Range(OptionalLong.of(0), endHeight),
-        messages::add);
+        messages::add,
+        statementTimeout);
   }
 
   private List<String> select(String query) throws SQLException {

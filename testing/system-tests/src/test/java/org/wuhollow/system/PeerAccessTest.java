@@ -62,7 +62,7 @@ final class PeerAccessTest {
           + BLOCKS
           + "Attest DescribeLedger PrepareSnapshot ListHashedChunks ReadChunk ListInitialStateChunks SummarizeBlocks ReadBlocks ";
   private static final String CONFINED =
-      CLIENT + JARS + BLOCKS + "FindReference RunReport RevealSecrets ";
+      CLIENT + JARS + BLOCKS + "FindReference FindReplacedValues RunReport RevealSecrets ";
 
   @TempDir private static Path directory;
   private static TestCluster cluster;

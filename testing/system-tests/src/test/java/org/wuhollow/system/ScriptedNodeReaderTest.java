@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -87,6 +89,8 @@ import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.ReferenceRequest;
 import org.wuhollow.protocol.ReferenceResponse;
+import org.wuhollow.protocol.ReportRequest;
+import org.wuhollow.protocol.ReportResponse;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.SessionServiceGrpc;
@@ -302,6 +306,91 @@ final class ScriptedNodeReaderTest {
   }
 
   @Test
+  void cursorOfAnotherChainIsRefused() throws IOException {
+    startNode(
+        "bank1-peer1",
+        createBlockService(List.of(createBlock(1, List.of(1, 1)), createBlock(2, List.of(1)))));
+    List<EventCursor> cursors;
+    try (EventStream stream = reader.openEvents(EventCursor.START, EventFilter.ALL)) {
+      cursors = readCursors(stream, 1);
+    }
+    assertThat(cursors)
+        .hasSize(3)
+        .allMatch(cursor -> cursor.toString().matches("1:[0-9]+:[0-9a-f]{16}"));
+
+    for (EventCursor cursor : cursors) {
+      for (EventCursor accepted :
+          List.of(EventCursor.parse(cursor.toString()), new EventCursor(1, cursor.index()))) {
+        try (EventStream stream = reader.openEvents(accepted, EventFilter.ALL)) {
+          assertThat(readCursors(stream, 2)).contains(new EventCursor(2, 0));
+        }
+      }
+      try (EventStream stream = reader.openEvents(cursor.withBlockHash(ID), EventFilter.ALL)) {
+        assertThatThrownBy(() -> stream.pollEvent(TestCluster.TIMEOUT))
+            .hasMessageContaining("discarded chain");
+      }
+    }
+  }
+
+  @Test
+  void runningStreamEndsAtABlockOfAnotherChain() throws Exception {
+    var subscription = new CompletableFuture<StreamObserver<StoredBlock>>();
+    startNode(
+        "bank1-peer1",
+        new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+          @Override
+          public void deliverCommitted(
+              DeliverRequest request, StreamObserver<StoredBlock> responses) {
+            responses.onNext(createBlock(1));
+            subscription.complete(responses);
+          }
+        });
+    StoredBlock.Builder foreign = createBlock(2, List.of(1)).toBuilder();
+    foreign
+        .getBlockBuilder()
+        .getSignedHeaderBuilder()
+        .setHeader(
+            new BlockHeader(BlockHeader.Kind.BATCHES, 2, 0, 2, ID, List.of(ID), ByteString.EMPTY)
+                .encode());
+
+    try (EventStream stream = reader.openEvents(EventCursor.START, EventFilter.ALL)) {
+      assertThat(stream.pollEvent(TestCluster.TIMEOUT)).isPresent();
+      subscription.join().onNext(foreign.build());
+
+      assertThatThrownBy(() -> stream.pollEvent(TestCluster.TIMEOUT))
+          .hasMessageContaining("discarded chain");
+    }
+  }
+
+  @Test
+  void reportAsOfAPastTimeWaitsForTheBlocksThatItsPeerLacks() throws IOException {
+    startNode("orderer1", createHeadService(encodeHeader(2)));
+    startNode(
+        "bank1-peer1",
+        new InspectionServiceGrpc.InspectionServiceImplBase() {
+          @Override
+          public void runReport(ReportRequest request, StreamObserver<ReportResponse> responses) {
+            responses.onNext(
+                ReportResponse.newBuilder()
+                    .setHeight(Math.max(1, request.getMinHeight()))
+                    .setAsOfMs(request.getAsOfMs())
+                    .setHasOpenTime(true)
+                    .build());
+            responses.onCompleted();
+          }
+        });
+    // The check of the heights has a short timeout, which the first connection must not use up.
+    var _ = reader.fetchHeads();
+
+    assertThat(
+            reader
+                .runReport(
+                    ReportQuery.of("grain", "accounts", Map.of()).withTime(Instant.ofEpochMilli(5)))
+                .height())
+        .isEqualTo(2);
+  }
+
+  @Test
   void filterMatchesAMemberThatWasRemovedLater() throws IOException {
     NetworkConfiguration genesis = reader.getConfiguration();
     int leaverId = genesis.findOrganization("shipper1").getId();
@@ -357,6 +446,10 @@ final class ScriptedNodeReaderTest {
       try (LedgerReader lastReader = LedgerReader.open(cluster.getOrganizationPath("bank1"))) {
         assertThat(lastReader.decodeChanges(deposit, TestCluster.TIMEOUT).getFirst().record())
             .contains("\"owner\":\"" + leaverId + "\"");
+        try (EventStream all = lastReader.openEvents(EventCursor.START, EventFilter.ALL)) {
+          assertThat(all.pollEvent(TestCluster.TIMEOUT).orElseThrow().content().organization())
+              .isEqualTo(Integer.toString(leaverId));
+        }
       }
       assertThat(withoutLeaver.listFormerOrganizationNames()).containsExactly("shipper1");
       assertThat(withNamesake.listFormerOrganizationNames())
@@ -584,9 +677,21 @@ final class ScriptedNodeReaderTest {
 
   /** The block's time equals its height. */
   private static ByteString encodeHeader(long height) {
-    return new BlockHeader(
-            BlockHeader.Kind.BATCHES, height, 0, height, ID, List.of(ID), ByteString.EMPTY)
-        .encode();
+    ByteString header = ByteString.EMPTY;
+    for (long current = 1; current <= height; current++) {
+      Hash previousHash = current == 1 ? ID : BlockHeader.computeHash(header);
+      header =
+          new BlockHeader(
+                  BlockHeader.Kind.BATCHES,
+                  current,
+                  0,
+                  current,
+                  previousHash,
+                  List.of(ID),
+                  ByteString.EMPTY)
+              .encode();
+    }
+    return header;
   }
 
   private BindableService createHeadService(ByteString header) {

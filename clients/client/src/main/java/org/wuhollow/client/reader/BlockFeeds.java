@@ -6,12 +6,18 @@ import java.util.Map;
 /** The feeds of a reader and its views that have an open stream. Thread-safe. */
 final class BlockFeeds {
   private final RecordDecoders records;
+  private final PartyFinder partyFinder;
 
   /** By identity, or by {@link EventSharing} for the one that all identities share. */
   private final Map<Object, BlockFeed> feeds = new HashMap<>();
 
   BlockFeeds(RecordDecoders records) {
     this.records = records;
+    partyFinder = new PartyFinder(records);
+  }
+
+  PartyFinder getPartyFinder() {
+    return partyFinder;
   }
 
   synchronized BlockFeed joinFeed(PeerCaller caller, EventSharing sharing) {

@@ -1,14 +1,15 @@
 package org.wuhollow.client.reader;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.wuhollow.client.reader.TransactionDecoder.PublicTransaction;
 import org.wuhollow.core.block.StoredTransaction;
@@ -19,7 +20,26 @@ import org.wuhollow.core.block.StoredTransaction;
  */
 final class DecodedSegment {
   /** Consecutive valid transactions of one block. */
-  record BlockPart(TransactionDecoder decoder, long timeMs, List<StoredTransaction> transactions) {}
+  record BlockPart(
+      TransactionDecoder decoder,
+      long timeMs,
+      String cursorHash,
+      List<StoredTransaction> transactions) {}
+
+  /**
+   * What a stream selects.
+   *
+   * @param requiresRecords whether a match must wait for a missing formatter
+   */
+  record Selector(
+      List<EventFilter.Condition> conditions,
+      boolean requiresRecords,
+      Function<List<PartyFinder.Subject>, List<PartyFinder.Parties>> partyFinder) {}
+
+  /** Maps each value of an attribute to the offsets of the events that have it, as far as known. */
+  private record Index(
+      Map<String, BitSet> offsetsByValue,
+      Map<Integer, MissingFormatterException> failuresByOffset) {}
 
   /** The transactions of a {@link BlockPart} are those from one offset to before the other. */
   private record PartRange(TransactionDecoder decoder, int startOffset, int endOffset) {}
@@ -29,16 +49,21 @@ final class DecodedSegment {
   private final List<SharedEvent> publicEvents = new ArrayList<>();
   private final SharedValue<List<SharedEvent>> revealedEvents = new SharedValue<>();
 
-  /** Each maps a value to the offsets of the events that have it. */
-  private final Map<EventAttribute, SharedValue<Map<String, BitSet>>> indexes =
-      new ConcurrentHashMap<>();
+  private final Map<Integer, MissingFormatterException> failuresByOffset = new HashMap<>();
+  private final long creationNanos = System.nanoTime();
+  private final Map<EventAttribute, SharedValue<Index>> indexes = new ConcurrentHashMap<>();
 
   /** Each part has its own call of a formatter, whose failure thus affects only one block. */
   DecodedSegment(List<BlockPart> parts) {
     for (BlockPart part : parts) {
       int startOffset = transactions.size();
       for (PublicTransaction transaction : part.decoder().decodePublic(part.transactions())) {
-        var cursor = new EventCursor(part.decoder().height(), transaction.stored().index());
+        var cursor =
+            new EventCursor(
+                part.decoder().height(), transaction.stored().index(), part.cursorHash());
+        if (transaction.missingFormatter() != null) {
+          failuresByOffset.put(transactions.size(), transaction.missingFormatter());
+        }
         transactions.add(transaction);
         publicEvents.add(
             new SharedEvent(new LedgerEvent(cursor, part.timeMs(), transaction.content())));
@@ -51,20 +76,46 @@ final class DecodedSegment {
     return publicEvents.get(offset).getEvent().cursor();
   }
 
-  /** Returns the offsets of the events after {@code cursor} that match all conditions. */
-  BitSet findMatches(List<EventFilter.Condition> conditions, EventCursor cursor) {
+  Duration getAge() {
+    return Duration.ofNanos(System.nanoTime() - creationNanos);
+  }
+
+  /**
+   * Returns the offsets of the events after {@code cursor} that match all conditions.
+   *
+   * @throws MissingFormatterException if the selector needs a record that is undecoded for now
+   */
+  BitSet findMatches(Selector selector, EventCursor cursor) {
     int startOffset = 0;
     while (startOffset < transactions.size() && !getCursor(startOffset).isAfter(cursor)) {
       startOffset++;
     }
     var matches = new BitSet(transactions.size());
     matches.set(startOffset, transactions.size());
-    for (EventFilter.Condition condition : conditions) {
+    for (EventFilter.Condition condition : selector.conditions()) {
       if (!matches.isEmpty()) {
-        matches.and(findOffsets(condition.attribute(), condition.values()));
+        Index index =
+            indexes
+                .computeIfAbsent(condition.attribute(), key -> new SharedValue<>())
+                .getOrCompute(() -> buildIndex(condition.attribute(), selector));
+        requireFormatters(index.failuresByOffset(), matches);
+        matches.and(findOffsets(index.offsetsByValue(), condition));
       }
     }
+    if (selector.requiresRecords()) {
+      requireFormatters(failuresByOffset, matches);
+    }
     return matches;
+  }
+
+  private static void requireFormatters(
+      Map<Integer, MissingFormatterException> failures, BitSet offsets) {
+    failures.forEach(
+        (offset, failure) -> {
+          if (offsets.get(offset)) {
+            throw failure;
+          }
+        });
   }
 
   /**
@@ -77,8 +128,7 @@ final class DecodedSegment {
     }
     return selectItems(
         isShared
-            ? revealedEvents.getOrCompute(
-                () -> revealEvents(findMatches(List.of(), EventCursor.START), revealer))
+            ? revealedEvents.getOrCompute(() -> revealEvents(listAllOffsets(), revealer))
             : revealEvents(offsets, revealer),
         offsets);
   }
@@ -113,13 +163,18 @@ final class DecodedSegment {
     return events;
   }
 
-  private BitSet findOffsets(EventAttribute attribute, Set<String> values) {
-    Map<String, BitSet> index =
-        indexes
-            .computeIfAbsent(attribute, key -> new SharedValue<>())
-            .getOrCompute(() -> buildIndex(attribute));
+  private BitSet listAllOffsets() {
     var offsets = new BitSet();
-    for (String value : values) {
+    offsets.set(0, transactions.size());
+    return offsets;
+  }
+
+  private static BitSet findOffsets(Map<String, BitSet> index, EventFilter.Condition condition) {
+    var offsets = new BitSet();
+    if (condition.attribute() == EventAttribute.PARTY && index.containsKey(PartyFinder.ANY_PARTY)) {
+      offsets.or(index.get(PartyFinder.ANY_PARTY));
+    }
+    for (String value : condition.values()) {
       if (index instanceof NavigableMap<String, BitSet> keys) {
         for (Map.Entry<String, BitSet> entry : keys.tailMap(value, true).entrySet()) {
           if (!entry.getKey().startsWith(value)) {
@@ -135,14 +190,38 @@ final class DecodedSegment {
   }
 
   /** The index of keys is sorted, since filters select them by prefix. */
-  private Map<String, BitSet> buildIndex(EventAttribute attribute) {
+  private Index buildIndex(EventAttribute attribute, Selector selector) {
+    if (attribute == EventAttribute.PARTY) {
+      return buildPartyIndex(selector);
+    }
     Map<String, BitSet> index = attribute == EventAttribute.KEY ? new TreeMap<>() : new HashMap<>();
     for (int offset = 0; offset < transactions.size(); offset++) {
       int eventOffset = offset;
       attribute.forEachValue(
           transactions.get(offset).content(),
-          ranges.getFirst().decoder().records(),
           value -> index.computeIfAbsent(value, key -> new BitSet()).set(eventOffset));
+    }
+    return new Index(index, Map.of());
+  }
+
+  private Index buildPartyIndex(Selector selector) {
+    List<PartyFinder.Subject> subjects = new ArrayList<>(transactions.size());
+    for (PartRange range : ranges) {
+      transactions
+          .subList(range.startOffset(), range.endOffset())
+          .forEach(
+              transaction -> subjects.add(new PartyFinder.Subject(range.decoder(), transaction)));
+    }
+    List<PartyFinder.Parties> results = selector.partyFinder().apply(subjects);
+    var index = new Index(new HashMap<>(), new HashMap<>());
+    for (int offset = 0; offset < results.size(); offset++) {
+      PartyFinder.Parties parties = results.get(offset);
+      for (String name : parties.names) {
+        index.offsetsByValue().computeIfAbsent(name, key -> new BitSet()).set(offset);
+      }
+      if (parties.missingFormatter != null) {
+        index.failuresByOffset().put(offset, parties.missingFormatter);
+      }
     }
     return index;
   }

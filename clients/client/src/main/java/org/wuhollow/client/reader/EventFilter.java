@@ -17,7 +17,7 @@ import org.wuhollow.protocol.FunctionDefinition;
  * @param organizations names of the callers' organizations
  * @param keyPrefixes matched against the changed keys
  * @param eventNames matched against the events that the contract emitted
- * @param parties names of members that are the caller, or that a changed record names
+ * @param parties names of members that are the caller, or that a changed record names or named
  * @param customers those of the reader's organization, or {@code member/customer}, that a changed
  *     record names, or for which the caller acted
  */

@@ -5,6 +5,7 @@ import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
@@ -16,6 +17,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
+import org.wuhollow.core.crypto.Hash;
 
 /**
  * The valid transactions after a cursor, in ledger order, without gaps or repetitions. It changes
@@ -50,10 +52,14 @@ public final class EventStream implements AutoCloseable {
   private final PeerCaller caller;
   private final BlockFeeds feeds;
   private final BlockFeed feed;
-  private final List<EventFilter.Condition> conditions;
+  private final DecodedSegment.Selector selector;
   private final EventSharing sharing;
   private final SecretRevealer revealer;
   private EventCursor cursor;
+
+  /** That of the cursor's block, once the stream has reached one. */
+  private @Nullable Hash blockHash;
+
   private OptionalLong blockTimeMs = OptionalLong.empty();
   private Optional<String> failure = Optional.empty();
 
@@ -69,14 +75,19 @@ public final class EventStream implements AutoCloseable {
       BlockFeeds feeds,
       EventCursor cursor,
       List<EventFilter.Condition> conditions,
-      EventSharing sharing) {
+      EventSharing sharing,
+      boolean requiresRecords) {
     try (var blocks = new BlockStream(caller, cursor)) {
       blocks.checkInitialCursor();
     }
     this.caller = caller;
     this.feeds = feeds;
     this.cursor = cursor;
-    this.conditions = conditions;
+    selector =
+        new DecodedSegment.Selector(
+            conditions,
+            requiresRecords,
+            subjects -> feeds.getPartyFinder().findParties(subjects, caller));
     this.sharing = sharing;
     revealer = SecretRevealer.createWithFailover(caller, REVEAL_TIMEOUT);
     feed = feeds.joinFeed(caller, sharing);
@@ -87,7 +98,7 @@ public final class EventStream implements AutoCloseable {
    * matching event, so that the caller can store the advanced {@link #getCursor}.
    *
    * @throws LedgerException if the stream is closed, its identity is revoked, or the cursor is
-   *     above the ledger's height
+   *     above the ledger's height or of a discarded chain
    */
   public Optional<LedgerEvent> pollEvent(Duration timeout) {
     return Optional.ofNullable(pollSharedEvent(timeout)).map(SharedEvent::getEvent);
@@ -116,7 +127,12 @@ public final class EventStream implements AutoCloseable {
     return blockTimeMs;
   }
 
-  /** Returns why the stream has no peer at the moment, or empty if it has one. */
+  /** Returns the hash of the block at the cursor's height, once the cursor has advanced. */
+  public Optional<Hash> findBlockHash() {
+    return Optional.ofNullable(blockHash);
+  }
+
+  /** Returns why the stream has no peer or must wait at the moment, or empty if it need not. */
   public Optional<String> findFailure() {
     return failure.or(() -> feed.findFailure(cursor.getNextHeight()));
   }
@@ -148,10 +164,22 @@ public final class EventStream implements AutoCloseable {
       } catch (LedgerException e) {
         recordFailure(e);
         PeerCaller.sleepBeforeRetry();
+      } catch (MissingFormatterException e) {
+        recordFailure(e.toUnavailable());
+        expireSegment(Objects.requireNonNull(current));
+        PeerCaller.sleepBeforeRetry();
       }
       checkOpen();
     } while (System.nanoTime() - startNanos < timeout.toNanos());
     return null;
+  }
+
+  private void expireSegment(BlockPosition current) {
+    try {
+      current.blocks.expireSegment(current.segmentIndex);
+    } catch (LedgerException e) {
+      recordFailure(e);
+    }
   }
 
   private @Nullable BlockPosition receiveBlock(long timeoutNanos) {
@@ -178,6 +206,7 @@ public final class EventStream implements AutoCloseable {
     if (blocks == null) {
       return null;
     }
+    checkChain(blocks.getHash(cursor.height()));
     var received = new BlockPosition(blocks);
     position = new SoftReference<>(received);
     blockTimeMs = OptionalLong.of(blocks.getTimeMs(cursor.getNextHeight()));
@@ -188,6 +217,18 @@ public final class EventStream implements AutoCloseable {
       // The stream asks again when it needs that block.
     }
     return received;
+  }
+
+  /** Heights alone would continue on the new chain, after the members have discarded blocks. */
+  private void checkChain(Hash ledgerHash) {
+    EventCursor expected = blockHash == null ? cursor : cursor.withBlockHash(blockHash);
+    if (!expected.blockHash().isEmpty()
+        && !expected.blockHash().equals(EventCursor.abbreviateHash(ledgerHash))) {
+      throw new LedgerException(
+          ErrorCode.INVALID_REQUEST,
+          "cursor %s is of a discarded chain or another network: the ledger's block %s has the hash %s"
+              .formatted(expected, cursor.height(), ledgerHash.toHex()));
+    }
   }
 
   private synchronized CompletableFuture<SoftReference<SharedBlocks>> requestBlock(
@@ -215,13 +256,14 @@ public final class EventStream implements AutoCloseable {
     }
     SharedEvent event = current.events.get(current.eventOffset++);
     cursor = event.getEvent().cursor();
+    blockHash = current.blocks.getHash(cursor.height());
     try {
       if (current.hasEvent()
           ? !current.hasEventAt(cursor.height())
           : skipToMatches(current).isEmpty()) {
         endBlock(current);
       }
-    } catch (LedgerException e) {
+    } catch (LedgerException | MissingFormatterException e) {
       // The cursor has passed the event, so it must be returned. The next poll fails again.
     }
     return event;
@@ -258,7 +300,7 @@ public final class EventStream implements AutoCloseable {
         current.segmentIndex++) {
       if (blocks.getSegmentEnd(current.segmentIndex).isAfter(cursor)) {
         DecodedSegment segment = blocks.getSegment(current.segmentIndex);
-        BitSet matches = segment.findMatches(conditions, cursor);
+        BitSet matches = segment.findMatches(selector, cursor);
         if (!matches.isEmpty()) {
           return segment.getCursor(matches.nextSetBit(0)).height() == height
               ? matches
@@ -270,7 +312,8 @@ public final class EventStream implements AutoCloseable {
   }
 
   private void endBlock(BlockPosition current) {
-    cursor = EventCursor.atEndOfBlock(cursor.getNextHeight());
+    cursor = current.blocks.getBlockEnd(cursor.getNextHeight());
+    blockHash = current.blocks.getHash(cursor.height());
     if (cursor.height() == current.blocks.getLastHeight()) {
       position.clear();
     }

@@ -60,6 +60,8 @@ public final class LedgerReader implements AutoCloseable {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
   public static final int MAX_BLOCK_LIMIT = 50;
 
+  private static final long HEIGHT_CHECK_TIMEOUT_MS = 1_000;
+
   private final LedgerClient client;
   private final PeerCaller caller;
   private final ByteString genesis;
@@ -153,16 +155,24 @@ public final class LedgerReader implements AutoCloseable {
         .decodeChanges(result, SecretRevealer.createWithFailover(caller, timeout));
   }
 
-  /** Returns a page of a contract's decoded records at one height. */
+  /**
+   * Returns a page of a contract's decoded records at one height.
+   *
+   * @throws LedgerException with {@code UNAVAILABLE} until an own peer can run an installed JAR
+   */
   public StatePage readState(StateQuery query) {
     ContractDefinition contract = getContract(query.contract());
-    return new StateScanner(
-            client.getConfiguration(),
-            contract,
-            records,
-            SecretRevealer.createWithFailover(caller, query.timeout()),
-            request -> scanState(request, query.timeout()))
-        .readPage(query, () -> fetchHeight(query.timeout()));
+    try {
+      return new StateScanner(
+              client.getConfiguration(),
+              contract,
+              records,
+              SecretRevealer.createWithFailover(caller, query.timeout()),
+              request -> scanState(request, query.timeout()))
+          .readPage(query, () -> fetchHeight(query.timeout()));
+    } catch (MissingFormatterException e) {
+      throw e.toUnavailable();
+    }
   }
 
   /**
@@ -174,6 +184,8 @@ public final class LedgerReader implements AutoCloseable {
     String name = getContract(contract).getName();
     try {
       return records.listLayouts(name).stream().map(RecordLayout::getType).toList();
+    } catch (MissingFormatterException e) {
+      throw e.toUnavailable();
     } catch (LedgerException e) {
       throw e.getCode() == ErrorCode.REJECTED
           ? new LedgerException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()))
@@ -198,34 +210,44 @@ public final class LedgerReader implements AutoCloseable {
    * {@code progressConsumer} gets a message several times a second while the peer builds an index.
    */
   public ReportPage runReport(ReportQuery query, Consumer<String> progressConsumer) {
-    ReportRequest request =
-        query.toRequest().toBuilder()
-            .setMinHeight(Math.max(query.minHeight(), client.getHeight()))
-            .setCallId(UUID.randomUUID().getLeastSignificantBits())
-            .build();
-    ReportResponse response =
-        caller.callHistoryPeer(
-            caller.getOrganizationId(),
-            query.timeout(),
-            progressConsumer,
-            (unusedPeer, channel, timeout) -> {
-              ReportResponse page =
-                  PeerCaller.createStub(channel, timeout)
-                      .runReport(
-                          request.toBuilder().setTimestampMs(System.currentTimeMillis()).build());
-              if (request.hasAsOfMs() && !page.hasAsOfMs()) {
-                throw Status.UNAVAILABLE
-                    .withDescription("its release has no reports as of a time")
-                    .asRuntimeException();
-              }
-              return page;
-            });
+    ReportResponse response = requestReport(query, progressConsumer);
+    // A peer that is cut off cannot tell that it lacks blocks from before the report's time.
+    if (response.getHasOpenTime()) {
+      long networkHeight = caller.fetchNetworkHeight(HEIGHT_CHECK_TIMEOUT_MS);
+      if (networkHeight > response.getHeight()) {
+        response = requestReport(query.withMinHeight(networkHeight), progressConsumer);
+      }
+    }
     return new ReportPage(
         caller.recordHeight(response.getHeight()),
         response.getValue().toStringUtf8(),
         Base64.getUrlEncoder()
             .withoutPadding()
             .encodeToString(response.getNextCursor().toByteArray()));
+  }
+
+  private ReportResponse requestReport(ReportQuery query, Consumer<String> progressConsumer) {
+    ReportRequest request =
+        query.toRequest().toBuilder()
+            .setMinHeight(Math.max(query.minHeight(), client.getHeight()))
+            .setCallId(UUID.randomUUID().getLeastSignificantBits())
+            .build();
+    return caller.callHistoryPeer(
+        caller.getOrganizationId(),
+        query.timeout(),
+        progressConsumer,
+        (unusedPeer, channel, timeout) -> {
+          ReportResponse page =
+              PeerCaller.createStub(channel, timeout)
+                  .runReport(
+                      request.toBuilder().setTimestampMs(System.currentTimeMillis()).build());
+          if (request.hasAsOfMs() && !page.hasAsOfMs()) {
+            throw Status.UNAVAILABLE
+                .withDescription("its release has no reports as of a time")
+                .asRuntimeException();
+          }
+          return page;
+        });
   }
 
   /** Returns a page of a contract's state at a height. Pages can be read in parallel. */
@@ -417,13 +439,27 @@ public final class LedgerReader implements AutoCloseable {
 
   /** For a server with many identities, whose streams would otherwise each decode every block. */
   public EventStream openEvents(EventCursor cursor, EventFilter filter, EventSharing sharing) {
+    return openStream(cursor, filter, sharing, false);
+  }
+
+  /**
+   * Opens a stream of all events after {@code cursor}. It waits while no own peer can run a changed
+   * contract's JAR, where {@link #openEvents} would return the records undecoded.
+   */
+  public EventStream openDecodedEvents(EventCursor cursor) {
+    return openStream(cursor, EventFilter.ALL, EventSharing.NONE, true);
+  }
+
+  private EventStream openStream(
+      EventCursor cursor, EventFilter filter, EventSharing sharing, boolean requiresRecords) {
     try {
       filter.checkNames(client.getConfiguration());
     } catch (LedgerException e) {
       filter.checkNames(caller.refreshConfiguration());
     }
     String organization = client.getConfiguration().getOrganizationName(client.getOrganizationId());
-    return new EventStream(caller, feeds, cursor, filter.listConditions(organization), sharing);
+    return new EventStream(
+        caller, feeds, cursor, filter.listConditions(organization), sharing, requiresRecords);
   }
 
   /** Returns a proof file that shows that the transaction is valid. See {@link ProofVerifier}. */

@@ -5,7 +5,9 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -337,6 +339,27 @@ final class PeerCaller {
    */
   List<Optional<HeadResponse>> requestHeads(List<NodeDefinition> nodes) {
     return findHeads(nodes, HEAD_TIMEOUT_MS);
+  }
+
+  /**
+   * Returns the highest height of an own peer, or that a correct orderer has, among the nodes that
+   * answer within {@code timeoutMs}.
+   */
+  long fetchNetworkHeight(long timeoutMs) {
+    NetworkConfiguration configuration = client.getConfiguration();
+    List<NodeDefinition> nodes = new ArrayList<>(configuration.getOrderers());
+    int ordererCount = nodes.size();
+    nodes.addAll(listPeers(getOrganizationId()));
+    long ordererHeight =
+        findHeads(nodes, timeoutMs).subList(0, ordererCount).stream()
+            .flatMap(Optional::stream)
+            .filter(HeadResponse::getIsCurrent)
+            .map(PeerCaller::getHeight)
+            .sorted(Comparator.reverseOrder())
+            .skip((long) ordererCount - configuration.getOrdererQuorum())
+            .findFirst()
+            .orElse(0L);
+    return Math.max(ordererHeight, client.getHeight());
   }
 
   List<NodeRelease> requestReleases() {

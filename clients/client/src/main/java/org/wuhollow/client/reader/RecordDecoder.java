@@ -17,11 +17,20 @@ interface RecordDecoder {
    *
    * @param json one JSON object, or empty if the formatter cannot decode the record
    * @param requestedSecrets the encrypted values for which the formatter asked
+   * @param missingFormatter why the formatter did not run, if a later call can give a better result
    */
-  record Result(Optional<String> json, List<ByteString> requestedSecrets) {}
+  record Result(
+      Optional<String> json,
+      List<ByteString> requestedSecrets,
+      @Nullable MissingFormatterException missingFormatter) {
+    Result(Optional<String> json, List<ByteString> requestedSecrets) {
+      this(json, requestedSecrets, null);
+    }
+  }
 
   /** Returns one result for each request. */
   List<Result> decodeRecords(List<Request> requests, RevealedSecrets secrets);
 
+  /** Can also throw {@link MissingFormatterException}. */
   List<RecordType> listRecordTypes();
 }

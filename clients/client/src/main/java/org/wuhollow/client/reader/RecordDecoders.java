@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ErrorCode;
-import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.contract.RecordFormatter;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -24,8 +23,22 @@ import org.wuhollow.protocol.ContractDefinition;
  * must read all earlier records. Thread-safe.
  */
 final class RecordDecoders {
-  /** Changes with their records, and the encrypted values in those. */
-  record DecodedChanges(List<KeyChange> changes, List<ByteString> requestedSecrets) {}
+  /**
+   * Changes with their records, and the encrypted values in those.
+   *
+   * @param missingFormatter not null if a record lacks its decoding only for now
+   */
+  record DecodedChanges(
+      List<KeyChange> changes,
+      List<ByteString> requestedSecrets,
+      @Nullable MissingFormatterException missingFormatter) {
+    DecodedChanges requireFormatter() {
+      if (missingFormatter != null) {
+        throw missingFormatter;
+      }
+      return this;
+    }
+  }
 
   private record FormerMember(int id, long configurationNumber) {}
 
@@ -83,10 +96,14 @@ final class RecordDecoders {
     return groups.stream().map(group -> attachRecords(group, resultsByContract)).toList();
   }
 
-  /** Decodes again the groups that hold secrets, with what {@code revealer} returns for those. */
+  /**
+   * Decodes again the groups that hold secrets, with what {@code revealer} returns for those.
+   * Throws {@link MissingFormatterException}.
+   */
   List<DecodedChanges> decodeWithSecrets(
       List<List<KeyChange>> groups, Function<List<ByteString>, RevealedSecrets> revealer) {
     List<DecodedChanges> decoded = new ArrayList<>(decodeChanges(groups, RevealedSecrets.NONE));
+    decoded.forEach(DecodedChanges::requireFormatter);
     List<Integer> indexes =
         IntStream.range(0, groups.size())
             .filter(index -> !decoded.get(index).requestedSecrets().isEmpty())
@@ -97,7 +114,7 @@ final class RecordDecoders {
             decoded.stream().flatMap(group -> group.requestedSecrets().stream()).toList());
     Iterator<DecodedChanges> revealed =
         decodeChanges(indexes.stream().map(groups::get).toList(), secrets).iterator();
-    indexes.forEach(index -> decoded.set(index, revealed.next()));
+    indexes.forEach(index -> decoded.set(index, revealed.next().requireFormatter()));
     return decoded;
   }
 
@@ -114,18 +131,9 @@ final class RecordDecoders {
     return layouts;
   }
 
-  /** Returns nothing if the contract's types are invalid, which must not stop an event stream. */
+  /** Throws with {@link ErrorCode#REJECTED} if the contract's types are invalid. */
   Optional<RecordLayout> findLayout(String contract, String key) {
-    List<RecordLayout> layouts;
-    try {
-      layouts = listLayouts(contract);
-    } catch (LedgerException e) {
-      if (e.getCode() != ErrorCode.REJECTED) {
-        throw e;
-      }
-      return Optional.empty();
-    }
-    for (RecordLayout layout : layouts) {
+    for (RecordLayout layout : listLayouts(contract)) {
       if (key.startsWith(layout.getType().keyPrefix())) {
         return Optional.of(layout);
       }
@@ -163,6 +171,7 @@ final class RecordDecoders {
       List<KeyChange> changes, Map<String, Iterator<RecordDecoder.Result>> resultsByContract) {
     List<KeyChange> decoded = new ArrayList<>(changes.size());
     List<ByteString> requestedSecrets = new ArrayList<>();
+    MissingFormatterException missingFormatter = null;
     for (KeyChange change : changes) {
       Iterator<RecordDecoder.Result> results = resultsByContract.get(change.contract());
       if (results == null || change.kind() == KeyChange.Kind.DELETE) {
@@ -171,6 +180,9 @@ final class RecordDecoders {
       }
       RecordDecoder.Result result = results.next();
       requestedSecrets.addAll(result.requestedSecrets());
+      if (result.missingFormatter() != null) {
+        missingFormatter = result.missingFormatter();
+      }
       decoded.add(
           change.withRecord(
               result
@@ -182,10 +194,12 @@ final class RecordDecoders {
                               : json)
                   .orElse(null)));
     }
-    return new DecodedChanges(List.copyOf(decoded), List.copyOf(requestedSecrets));
+    return new DecodedChanges(
+        List.copyOf(decoded), List.copyOf(requestedSecrets), missingFormatter);
   }
 
-  private String getMemberName(int id) {
+  /** Returns the decimal ID of a former member whose name a later one has taken. */
+  String getMemberName(int id) {
     NetworkConfiguration current = configuration.get();
     // A record can hold any ID, and only those of former members may enter the cache.
     boolean isFormerMember =

@@ -33,6 +33,7 @@ public final class RecordLayout {
       new RecordLayout(RecordType.of("addition", ""), List.of("delta"));
 
   private final RecordType type;
+  private final boolean hasMemberField;
   private final Map<String, Integer> indexesByPath = new HashMap<>();
   private final Set<String> objectPaths = new HashSet<>();
 
@@ -42,6 +43,8 @@ public final class RecordLayout {
 
   private RecordLayout(RecordType type, List<String> paths) {
     this.type = type;
+    hasMemberField =
+        type.fields().stream().anyMatch(field -> field.type() == RecordType.FieldType.MEMBER);
     for (String path : paths) {
       indexesByPath.put(path, indexesByPath.size());
       for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
@@ -52,6 +55,10 @@ public final class RecordLayout {
 
   public RecordType getType() {
     return type;
+  }
+
+  boolean hasMemberField() {
+    return hasMemberField;
   }
 
   /** Returns the index of a declared field. */

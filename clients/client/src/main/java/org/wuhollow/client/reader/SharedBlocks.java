@@ -1,11 +1,15 @@
 package org.wuhollow.client.reader;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.BlockStream.ReceivedBlock;
 import org.wuhollow.client.reader.DecodedSegment.BlockPart;
+import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.config.RulesFeature;
+import org.wuhollow.core.crypto.Hash;
 
 /**
  * The valid transactions of consecutive blocks that arrived together, in segments that are decoded
@@ -16,9 +20,15 @@ final class SharedBlocks {
   private static final int EXPANSION_FACTOR = 12;
 
   private static final int OVERHEAD_BYTES = 4_096;
+  private static final Duration MIN_SEGMENT_LIFETIME = Duration.ofSeconds(1);
 
   private final long firstHeight;
   private final long[] timesMs;
+
+  /** That of the block before the first, and then each block's. */
+  private final List<Hash> hashes = new ArrayList<>();
+
+  private final List<String> cursorHashes = new ArrayList<>();
   private final int estimatedBytesPerBlock;
   private final List<List<BlockPart>> segments = new ArrayList<>();
   private final List<SharedValue<DecodedSegment>> decodedSegments;
@@ -27,6 +37,7 @@ final class SharedBlocks {
   SharedBlocks(List<ReceivedBlock> blocks, int organizationId, RecordDecoders records) {
     firstHeight = blocks.getFirst().header().height();
     timesMs = blocks.stream().mapToLong(received -> received.header().timeMs()).toArray();
+    hashes.add(blocks.getFirst().header().previousHash());
     long byteCount = 0;
     for (ReceivedBlock received : blocks) {
       byteCount += received.block().getSerializedSize();
@@ -48,6 +59,17 @@ final class SharedBlocks {
 
   long getTimeMs(long height) {
     return timesMs[Math.toIntExact(height - firstHeight)];
+  }
+
+  /** {@code height} can also be that before the first block. */
+  Hash getHash(long height) {
+    return hashes.get(Math.toIntExact(height - firstHeight + 1));
+  }
+
+  EventCursor getBlockEnd(long height) {
+    EventCursor end = EventCursor.atEndOfBlock(height);
+    return new EventCursor(
+        height, end.index(), cursorHashes.get(Math.toIntExact(height - firstHeight)));
   }
 
   int getEstimatedBytesPerBlock() {
@@ -86,7 +108,19 @@ final class SharedBlocks {
         .getOrCompute(() -> new DecodedSegment(segments.get(segmentIndex)));
   }
 
+  /** Makes a later call decode the segment again, but not for each of many waiting streams. */
+  void expireSegment(int segmentIndex) {
+    if (getSegment(segmentIndex).getAge().compareTo(MIN_SEGMENT_LIFETIME) > 0) {
+      decodedSegments.get(segmentIndex).discardValue();
+    }
+  }
+
   private void addBlock(ReceivedBlock received, int organizationId, RecordDecoders records) {
+    hashes.add(BlockHeader.computeHash(received.block().getBlock().getSignedHeader().getHeader()));
+    cursorHashes.add(
+        received.configuration().hasFeature(RulesFeature.HASHED_CURSORS)
+            ? EventCursor.abbreviateHash(hashes.getLast())
+            : "");
     var decoder =
         new TransactionDecoder(
             received.configuration(), received.header().height(), organizationId, records);
@@ -99,7 +133,11 @@ final class SharedBlocks {
       if (index > 0 || segments.isEmpty()) {
         segments.add(new ArrayList<>());
       }
-      segments.getLast().add(new BlockPart(decoder, received.header().timeMs(), parts.get(index)));
+      segments
+          .getLast()
+          .add(
+              new BlockPart(
+                  decoder, received.header().timeMs(), cursorHashes.getLast(), parts.get(index)));
     }
   }
 }

@@ -42,4 +42,8 @@ final class SharedValue<T> {
       lock.unlock();
     }
   }
+
+  void discardValue() {
+    reference.clear();
+  }
 }

@@ -113,8 +113,7 @@ record StateScanner(
         || !isAccount(write.key())) {
       return json;
     }
-    return records
-        .findLayout(write.contract(), write.key())
+    return findLayout(write)
         .flatMap(layout -> layout.getType().sum())
         .map(
             sum ->
@@ -125,6 +124,17 @@ record StateScanner(
         .orElse(null);
   }
 
+  private Optional<RecordLayout> findLayout(KeyChange write) {
+    try {
+      return records.findLayout(write.contract(), write.key());
+    } catch (LedgerException e) {
+      if (e.getCode() != ErrorCode.REJECTED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
   /** Multiplies {@code units} by the formatter's text for one unit. */
   private @Nullable String formatUnits(String key, String units) {
     var unit = new KeyChange(contract.getName(), key, KeyChange.Kind.ADD, ByteString.EMPTY, 1L);
@@ -132,6 +142,7 @@ record StateScanner(
             records
                 .decodeChanges(List.of(List.of(unit)), RevealedSecrets.NONE)
                 .getFirst()
+                .requireFormatter()
                 .changes()
                 .getFirst()
                 .record())

@@ -118,9 +118,17 @@ public record TransactionContent(
   }
 
   TransactionContent withChanges(List<KeyChange> decodedChanges) {
+    return copyWith(organization, decodedChanges);
+  }
+
+  TransactionContent withOrganization(String name) {
+    return copyWith(name, changes);
+  }
+
+  private TransactionContent copyWith(String organizationName, List<KeyChange> decodedChanges) {
     return new TransactionContent(
         id,
-        organization,
+        organizationName,
         identity,
         contract,
         function,

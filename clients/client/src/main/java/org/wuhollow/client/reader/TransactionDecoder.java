@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.reader.SecretRevealer.TransactionSecrets;
 import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.core.block.StoredTransaction;
@@ -17,6 +18,7 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.protocol.Organization;
 
 /**
  * Decodes the transactions of one block in two passes: all without their secrets, which also finds
@@ -31,7 +33,10 @@ record TransactionDecoder(
 
   /** A transaction as every member sees it, and the secrets that this organization may read. */
   record PublicTransaction(
-      StoredTransaction stored, TransactionContent content, TransactionSecrets secrets) {
+      StoredTransaction stored,
+      TransactionContent content,
+      TransactionSecrets secrets,
+      @Nullable MissingFormatterException missingFormatter) {
     boolean hasSecrets() {
       return !secrets.secrets().isEmpty();
     }
@@ -92,6 +97,10 @@ record TransactionDecoder(
     List<RecordDecoders.DecodedChanges> changes = records.decodeChanges(undecodedChanges, revealed);
     for (int index = 0; index < contents.size(); index++) {
       if (!undecodedChanges.get(index).isEmpty()) {
+        // Only a stream that accepts undecoded records has come here with the first pass's.
+        if (transactions.get(index).missingFormatter() == null) {
+          changes.get(index).requireFormatter();
+        }
         contents.set(index, contents.get(index).withChanges(changes.get(index).changes()));
       }
     }
@@ -134,8 +143,12 @@ record TransactionDecoder(
 
   /** Returns {@code content} with its records. */
   TransactionContent decodeRecords(TransactionContent content) {
-    return content.withChanges(
-        records.decodeChanges(List.of(content.changes()), content.secrets()).getFirst().changes());
+    return correctCaller(content)
+        .withChanges(
+            records
+                .decodeChanges(List.of(content.changes()), content.secrets())
+                .getFirst()
+                .changes());
   }
 
   /** Saves decoding the call and the records of most transactions. */
@@ -164,8 +177,21 @@ record TransactionDecoder(
 
   private TransactionContent decodeContent(StoredTransaction stored, RevealedSecrets secrets) {
     BundleEntry.Transaction entry = Objects.requireNonNull(stored.entry());
-    return TransactionContent.decode(
-        configuration, entry.salt(), entry.proposal(), entry.result(), secrets);
+    return correctCaller(
+        TransactionContent.decode(
+            configuration, entry.salt(), entry.proposal(), entry.result(), secrets));
+  }
+
+  /** Names a former member as records do, so that it stays apart from a later one of its name. */
+  private TransactionContent correctCaller(TransactionContent content) {
+    Organization caller = configuration.findOrganization(content.organization());
+    if (caller == null) {
+      return content;
+    }
+    String name = records.getMemberName(caller.getId());
+    return name.equals(content.organization()) || !name.equals(Integer.toString(caller.getId()))
+        ? content
+        : content.withOrganization(name);
   }
 
   private Parts decodeParts(StoredTransaction stored, BundleEntry.Transaction entry) {
@@ -174,8 +200,14 @@ record TransactionDecoder(
         entry.isCancellation() ? null : TransactionResult.decode(proposal, entry.result());
     return new Parts(
         stored,
-        TransactionContent.create(
-            configuration, entry.salt(), entry.proposal(), proposal, result, RevealedSecrets.NONE),
+        correctCaller(
+            TransactionContent.create(
+                configuration,
+                entry.salt(),
+                entry.proposal(),
+                proposal,
+                result,
+                RevealedSecrets.NONE)),
         result == null ? List.of() : SecretRevealer.listResultSecrets(organizationId, result));
   }
 
@@ -189,6 +221,7 @@ record TransactionDecoder(
             configuration.getEncryptionKeys(organizationId).isEmpty()
                 ? List.of()
                 : SecretRevealer.addRecordSecrets(
-                    organizationId, parts.resultSecrets(), changes.requestedSecrets())));
+                    organizationId, parts.resultSecrets(), changes.requestedSecrets())),
+        changes.missingFormatter());
   }
 }

@@ -52,6 +52,9 @@ public enum RulesFeature {
   /** An installed JAR's reports and checks of effects count in proofs. */
   ATTESTING_JARS(4),
 
+  /** An event's cursor names its block's hash. An earlier gateway or SDK would refuse it. */
+  HASHED_CURSORS(5),
+
   /** Atomic proposals, and results of several contracts. */
   COMPOSITION(4);
 

@@ -133,6 +133,7 @@ public final class InstalledCode {
       results.addAll(prefixMapper.apply(items.subList(results.size(), items.size())));
     }
     if (results.size() != items.size()) {
+      // The SDK splits a call of the formatter whose failure has the words "do not fit in".
       throw new ContractFailedException(
           "its results for " + items.size() + " items do not fit in " + maxCallCount + " messages");
     }

@@ -65,6 +65,11 @@ final class RecordFormatting {
                   .formatted(selector.getMinVersion(), selector.getContract()))
           .asRuntimeException();
     }
+    if (configuration.get().getNumber() < selector.getMinConfigurationNumber()) {
+      throw Status.UNAVAILABLE
+          .withDescription("the peer lacks configuration " + selector.getMinConfigurationNumber())
+          .asRuntimeException();
+    }
     if (definition.getCodeHash().isEmpty()) {
       throw Status.NOT_FOUND
           .withDescription("contract " + definition.getName() + " has no JAR")

@@ -174,6 +174,12 @@ final class ContractHistory {
     }
   }
 
+  /** See {@link History#openViewUpTo}. */
+  HistoryView openViewUpTo(LedgerSnapshot state, long minHeight, long maxHeight) {
+    long height = Math.clamp(getStatus().height(), minHeight, maxHeight);
+    return openView(state, height);
+  }
+
   History.ContractStatus getStatus() {
     for (String name : listStoresByBase().reversed()) {
       StoreHead head = findHead(name).orElse(null);

@@ -79,6 +79,15 @@ public final class History implements AutoCloseable {
     return getHistory(state, contractId).findHeight(state, maxHeight, timeMs);
   }
 
+  /**
+   * Like {@link #openView} at {@code maxHeight}, but a history that lags waits only for {@code
+   * minHeight}.
+   */
+  public HistoryView openViewUpTo(
+      LedgerSnapshot state, int contractId, long minHeight, long maxHeight) {
+    return getHistory(state, contractId).openViewUpTo(state, minHeight, maxHeight);
+  }
+
   private ContractHistory getHistory(LedgerSnapshot state, int contractId) {
     startContracts(state.getConfiguration());
     if (historiesByContractId.isEmpty() && isFallbackNeeded.getAsBoolean()) {

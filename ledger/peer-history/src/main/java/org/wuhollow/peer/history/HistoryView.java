@@ -33,6 +33,7 @@ public final class HistoryView implements AutoCloseable {
   private final AccountHistory.@Nullable SumSource pastSums;
   private final Map<Long, SumReader> totalsByHeight = new HashMap<>();
   private @Nullable SumReader invariants;
+  private long earliestOpenTimeMs = Long.MAX_VALUE;
 
   private HistoryView(
       HistoryEnvironment environment,
@@ -174,6 +175,11 @@ public final class HistoryView implements AutoCloseable {
                 SumLog.TOTALS, reader.withVersion(TemporalReader.getLastVersion(totalHeight))));
   }
 
+  /** Returns whether {@link #findHeight} has mapped a time below {@code timeMs} to the view's. */
+  public boolean hasOpenTimeBefore(long timeMs) {
+    return earliestOpenTimeMs < timeMs;
+  }
+
   /** Returns whether {@link #findHeight} needs no block below the store's first. */
   boolean coversTime(long timeMs) {
     return firstHeight == 0 || findStoredHeight(timeMs).isPresent();
@@ -192,6 +198,7 @@ public final class HistoryView implements AutoCloseable {
     byte[] blockTime =
         reader.snapshot().findValue(StoreKeys.createNumberKey(StoreKeys.BLOCK_TIME, height));
     if (blockTime == null || Longs.fromByteArray(blockTime) <= timeMs) {
+      earliestOpenTimeMs = Math.min(earliestOpenTimeMs, timeMs);
       return OptionalLong.of(height);
     }
     if (timeMs >= 0) {

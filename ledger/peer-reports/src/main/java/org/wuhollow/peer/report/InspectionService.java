@@ -42,6 +42,8 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.InspectionServiceGrpc;
 import org.wuhollow.protocol.ReferenceRequest;
 import org.wuhollow.protocol.ReferenceResponse;
+import org.wuhollow.protocol.ReplacedValuesRequest;
+import org.wuhollow.protocol.ReplacedValuesResponse;
 import org.wuhollow.protocol.ReportRequest;
 import org.wuhollow.protocol.ReportResponse;
 import org.wuhollow.protocol.StateScanRequest;
@@ -73,6 +75,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   private final ReferenceChecker references;
   private final Transport transport;
   private final StateScanner scanner;
+  private final ReplacedValueReader replacedValues;
   private final ReportRunner runner;
   private final Attester attester;
   private final ExecutorService reportExecutor = Threads.createPool("report", REPORT_THREAD_COUNT);
@@ -81,6 +84,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   private final Map<Integer, ExecutorService> installedReportExecutors = new ConcurrentHashMap<>();
 
   private final ExecutorService scanExecutor = Threads.createPool("state-scan", 2);
+  private final ExecutorService replacedValueExecutor = Threads.createPool("replaced-values", 2);
   private final ExecutorService lookupExecutor = Threads.createPool("lookup", 1);
 
   /** Is separate, since any member may ask for an attestation. */
@@ -102,6 +106,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     this.references = references;
     transport = context.getTransport();
     scanner = new StateScanner(history);
+    replacedValues = new ReplacedValueReader(history);
     runner =
         new ReportRunner(
             history, blocks, catalog, context.getKeyring(organizationId), context.getClock());
@@ -115,6 +120,17 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
         request.getSerializedSize(),
         responses,
         snapshot -> scanner.scanState(snapshot, request));
+  }
+
+  @Override
+  public void findReplacedValues(
+      ReplacedValuesRequest request, StreamObserver<ReplacedValuesResponse> responses) {
+    // Its keys can be as large as a block's, so only the transport limits its size.
+    startCall(
+        replacedValueExecutor,
+        0,
+        responses,
+        snapshot -> replacedValues.findValues(snapshot, request));
   }
 
   @Override
@@ -178,6 +194,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     installedReportExecutors.values().forEach(ExecutorService::close);
     lookupExecutor.close();
     scanExecutor.close();
+    replacedValueExecutor.close();
     attestExecutor.close();
   }
 

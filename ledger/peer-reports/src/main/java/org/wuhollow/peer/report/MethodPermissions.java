@@ -68,7 +68,8 @@ final class MethodPermissions {
         InspectionServiceGrpc.getAttestMethod());
     permitMethods(
         EnumSet.of(CONFINED_IDENTITY, UNCONFINED_IDENTITY),
-        InspectionServiceGrpc.getFindReferenceMethod());
+        InspectionServiceGrpc.getFindReferenceMethod(),
+        InspectionServiceGrpc.getFindReplacedValuesMethod());
 
     // A session authenticates each proposal and query, and a peer's collector opens one too. An
     // orderer sees signed proposals, which it must not be able to have executed again.

@@ -154,6 +154,13 @@ final class ReportRunner {
       if (request.hasAsOfMs()) {
         response.setAsOfMs(request.getAsOfMs());
       }
+      // A period that ends at the report's own time maps the millisecond before, and is not past.
+      response.setHasOpenTime(
+          request.getCursor().isEmpty()
+              && !request.hasHeight()
+              && (request.hasAsOfMs()
+                  ? cursor.height() >= getCurrentHeight(snapshot, request)
+                  : view.hasOpenTimeBefore(cursor.timeMs() - 1)));
       heightsByCallId.invalidate(request.getCallId());
       return response.build();
     }

@@ -13,6 +13,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,7 @@ import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.ReportCall;
 import org.wuhollow.protocol.ReportRequest;
+import org.wuhollow.protocol.ReportResponse;
 import org.wuhollow.protocol.Statement;
 import org.wuhollow.protocol.ValidityFlag;
 
@@ -224,6 +226,20 @@ class ReportHeightTest {
         .hasMessageContainingAll("INVALID_ARGUMENT", "from 1970 to now");
     assertThatThrownBy(() -> runReport(createRequest("time").setAsOfMs(8).setHeight(1)))
         .hasMessageContaining("not both");
+  }
+
+  @Test
+  void reportSaysIfNoBlockFollowsItsTime() {
+    try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
+      assertThat(
+              Stream.of(
+                      createRequest("time").setAsOfMs(8),
+                      createRequest("time").setAsOfMs(9),
+                      createRequest("time").setTimestampMs(PEER_TIME_MS))
+                  .map(request -> runner.runReport(snapshot, 1, Optional.empty(), request.build()))
+                  .map(ReportResponse::getHasOpenTime))
+          .containsExactly(false, true, false);
+    }
   }
 
   @Test

@@ -157,6 +157,41 @@ class EventFeedTest {
   }
 
   @Test
+  void filtersSelectTheEndOfAnOffer() throws Exception {
+    for (String call :
+        List.of(
+            "warehouse1 grain register_site site=boone location=Iowa license=L2",
+            "warehouse1 grain issue_receipt site=boone ticket=T9 serial=9 owner=trader1 customer=bob"
+                + " commodity=corn grade=2 gross=56000")) {
+      cluster.runCommand("invoke --as " + call).assertSuccess();
+    }
+    long offerHeight =
+        trader
+            .commitCall(
+                "offer_trade warehouse=warehouse1 serial=9 customer=bob buyer=shipper1 buyer_customer=ann"
+                    + " bank=bank1 account=main price=4500")
+            .get("height")
+            .asLong();
+    long height =
+        trader
+            .commitCall("cancel_offer warehouse=warehouse1 serial=9 customer=bob")
+            .get("height")
+            .asLong();
+    String query = "function=cancel_offer&after=" + offerHeight;
+
+    assertThat(openStream(trader, trader.getToken(), query + "&party=shipper1").readEvents(height))
+        .hasSize(1);
+    assertThat(
+            openStream(trader, trader.getToken(), query + "&customer=shipper1/ann")
+                .readEvents(height))
+        .hasSize(1);
+    assertThat(
+            openStream(trader, trader.getToken(), query + "&customer=shipper1/bob")
+                .readEvents(height))
+        .isEmpty();
+  }
+
+  @Test
   void streamsThatCatchUpOverSmallBlocksGetTheirOwnSecrets() throws Exception {
     String token = createToken("bob-phone", "--customer bob");
     long startHeight = HEIGHT.get();

@@ -1,0 +1,14 @@
+# A replica gave a former member's rows to a newcomer of its name
+
+**Found by** a tester, which is a model.
+
+**Symptom.** `WHERE holder = 'shipper1'` had the former member's receipt, while `state` showed its ID.
+
+**Cause.** Rows hold names, and only a contract's change made the replica read them again.
+
+**Fix.** The replica stores each member's name. When one changes, it updates the member columns of records, postings and transactions, and loads the types without a sum again, for names in text and JSON.
+Events show the former member's ID as the caller too.
+
+**Cost.** A load of most tables at each reuse of a name. A replica that release 0.4.0 has already merged is loaded again, which cannot separate its postings and transactions.
+
+**Tests.** `ReplicatorTest.rowsOfTwoMembersWithOneNameStayApart`, `ScriptedNodeReaderTest.filterMatchesAMemberThatWasRemovedLater`.
