@@ -41,6 +41,7 @@ public final class CallSequence {
    * A transaction function that has run.
    *
    * @param changes a key with deltas is listed once per delta
+   * @param result only its events and its return value
    */
   public record Completion(
       Call call,
@@ -220,7 +221,11 @@ public final class CallSequence {
       throw new ContractRejection("no block time satisfies the deadlines of all calls");
     }
     timeBounds = timeBounds.intersect(result.timeBounds());
-    completions.add(new Completion(call, operationIndex, isNested, changes, result));
+    // Every call can repeat the same reads, which the pending state holds once.
+    var outputs =
+        new SimulationResult(
+            List.of(), List.of(), result.events(), List.of(), result.returnValue());
+    completions.add(new Completion(call, operationIndex, isNested, changes, outputs));
   }
 
   private SequenceRejection convertRejection(ContractRejection rejection, int contractId) {

@@ -150,7 +150,9 @@ final class KeyState {
     if (change instanceof Change.Write write) {
       change = new Change.Write(sum, write.guards());
     } else {
-      List<Change.Delta> deltas = copyDeltas();
+      // A copy for each delta would take quadratic time.
+      List<Change.Delta> deltas =
+          change instanceof Change.Add add ? add.deltas() : new ArrayList<>();
       deltas.add(delta);
       change = new Change.Add(deltas);
       if (deltaConditions != null) {

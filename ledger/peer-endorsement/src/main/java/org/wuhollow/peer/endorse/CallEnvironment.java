@@ -37,6 +37,9 @@ final class CallEnvironment implements CallSequence.Environment {
   private final ProposalReads reads;
   private final CallVaults vaults;
   private final MemberControls controls;
+  private final OutputMeter outputs;
+  private boolean isQueryProposal;
+  private int runningCallCount;
 
   CallEnvironment(
       FunctionRunner runner,
@@ -54,6 +57,7 @@ final class CallEnvironment implements CallSequence.Environment {
     this.reads = reads;
     this.vaults = vaults;
     configuration = reads.getConfiguration();
+    outputs = new OutputMeter(configuration);
   }
 
   /** Returns the answer. Throws {@link RequestFailure}. */
@@ -83,6 +87,7 @@ final class CallEnvironment implements CallSequence.Environment {
   CallSequence.Outcome runProposal(boolean isQuery) {
     List<CallSequence.Operation> operations =
         ProposalCalls.resolveOperations(proposal, isQuery, configuration);
+    isQueryProposal = isQuery;
     boolean isAtomic = ProposalCalls.isAtomic(proposal);
     var sequence = new CallSequence(this);
     RequestFailure failure;
@@ -111,7 +116,7 @@ final class CallEnvironment implements CallSequence.Environment {
 
   @Override
   public StateReader getSnapshot(int contractId) {
-    return reads.getReader(contractId);
+    return isQueryProposal ? reads.getReader(contractId) : reads.getLimitedReader(contractId);
   }
 
   @Override
@@ -140,6 +145,7 @@ final class CallEnvironment implements CallSequence.Environment {
             vaults.createVault(call),
             calls);
     SimulationResult result;
+    runningCallCount++;
     try {
       result =
           controls.function() != null
@@ -157,12 +163,14 @@ final class CallEnvironment implements CallSequence.Environment {
           "insufficient funds in "
               + FlagDescriber.describeKey(
                   StateKeys.create(target.contractId(), e.getAccountKey()), configuration));
+    } finally {
+      runningCallCount--;
     }
-    if (!target.isQuery() && reads.exceedsBudget()) {
-      throw new ContractRejection(
-          "the transaction exceeds the read budget of a block; read fewer keys, ranges or bytes");
+    if (!target.isQuery()) {
+      reads.checkBudget();
+      vaults.completeCall(call, invocation.secrets());
+      outputs.addCall(call, runningCallCount > 0, result, vaults.getPaymentCount());
     }
-    vaults.completeCall(call, invocation.secrets());
     return result;
   }
 

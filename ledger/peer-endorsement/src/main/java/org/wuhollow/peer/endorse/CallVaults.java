@@ -12,6 +12,11 @@ interface CallVaults {
   /** Tells that the call with this vault has succeeded. */
   default void completeCall(Call call, SecretVault vault) {}
 
+  /** Returns the number of payments of the completed calls. */
+  default int getPaymentCount() {
+    return 0;
+  }
+
   /** See {@link CallSequence.Environment#findSealedArgument}. */
   default Optional<byte[]> findSealedArgument(int argumentIndex) {
     return Optional.empty();

@@ -1,10 +1,12 @@
 package org.wuhollow.peer.endorse;
 
 import com.google.common.collect.Maps;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.spi.BlockTimeBounds;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
@@ -39,8 +41,33 @@ final class ProposalReads {
         : recordersByContractId.computeIfAbsent(contractId, _ -> new RecordingStateReader(reader));
   }
 
-  boolean exceedsBudget() {
-    return budget.isExceeded();
+  /**
+   * Returns a reader that rejects once the budget is exceeded. A transaction retains what it reads,
+   * so a check at the end of each call would not bound its memory.
+   */
+  StateReader getLimitedReader(int contractId) {
+    StateReader reader = getReader(contractId);
+    return new StateReader() {
+      @Override
+      public @Nullable Row get(byte[] key) {
+        checkBudget();
+        return reader.get(key);
+      }
+
+      @Override
+      public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
+        checkBudget();
+        return reader.scan(startKey, endKey, rowLimit);
+      }
+    };
+  }
+
+  /** Throws {@link ContractRejection} if the reads exceed the budget. */
+  void checkBudget() {
+    if (budget.isExceeded()) {
+      throw new ContractRejection(
+          "the transaction exceeds the read budget of a block; read fewer keys, ranges or bytes");
+    }
   }
 
   /** Returns whether {@link #buildReads} has everything that was read. */

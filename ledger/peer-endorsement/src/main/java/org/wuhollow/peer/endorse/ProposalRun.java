@@ -38,7 +38,10 @@ final class ProposalRun {
       ByteString forwardedValues,
       String rejectionMessage) {}
 
-  /** Reproduces the reads of another member's rejection, whose reason only that member can see. */
+  /**
+   * Reproduces the reads of another member's rejection, whose reason only that member can see. That
+   * member selects this vault, so its placeholders must never be endorsed as changes.
+   */
   private static final SecretVault REJECTING_VAULT =
       new SecretVault() {
         @Override
@@ -102,7 +105,12 @@ final class ProposalRun {
   /** Throws {@link RequestFailure}. */
   EncodedResult computeResult() {
     try {
-      return proposal.isReferenceCall() ? cancelReference() : runOrRecordRejection();
+      EncodedResult encoded =
+          proposal.isReferenceCall() ? cancelReference() : runOrRecordRejection();
+      if (reproducesRejection() && encoded.result().kind() != ResultKind.REJECTION) {
+        throw createMissingRejectionFailure();
+      }
+      return encoded;
     } catch (MissingKeyException e) {
       throw new RequestFailure(Failure.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
     }
@@ -130,11 +138,11 @@ final class ProposalRun {
             && (values instanceof ValueWriter || signed.getIsRejectionContended());
     var reads = new ProposalReads(call.snapshot(), recordsRejection);
     TransactionCipher cipher = createCipher();
-    var vaults =
-        new TransactionVaults(
-            cipher, proposal.organizationId(), creator.findCustomer().isPresent());
     MemberControls controls = createControls();
     LimitCheck limits = controls.limits();
+    var vaults =
+        new TransactionVaults(
+            cipher, proposal.organizationId(), creator.findCustomer().isPresent(), limits != null);
     try {
       CallSequence.Outcome outcome = runCalls(reads, vaults, controls);
       EncodedResult encoded =
@@ -186,8 +194,6 @@ final class ProposalRun {
 
   private CallSequence.Outcome runCalls(
       ProposalReads reads, TransactionVaults vaults, MemberControls controls) {
-    boolean reproducesRejection =
-        values instanceof ForwardedValues forwarded && forwarded.isRejection();
     CallSequence.Outcome outcome =
         new CallEnvironment(
                 runner,
@@ -195,14 +201,21 @@ final class ProposalRun {
                 creator,
                 id.toByteArray(),
                 reads,
-                reproducesRejection ? _ -> REJECTING_VAULT : vaults,
+                reproducesRejection() ? _ -> REJECTING_VAULT : vaults,
                 controls)
             .runProposal(false);
-    if (reproducesRejection && !outcome.completions().isEmpty()) {
-      throw new RequestFailure(
-          Failure.Code.RESULT_MISMATCH, "the calls do not reject at this peer");
+    if (reproducesRejection() && !outcome.completions().isEmpty()) {
+      throw createMissingRejectionFailure();
     }
     return outcome;
+  }
+
+  private boolean reproducesRejection() {
+    return values instanceof ForwardedValues forwarded && forwarded.isRejection();
+  }
+
+  private static RequestFailure createMissingRejectionFailure() {
+    return new RequestFailure(Failure.Code.RESULT_MISMATCH, "the calls do not reject at this peer");
   }
 
   private TransactionResult convertOutcome(

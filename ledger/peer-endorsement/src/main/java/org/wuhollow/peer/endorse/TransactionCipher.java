@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Ordering;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
@@ -36,11 +40,17 @@ final class TransactionCipher {
 
   private static final Pattern NUMBER = Pattern.compile("[0-9][0-9.]*");
 
+  /** The caller chooses the commitments, and could make their hash codes collide. */
+  private static final Comparator<SecretValue> VALUE_ORDER =
+      Comparator.comparing(SecretValue::commitment)
+          .thenComparing(SecretValue::envelope, ByteString.unsignedLexicographicalComparator());
+
   private final MemberSecrets member;
   private final LedgerSnapshot snapshot;
   private final Proposal proposal;
   private final EncryptionSource source;
   private final List<ResultSecrets.Value> newValues = new ArrayList<>();
+  private final Map<Integer, ResultSecrets.Value> valuesByArgumentIndex = new HashMap<>();
   private String sealedMessage = "";
 
   TransactionCipher(
@@ -103,12 +113,16 @@ final class TransactionCipher {
     List<ResultSecrets.Value> values = new ArrayList<>();
     argumentIndexes.forEach(
         index -> values.add(findArgument(index).orElseGet(() -> sealForCreator(index))));
+    Map<SecretValue, Integer> valueIndexes = new TreeMap<>(VALUE_ORDER);
+    for (int i = 0; i < values.size(); i++) {
+      valueIndexes.putIfAbsent(values.get(i).secret(), i);
+    }
     List<Payment> converted = new ArrayList<>();
     for (TransactionVaults.CallPayments call : calls) {
       for (SecretEvaluator.Payment payment : call.payments()) {
         int valueIndex =
             payment.value() instanceof SealedValue sealed
-                ? findOrAddValue(values, sealed.getValue())
+                ? findOrAddValue(values, valueIndexes, sealed.getValue())
                 : Payment.PUBLIC;
         converted.add(
             new Payment(
@@ -130,12 +144,7 @@ final class TransactionCipher {
   }
 
   Optional<ResultSecrets.Value> findArgument(int index) {
-    for (ResultSecrets.Value value : newValues) {
-      if (value.argumentIndex() == index) {
-        return Optional.of(value);
-      }
-    }
-    return Optional.empty();
+    return Optional.ofNullable(valuesByArgumentIndex.get(index));
   }
 
   private ResultSecrets.Value sealForCreator(int index) {
@@ -143,14 +152,14 @@ final class TransactionCipher {
     return newValues.getLast();
   }
 
-  private static int findOrAddValue(List<ResultSecrets.Value> values, SecretValue secret) {
-    for (int i = 0; i < values.size(); i++) {
-      if (values.get(i).secret().equals(secret)) {
-        return i;
-      }
-    }
-    values.add(new ResultSecrets.Value(ResultSecrets.Value.NO_ARGUMENT, secret));
-    return values.size() - 1;
+  private static int findOrAddValue(
+      List<ResultSecrets.Value> values, Map<SecretValue, Integer> indexes, SecretValue secret) {
+    return indexes.computeIfAbsent(
+        secret,
+        _ -> {
+          values.add(new ResultSecrets.Value(ResultSecrets.Value.NO_ARGUMENT, secret));
+          return values.size() - 1;
+        });
   }
 
   private static List<Payment.Leg> createLegs(
@@ -180,6 +189,9 @@ final class TransactionCipher {
           "a transaction has at most " + MAX_VALUE_COUNT + " new secret values");
     }
     newValues.add(new ResultSecrets.Value(argumentIndex, value.getValue()));
+    if (argumentIndex != ResultSecrets.Value.NO_ARGUMENT) {
+      valuesByArgumentIndex.putIfAbsent(argumentIndex, newValues.getLast());
+    }
     return value;
   }
 

@@ -18,20 +18,26 @@ import org.wuhollow.core.transaction.StateKeys;
 
 /** Evaluates the secret steps of each call of a transaction, on balances that continue. */
 final class TransactionVaults implements CallVaults {
-  /** The payments of one completed call. */
-  record CallPayments(int contractId, SecretEvaluator evaluator) {
-    List<SecretEvaluator.Payment> payments() {
-      return evaluator.listPayments();
-    }
-  }
+  /**
+   * What remains of one completed call. Its steps can take megabytes, and are not retained.
+   *
+   * @param amount empty if it is unreadable or not counted
+   */
+  record CallPayments(
+      int contractId, List<SecretEvaluator.Payment> payments, Optional<BigDecimal> amount) {}
 
   private final TransactionCipher cipher;
   private final int callerId;
   private final boolean isCallerConfined;
+  private final boolean countsAmount;
   private final SortedMap<Integer, SecretEvaluator> lastEvaluatorsByContractId = new TreeMap<>();
   private final List<CallPayments> callPayments = new ArrayList<>(1);
+  private int paymentCount;
 
-  TransactionVaults(TransactionCipher cipher, int callerId, boolean isCallerConfined) {
+  /** {@code countsAmount} says that {@link #computeAmount} will be called. */
+  TransactionVaults(
+      TransactionCipher cipher, int callerId, boolean isCallerConfined, boolean countsAmount) {
+    this.countsAmount = countsAmount;
     this.cipher = cipher;
     this.callerId = callerId;
     this.isCallerConfined = isCallerConfined;
@@ -57,8 +63,18 @@ final class TransactionVaults implements CallVaults {
   @Override
   public void completeCall(Call call, SecretVault vault) {
     if (vault instanceof SecretEvaluator evaluator) {
-      callPayments.add(new CallPayments(call.target().contractId(), evaluator));
+      callPayments.add(
+          new CallPayments(
+              call.target().contractId(),
+              evaluator.listPayments(),
+              countsAmount ? evaluator.computeAmount() : Optional.empty()));
+      paymentCount += evaluator.listPayments().size();
     }
+  }
+
+  @Override
+  public int getPaymentCount() {
+    return paymentCount;
   }
 
   @Override
@@ -75,7 +91,7 @@ final class TransactionVaults implements CallVaults {
   Optional<BigDecimal> computeAmount() {
     BigDecimal sum = BigDecimal.ZERO;
     for (CallPayments call : callPayments) {
-      Optional<BigDecimal> amount = call.evaluator().computeAmount();
+      Optional<BigDecimal> amount = call.amount();
       if (amount.isEmpty()) {
         return amount;
       }

@@ -37,7 +37,12 @@ public final class WalletContract implements Contract {
             ContractFunction.ofQuery("describe_state", WalletContract::describeState, "account"),
             ContractFunction.ofTransaction(
                     "pay_up_to_ten", WalletContract::payUpToTen, "amount", "readers", "from", "to")
-                .withSecretParameters("amount")));
+                .withSecretParameters("amount"),
+            ContractFunction.ofTransaction("double_quote", WalletContract::doubleQuote),
+            ContractFunction.ofTransaction("set_note", WalletContract::setNote, "note", "readers")
+                .withSecretParameters("note"),
+            ContractFunction.ofTransaction(
+                "produce_output", WalletContract::produceOutput, "kind", "size")));
   }
 
   private static void payAmount(ContractContext context) {
@@ -68,7 +73,30 @@ public final class WalletContract implements Contract {
     Secrets secrets = context.getSecrets();
     context.put(
         "quote", secrets.encodeAmount(getAmount(context).multiply(BigDecimal.ONE, BigDecimal.TWO)));
-    context.put("quote/note", secrets.encryptArgument("note", getReaderIds(context)));
+    setNote(context);
+  }
+
+  private static void setNote(ContractContext context) {
+    context.put("quote/note", context.getSecrets().encryptArgument("note", getReaderIds(context)));
+  }
+
+  private static void doubleQuote(ContractContext context) {
+    SecretAmount doubled = getQuote(context).multiply(BigDecimal.TWO, BigDecimal.ONE);
+    context.put("quote", context.getSecrets().encodeAmount(doubled));
+  }
+
+  private static void produceOutput(ContractContext context) {
+    int size = Integer.parseInt(context.getArguments().getText("size"));
+    switch (context.getArguments().getText("kind")) {
+      case "return" -> context.setReturnValue(new byte[size]);
+      case "event" -> context.emitEvent("output", new byte[size]);
+      case "write" -> context.put("quote", new byte[size]);
+      default -> {
+        for (int i = 0; i < size; i++) {
+          context.getSecrets().depositAmount("cash/3/1", SecretAmount.ofPublic(1));
+        }
+      }
+    }
   }
 
   private static void acceptQuote(ContractContext context) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -244,6 +245,50 @@ class SecretEndorsementTest {
     }
     assertThatThrownBy(() -> runAtCreator(createRequest(1, "peek_quote")))
         .hasMessageContaining("transaction peek_quote may not read a secret");
+  }
+
+  @Test
+  void rejectionFlagNeverYieldsAnExecution() {
+    runAtCreator(createRequest(1, "quote_half", "10", "2", "note"))
+        .result()
+        .keys()
+        .forEach(
+            key -> snapshot.putValue(key.stateKey(), 9, ((Change.Write) key.change()).value()));
+    ByteString flagWithoutValues = ByteString.copyFrom(new byte[] {1, 0, 0});
+    Request noteRequest = createRequest(1, "set_note", "text", "2");
+    ByteString recordValues =
+        runAtCreator(createRequest(1, "accept_quote", "text", "2")).forwardedValues();
+
+    for (boolean recordsRejection : List.of(false, true)) {
+      assertRefusal(
+          () -> runAt(2, createRequest(1, "double_quote"), flagWithoutValues, recordsRejection),
+          Failure.Code.RESULT_MISMATCH,
+          "the calls do not reject at this peer");
+      assertRefusal(
+          () -> runAt(2, noteRequest, recordValues, recordsRejection),
+          Failure.Code.RESULT_MISMATCH,
+          "the calls do not reject at this peer");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"return, 100000, 2", "event, 100000, 2", "write, 100000, 2", "payments, 9000, 9"})
+  void atomicTransactionStopsOnceItsOutputsExceedTheLimit(
+      String kind, String size, int expectedIndex) {
+    var requests = new Request[AtomicCalls.MAX_CALL_COUNT];
+    Arrays.fill(requests, createRequest(1, "produce_output", kind, size));
+
+    assertThat(runAtCreator(joinRequests(requests)).rejectionMessage())
+        .startsWith("operations[" + expectedIndex + "] (produce_output): the calls so far ")
+        .contains("max_transaction_bytes is 262144");
+  }
+
+  @Test
+  void atomicTransactionCanFillTheLimit() {
+    Request request = createRequest(1, "produce_output", "return", "131000");
+
+    assertThat(runAtCreator(joinRequests(request, request)).result().kind())
+        .isEqualTo(ResultKind.EXECUTION);
   }
 
   @Test
