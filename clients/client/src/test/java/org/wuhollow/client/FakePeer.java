@@ -24,6 +24,7 @@ import org.wuhollow.core.transaction.Delegation;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.Reservation;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.SessionRun;
 import org.wuhollow.core.transaction.SessionSignature;
@@ -67,6 +68,10 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   boolean closesSessionOnQuery;
   boolean signsWrongly;
   boolean isRecovering;
+
+  /** Unless null, each endorsement states it. */
+  Reservation reservation;
+
   boolean checksAdminSignatures;
   boolean alwaysMismatches;
   boolean hasWrongClock;
@@ -344,6 +349,10 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
               ? networkId
               : Endorsement.computeSubsetDigest(
                   verifySession(request.getSession(), delegatedIds), leafHashes);
+      if (reservation != null) {
+        root = reservation.computeDigest(root);
+        response.getRootSignatureBuilder().setReservation(reservation.encode());
+      }
       response
           .getRootSignatureBuilder()
           .setPeerId(peerId)

@@ -5,10 +5,13 @@ import static org.wuhollow.client.FakeNetwork.createIncrement;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.FakeNetwork.Completion;
+import org.wuhollow.core.transaction.Reservation;
 import org.wuhollow.protocol.Failure;
 
 class FaultyMemberTest extends SimulatedClientTest {
@@ -50,6 +53,32 @@ class FaultyMemberTest extends SimulatedClientTest {
     assertAllCommitted(
         network.runLoad(client, 2_000, 100, index -> createIncrement("k" + index)), 200);
     assertThat(network.getPeer(11).proposalCount).isLessThan(2_040);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesWitnessesThatReserveWhatTheyDoNotArbitrate(boolean variesPosition) {
+    var reservation =
+        new Reservation(
+            1,
+            0,
+            IntStream.range(0, 200_000)
+                .mapToObj(
+                    index ->
+                        new Reservation.Generation(
+                            variesPosition ? index : 0,
+                            variesPosition ? 0 : index,
+                            Integer.MAX_VALUE))
+                .toList());
+    for (int id : List.of(3, 5)) {
+      network.getPeers(id).forEach(peer -> peer.reservation = reservation);
+    }
+
+    assertAllCommitted(
+        network.runLoad(client, 500, 10, index -> createIncrement("k" + index)), 200);
+    assertThat(network.getOrderers().stream().flatMap(orderer -> orderer.receivedBundles.stream()))
+        .allMatch(bundle -> bundle.size() < 10_000);
+    assertThat(network.getPeers(3)).anyMatch(peer -> peer.proposalCount > 0);
   }
 
   @Test

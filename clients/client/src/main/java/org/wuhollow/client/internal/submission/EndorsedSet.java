@@ -13,12 +13,16 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleCompression;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Endorsement;
 import org.wuhollow.core.transaction.EndorsementVerifier;
+import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Reservation;
 import org.wuhollow.core.transaction.SessionSignature;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.RootSignature;
 import org.wuhollow.protocol.SignedProposal;
@@ -33,7 +37,8 @@ final class EndorsedSet {
   // Upper bounds, with the longest length prefixes and Merkle path.
   private static final int HASH_ENTRY_BYTES = 3 + Hash.BYTES;
   private static final int TRANSACTION_OVERHEAD_BYTES = 104;
-  private static final int ENDORSEMENT_BYTES = 600;
+  private static final int ENDORSEMENT_BYTES = 632;
+  private static final int GENERATION_BYTES = 11;
   private static final int FRAMING_BYTES = 128;
 
   private final NetworkConfiguration configuration;
@@ -94,11 +99,43 @@ final class EndorsedSet {
     try {
       Endorsement endorsement = Endorsement.fromRootSignature(rootSignature, subset);
       return endorsement.peerId() == peer.getDefinition().getId()
+          && hasPossibleReservation(endorsement, peer.getDefinition().getOrganizationId())
           && VERIFIER.verify(configuration, endorsement, sessionDigest, leafHashes)
           && endorsements.add(endorsement);
     } catch (MalformedDataException e) {
       return false;
     }
+  }
+
+  /**
+   * Returns false if the reservation names anything but debits that the endorser arbitrates. With
+   * such a one, a mere witness could make the bundle exceed {@code max_bundle_bytes}.
+   */
+  private boolean hasPossibleReservation(Endorsement endorsement, int organizationId) {
+    Reservation reservation = endorsement.reservation();
+    if (reservation == null || reservation.generations().isEmpty()) {
+      return true;
+    }
+    List<Attempt> subset = getAttempts(endorsement.subset());
+    return reservation.generations().stream()
+        .allMatch(
+            generation ->
+                generation.position() < subset.size()
+                    && isArbitratedDebit(
+                        subset.get(generation.position()).result.keys(),
+                        generation.keyIndex(),
+                        organizationId));
+  }
+
+  private boolean isArbitratedDebit(List<KeyEntry> keys, int keyIndex, int organizationId) {
+    if (keyIndex >= keys.size()) {
+      return false;
+    }
+    ByteString stateKey = keys.get(keyIndex).stateKey();
+    int contractId = StateKeys.getContractId(stateKey);
+    return AccountKeys.isDebitKey(stateKey)
+        && configuration.findContract(contractId) != null
+        && configuration.getGuardRules(contractId).findArbiter(stateKey) == organizationId;
   }
 
   /** Returns the leading {@code indexes} that fit in a bundle: at least one. */
@@ -108,6 +145,12 @@ final class EndorsedSet {
         FRAMING_BYTES
             + HASH_ENTRY_BYTES * hashCount
             + (long) endorsements.size() * (ENDORSEMENT_BYTES + attempts.size() / 8);
+    for (Endorsement endorsement : endorsements) {
+      Reservation reservation = endorsement.reservation();
+      if (reservation != null && endorsement.subset().intersects(indexes)) {
+        byteCount += (long) GENERATION_BYTES * reservation.generations().size();
+      }
+    }
     BitSet prefix = new BitSet(attempts.size());
     Hash runDigest = null;
     for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
