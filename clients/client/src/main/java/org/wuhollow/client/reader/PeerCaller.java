@@ -197,6 +197,26 @@ final class PeerCaller {
     return callPeer(getOrganizationId(), false, timeout, ignored -> {}, attempt);
   }
 
+  /** Tries all own peers at once, and returns the answers of those that do not fail. */
+  <T> List<T> callAllOwnPeers(Duration timeout, Attempt<T> attempt) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Optional<T>>> answers =
+          listPeers(getOrganizationId()).stream()
+              .map(peer -> executor.submit(() -> tryCallPeer(peer, timeout, attempt)))
+              .toList();
+      return answers.stream().flatMap(answer -> awaitResult(answer).stream()).toList();
+    }
+  }
+
+  private <T> Optional<T> tryCallPeer(NodeDefinition peer, Duration timeout, Attempt<T> attempt) {
+    try {
+      return Optional.of(
+          attempt.call(peer, attachCredential(transport.getChannel(peer.getId())), timeout));
+    } catch (StatusRuntimeException e) {
+      return Optional.empty();
+    }
+  }
+
   /**
    * For another organization's peer, {@code attempt} gets the channel to an own peer, which relays.
    * {@code progressConsumer} gets the messages of a peer that builds an index.

@@ -30,11 +30,18 @@ final class SecretRevealer {
   private static final int MAX_REQUEST_SECRETS = 4_096;
   private static final int MAX_REQUEST_BYTES = 1 << 20;
 
-  /** The secrets that the organization may read in the transaction at that position. */
-  record TransactionSecrets(long height, int index, List<ByteString> secrets) {}
+  private static final Duration OTHER_PEERS_TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * The secrets that the organization may read in the transaction at that position.
+   *
+   * @param isEndorsed whether the organization endorsed it. Only then does a missing private key
+   *     fail the call, since any member can address random bytes to a key that is lost for good.
+   */
+  record TransactionSecrets(long height, int index, List<ByteString> secrets, boolean isEndorsed) {}
 
   /** {@code position} is {@link Versions#ABSENT} outside a committed transaction. */
-  private record Secret(ByteString bytes, long position) {}
+  private record Secret(ByteString bytes, long position, boolean isOptional) {}
 
   private final int organizationId;
   private final Function<RevealRequest, RevealResponse> peer;
@@ -48,11 +55,28 @@ final class SecretRevealer {
   static SecretRevealer createWithFailover(PeerCaller caller, Duration timeout) {
     return new SecretRevealer(
         caller.getOrganizationId(),
-        request ->
-            caller.callOwnPeer(
-                timeout,
-                (unusedPeer, channel, attemptTimeout) ->
-                    requestValueKeys(channel, attemptTimeout, request)));
+        request -> {
+          PeerCaller.Attempt<RevealResponse> attempt =
+              (unusedPeer, channel, attemptTimeout) ->
+                  requestValueKeys(channel, attemptTimeout, request);
+          RevealResponse response = caller.callOwnPeer(timeout, attempt);
+          return response.getHasMissingKey()
+              ? mergeResponses(response, caller.callAllOwnPeers(OTHER_PEERS_TIMEOUT, attempt))
+              : response;
+        });
+  }
+
+  /** Fills the empty value keys of {@code first} from the other answers to the same request. */
+  static RevealResponse mergeResponses(RevealResponse first, List<RevealResponse> others) {
+    RevealResponse.Builder merged = first.toBuilder();
+    for (RevealResponse other : others) {
+      for (int index = 0; index < merged.getValueKeysCount(); index++) {
+        if (merged.getValueKeys(index).isEmpty()) {
+          merged.setValueKeys(index, other.getValueKeys(index));
+        }
+      }
+    }
+    return merged.build();
   }
 
   /** Throws {@link StatusRuntimeException}. */
@@ -109,7 +133,9 @@ final class SecretRevealer {
     List<Secret> secrets = new ArrayList<>();
     for (TransactionSecrets transaction : transactions) {
       long position = Versions.of(transaction.height(), transaction.index());
-      transaction.secrets().forEach(bytes -> secrets.add(new Secret(bytes, position)));
+      transaction
+          .secrets()
+          .forEach(bytes -> secrets.add(new Secret(bytes, position, !transaction.isEndorsed())));
     }
     return fetchValueKeys(configuration, secrets);
   }
@@ -119,7 +145,7 @@ final class SecretRevealer {
     return fetchValueKeys(
         configuration,
         addRecordSecrets(organizationId, List.of(), candidates).stream()
-            .map(bytes -> new Secret(bytes, Versions.ABSENT))
+            .map(bytes -> new Secret(bytes, Versions.ABSENT, false))
             .toList());
   }
 
@@ -145,6 +171,9 @@ final class SecretRevealer {
           && request.getSecretsCount() < MAX_REQUEST_SECRETS
           && byteCount < MAX_REQUEST_BYTES) {
         Secret secret = remaining.next();
+        if (secret.isOptional()) {
+          request.addOptionalIndexes(request.getSecretsCount());
+        }
         request.addSecrets(secret.bytes());
         if (secret.position() != Versions.ABSENT) {
           request.addPositions(secret.position());

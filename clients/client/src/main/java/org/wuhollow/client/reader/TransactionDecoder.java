@@ -17,8 +17,11 @@ import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.TransactionResult;
+import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.ValidityFlag;
 
 /**
  * Decodes the transactions of one block in two passes: all without their secrets, which also finds
@@ -43,7 +46,10 @@ record TransactionDecoder(
   }
 
   private record Parts(
-      StoredTransaction stored, TransactionContent content, List<ByteString> resultSecrets) {}
+      StoredTransaction stored,
+      TransactionContent content,
+      List<ByteString> resultSecrets,
+      boolean isEndorsed) {}
 
   static List<List<StoredTransaction>> splitSegments(List<StoredTransaction> transactions) {
     List<List<StoredTransaction>> segments = new ArrayList<>();
@@ -208,7 +214,16 @@ record TransactionDecoder(
                 proposal,
                 result,
                 RevealedSecrets.NONE)),
-        result == null ? List.of() : SecretRevealer.listResultSecrets(organizationId, result));
+        result == null ? List.of() : SecretRevealer.listResultSecrets(organizationId, result),
+        result != null && isEndorsed(stored.flag(), proposal, result));
+  }
+
+  /** Only a final flag shows that the organizations that a result names have endorsed it. */
+  private boolean isEndorsed(ValidityFlag flag, Proposal proposal, TransactionResult result) {
+    return ValidityFlags.isFinal(flag)
+        && (result.kind() == ResultKind.EXECUTION
+            ? result.requiredOrganizations().contains(organizationId)
+            : proposal.organizationId() == organizationId);
   }
 
   private PublicTransaction combineParts(Parts parts, RecordDecoders.DecodedChanges changes) {
@@ -221,7 +236,8 @@ record TransactionDecoder(
             configuration.getEncryptionKeys(organizationId).isEmpty()
                 ? List.of()
                 : SecretRevealer.addRecordSecrets(
-                    organizationId, parts.resultSecrets(), changes.requestedSecrets())),
+                    organizationId, parts.resultSecrets(), changes.requestedSecrets()),
+            parts.isEndorsed()),
         changes.missingFormatter());
   }
 }

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.client.TestConfigurations;
 import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.core.block.StoredTransaction;
@@ -52,6 +54,7 @@ class SecretRevealerTest {
 
   private int callCount;
   private int valueCount;
+  private RevealRequest lastRequest;
 
   private final SecretRevealer revealer = new SecretRevealer(1, this::answerRequest);
   private final TransactionDecoder decoder =
@@ -128,12 +131,66 @@ class SecretRevealerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "3, VALID, true",
+    "1, VALID, false",
+    "1, READ_CONFLICT, false",
+    "1, ENDORSEMENT_MISSING, true"
+  })
+  void missingKeyMayFailOnlyWhatTheReaderEndorsed(
+      int requiredId, ValidityFlag flag, boolean isOptional) {
+    TransactionResult result =
+        new TransactionResult(
+                1,
+                0,
+                OrganizationSet.of(3, requiredId),
+                List.of(),
+                List.of(),
+                List.of(),
+                ByteString.EMPTY)
+            .withSecrets(
+                new ResultSecrets(
+                    List.of(
+                        new ResultSecrets.Value(ResultSecrets.Value.NO_ARGUMENT, sealAmount(1, 5))),
+                    List.of(),
+                    ByteString.EMPTY));
+    var entry =
+        new BundleEntry.Transaction(
+            ByteString.copyFrom(new byte[Proposal.SALT_BYTES]),
+            new Proposal(3, "admin", 1, 0, List.of(), ByteString.EMPTY, 0, 9).encode(),
+            ByteString.copyFrom(new byte[VerifyingKey.SIGNATURE_BYTES]),
+            result.encode());
+
+    var _ = decoder.revealSecrets(List.of(new StoredTransaction(0, flag, entry)), revealer);
+
+    assertThat(lastRequest.getOptionalIndexesList()).isEqualTo(isOptional ? List.of(0) : List.of());
+  }
+
+  @Test
+  void otherPeersSupplyTheValueKeysThatTheFirstLacks() {
+    ByteString first = ByteString.copyFromUtf8("first");
+    ByteString second = ByteString.copyFromUtf8("second");
+
+    RevealResponse merged =
+        SecretRevealer.mergeResponses(
+            RevealResponse.newBuilder().addValueKeys(first).addValueKeys(ByteString.EMPTY).build(),
+            List.of(
+                RevealResponse.newBuilder()
+                    .addValueKeys(ByteString.EMPTY)
+                    .addValueKeys(second)
+                    .build()));
+
+    assertThat(merged.getValueKeysList()).containsExactly(first, second);
+  }
+
   private List<KeyChange> listChanges(TransactionResult result) {
     return decoder.decodeChanges(result, revealer);
   }
 
   private RevealResponse answerRequest(RevealRequest request) {
     callCount++;
+    lastRequest = request;
     return RevealResponse.newBuilder()
         .addAllValueKeys(
             Lists.transform(

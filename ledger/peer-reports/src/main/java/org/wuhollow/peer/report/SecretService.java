@@ -5,8 +5,10 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -105,14 +107,20 @@ public final class SecretService extends SecretServiceGrpc.SecretServiceImplBase
         confinement
             .map(present -> customerSecrets.selectSecrets(configuration, present, request))
             .orElse(null);
+    Set<Integer> optionalIndexes = new HashSet<>(request.getOptionalIndexesList());
     for (int index = 0; index < request.getSecretsCount(); index++) {
-      response.addValueKeys(
-          permitted != null && !permitted.get(index)
-              ? ByteString.EMPTY
-              : keyring
-                  .openValue(configuration, SecretValue.decode(request.getSecrets(index)))
-                  .map(Opening::valueKey)
-                  .orElse(ByteString.EMPTY));
+      Optional<Opening> opening = Optional.empty();
+      try {
+        if (permitted == null || permitted.get(index)) {
+          opening = keyring.openValue(configuration, SecretValue.decode(request.getSecrets(index)));
+        }
+      } catch (MissingKeyException e) {
+        if (!optionalIndexes.contains(index)) {
+          throw e;
+        }
+        response.setHasMissingKey(true);
+      }
+      response.addValueKeys(opening.map(Opening::valueKey).orElse(ByteString.EMPTY));
     }
     return response.build();
   }
