@@ -1,13 +1,15 @@
 package org.wuhollow.client.reader;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -15,6 +17,7 @@ import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.ExecutedCall;
@@ -33,6 +36,11 @@ import org.wuhollow.protocol.Statement;
  */
 final class Disclosures {
   private final RevealedSecrets secrets;
+
+  /** Has one instance of each secret, so that its many uses are cheap to compare. */
+  private final NavigableSet<ByteString> revealed =
+      new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+
   private final Map<String, List<ByteString>> secretsByName = new LinkedHashMap<>();
 
   /** Throws {@link MalformedDataException}. */
@@ -46,6 +54,7 @@ final class Disclosures {
     }
     Proposal proposal = Proposal.decode(transaction.getProposal());
     TransactionResult result = TransactionResult.decode(proposal, transaction.getResult());
+    revealed.addAll(secrets.getValueKeys().keySet());
     addArguments(configuration, result.listCalls(proposal), result);
     addChanges(configuration, result);
   }
@@ -62,7 +71,9 @@ final class Disclosures {
             "'%s' names no secret of the transaction that this organization can read; it can disclose %s"
                 .formatted(name, secretsByName.keySet()));
       }
-      named.forEach(secret -> valueKeys.put(secret, secrets.getValueKeys().get(secret)));
+      Set<ByteString> distinct = Sets.newIdentityHashSet();
+      distinct.addAll(named);
+      distinct.forEach(secret -> valueKeys.put(secret, secrets.getValueKeys().get(secret)));
     }
     return new RevealedSecrets(valueKeys);
   }
@@ -73,14 +84,19 @@ final class Disclosures {
    */
   Map<String, List<String>> verifyPlaintexts() {
     Set<ByteString> namedSecrets = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
-    secretsByName.values().forEach(namedSecrets::addAll);
+    var textsBySecret = new IdentityHashMap<ByteString, String>();
+    secretsByName.forEach(
+        (name, named) ->
+            named.forEach(
+                secret ->
+                    textsBySecret.computeIfAbsent(secret, unused -> openSecret(name, secret))));
+    namedSecrets.addAll(textsBySecret.keySet());
     if (namedSecrets.size() != secrets.getValueKeys().size()) {
       throw new MalformedDataException("it discloses a value that is not in its transaction");
     }
     Map<String, List<String>> plaintexts = new LinkedHashMap<>();
     secretsByName.forEach(
-        (name, named) ->
-            plaintexts.put(name, named.stream().map(secret -> openSecret(name, secret)).toList()));
+        (name, named) -> plaintexts.put(name, named.stream().map(textsBySecret::get).toList()));
     return plaintexts;
   }
 
@@ -96,6 +112,7 @@ final class Disclosures {
   private void addArguments(
       NetworkConfiguration configuration, List<ExecutedCall> calls, TransactionResult result) {
     boolean hasSeveralOperations = calls.getLast().operationIndex() > 0;
+    Map<Integer, SecretValue> valuesByIndex = result.secrets().indexArguments();
     for (ExecutedCall call : calls) {
       FunctionDefinition function = call.function().findDefinition(configuration);
       if (function == null || call.isNested()) {
@@ -107,10 +124,9 @@ final class Disclosures {
         String name =
             (hasSeveralOperations ? call.operationIndex() + ":" : "")
                 + function.getParameterNames(index);
-        result
-            .secrets()
-            .findArgument(call.function().firstArgumentIndex() + index)
-            .ifPresent(value -> addSecret(name, value.encode()));
+        Optional.ofNullable(valuesByIndex.get(call.function().firstArgumentIndex() + index))
+            .flatMap(value -> findRevealedPrefix(value.encode()))
+            .ifPresent(secret -> addSecret(name, secret));
       }
     }
   }
@@ -136,28 +152,39 @@ final class Disclosures {
         addRecord(names.getLast(), write.value());
       }
     }
+    List<Optional<ByteString>> values =
+        result.secrets().values().stream()
+            .map(value -> findRevealedPrefix(value.secret().encode()))
+            .toList();
     for (Payment payment : result.secrets().payments()) {
       if (!payment.isPublic()) {
-        ByteString secret = result.secrets().values().get(payment.valueIndex()).secret().encode();
-        payment.legs().forEach(leg -> addSecret(names.get(leg.keyIndex()), secret));
+        values
+            .get(payment.valueIndex())
+            .ifPresent(
+                secret ->
+                    payment.legs().forEach(leg -> addSecret(names.get(leg.keyIndex()), secret)));
       }
     }
   }
 
   /** A record holds a secret as its encoded bytes, whatever its format is. */
   private void addRecord(String name, ByteString value) {
-    String bytes = value.toString(ISO_8859_1);
-    Map<Integer, ByteString> secretsByOffset = new TreeMap<>();
-    for (ByteString secret : secrets.getValueKeys().keySet()) {
-      secretsByOffset.put(bytes.indexOf(secret.toString(ISO_8859_1)), secret);
+    Set<ByteString> found = Sets.newIdentityHashSet();
+    for (int offset = 0; offset < value.size(); offset++) {
+      if (value.byteAt(offset) == SecretValue.MARKER) {
+        findRevealedPrefix(value.substring(offset))
+            .filter(found::add)
+            .ifPresent(secret -> addSecret(name, secret));
+      }
     }
-    secretsByOffset.remove(-1);
-    secretsByOffset.values().forEach(secret -> addSecret(name, secret));
+  }
+
+  /** No encoded secret is a prefix of another, so only the next lower one can match. */
+  private Optional<ByteString> findRevealedPrefix(ByteString bytes) {
+    return Optional.ofNullable(revealed.floor(bytes)).filter(bytes::startsWith);
   }
 
   private void addSecret(String name, ByteString secret) {
-    if (secrets.getValueKeys().containsKey(secret)) {
-      secretsByName.computeIfAbsent(name, unused -> new ArrayList<>()).add(secret);
-    }
+    secretsByName.computeIfAbsent(name, unused -> new ArrayList<>()).add(secret);
   }
 }

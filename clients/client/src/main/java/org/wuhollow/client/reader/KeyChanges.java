@@ -1,11 +1,11 @@
 package org.wuhollow.client.reader;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.reader.TransactionContent.KeyChange;
@@ -14,7 +14,6 @@ import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.KeyEntry;
-import org.wuhollow.core.transaction.Payment;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 
@@ -23,6 +22,12 @@ import org.wuhollow.core.transaction.TransactionResult;
  * keys and zero deltas by which validators check them.
  */
 record KeyChanges(NetworkConfiguration configuration) {
+  /** The size of a change without its key. */
+  private static final int CHANGE_BYTES = 64;
+
+  /** Suffices for a secret amount of its own in each payment, between keys of 130 bytes. */
+  private static final int MAX_SPLIT_EXPANSION = 4;
+
   List<KeyChange> listChanges(TransactionResult result, RevealedSecrets secrets) {
     Map<ByteString, List<KeyChange>> changesByKey =
         new TreeMap<>(ByteString.unsignedLexicographicalComparator());
@@ -39,22 +44,15 @@ record KeyChanges(NetworkConfiguration configuration) {
             entry.stateKey(), new ArrayList<>(List.of(convertChange(entry.stateKey(), change))));
       }
     }
-    for (Payment payment : result.secrets().payments()) {
-      OptionalLong units =
-          payment.isPublic()
-              ? OptionalLong.of(payment.publicUnits())
-              : secrets.findUnits(
-                  result.secrets().values().get(payment.valueIndex()).secret().encode());
-      for (Payment.Leg leg : payment.legs()) {
-        ByteString accountKey =
-            AccountKeys.getAccountKey(result.keys().get(leg.keyIndex()).stateKey());
-        Long amount =
-            units.isEmpty() ? null : Long.valueOf((leg.isDebit() ? -1 : 1) * units.getAsLong());
-        addAmount(
-            changesByKey.computeIfAbsent(accountKey, key -> new ArrayList<>()),
-            createAddition(accountKey, amount));
-      }
-    }
+    Map<ByteString, PaymentSum> sums = PaymentSum.sumByAccount(result, secrets);
+    boolean maySplit = canSplitSums(sums, result);
+    sums.forEach(
+        (accountKey, sum) ->
+            addSum(
+                changesByKey.computeIfAbsent(accountKey, unused -> new ArrayList<>()),
+                accountKey,
+                sum,
+                maySplit));
     return changesByKey.values().stream().flatMap(List::stream).toList();
   }
 
@@ -64,26 +62,39 @@ record KeyChanges(NetworkConfiguration configuration) {
             && add.deltas().stream().allMatch(delta -> delta.amount() == 0));
   }
 
-  /** Sums an account's payments, unless only one of two is readable, or the sum exceeds 64 bits. */
-  private static void addAmount(List<KeyChange> changes, KeyChange addition) {
-    KeyChange last = changes.isEmpty() ? null : changes.getLast();
-    if (last == null
-        || last.kind() != KeyChange.Kind.ADD
-        || (last.amount() == null) != (addition.amount() == null)) {
-      changes.add(addition);
-    } else if (last.amount() != null && addition.amount() != null) {
-      try {
-        changes.set(
-            changes.size() - 1,
-            new KeyChange(
-                last.contract(),
-                last.key(),
-                last.kind(),
-                last.value(),
-                Math.addExact(last.amount(), addition.amount())));
-      } catch (ArithmeticException overflow) {
-        changes.add(addition);
-      }
+  /**
+   * A sum beyond 64 bits takes several changes, each with its key. A leg of one byte can cause one,
+   * so their size must stay in proportion to that of the result.
+   */
+  private static boolean canSplitSums(Map<ByteString, PaymentSum> sums, TransactionResult result) {
+    long extraBytes = 0;
+    for (Map.Entry<ByteString, PaymentSum> entry : sums.entrySet()) {
+      extraBytes += entry.getValue().countExtraParts() * (CHANGE_BYTES + entry.getKey().size());
+    }
+    return extraBytes == 0 || extraBytes <= (long) MAX_SPLIT_EXPANSION * result.encode().size();
+  }
+
+  /** Adds the readable payments to the key's deltas, and one null amount for all others. */
+  private void addSum(
+      List<KeyChange> changes, ByteString accountKey, PaymentSum sum, boolean maySplit) {
+    boolean isListed = maySplit || sum.countExtraParts() == 0;
+    if (isListed) {
+      sum.listParts().forEach(amount -> addAmount(changes, accountKey, amount));
+    }
+    if (!isListed || sum.hasUnreadable()) {
+      changes.add(createAddition(accountKey, null));
+    }
+  }
+
+  private void addAmount(List<KeyChange> changes, ByteString accountKey, long amount) {
+    Long previous =
+        changes.isEmpty() || changes.getLast().kind() != KeyChange.Kind.ADD
+            ? null
+            : changes.getLast().amount();
+    if (previous != null && LongMath.saturatedAdd(previous, amount) == previous + amount) {
+      changes.set(changes.size() - 1, createAddition(accountKey, previous + amount));
+    } else {
+      changes.add(createAddition(accountKey, amount));
     }
   }
 

@@ -2,9 +2,11 @@ package org.wuhollow.client.reader;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -14,7 +16,6 @@ import org.wuhollow.core.transaction.FunctionCall;
 import org.wuhollow.core.transaction.OperationResults;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
-import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.FunctionDefinition;
 
@@ -63,6 +64,10 @@ public record OperationContent(
             ? List.of()
             : OperationResults.splitReturnValue(
                 result.returnValue(), calls.getLast().operationIndex() + 1);
+    Map<Integer, SecretValue> unrevealedValues =
+        result == null || secrets.equals(RevealedSecrets.NONE)
+            ? new HashMap<>()
+            : result.secrets().indexArguments();
     List<OperationContent> contents = new ArrayList<>(calls.size());
     for (ExecutedCall call : calls) {
       FunctionDefinition function = call.function().findDefinition(configuration);
@@ -72,11 +77,7 @@ public record OperationContent(
         function = FunctionDefinition.newBuilder().setName(name).build();
       }
       Map<String, @Nullable String> secretArguments =
-          revealArguments(
-              call.function(),
-              function,
-              result == null ? ResultSecrets.NONE : result.secrets(),
-              secrets);
+          revealArguments(call.function(), function, unrevealedValues, secrets);
       Map<String, @Nullable String> arguments =
           new LinkedHashMap<>(call.function().getNamedArguments(function));
       arguments.putAll(secretArguments);
@@ -95,10 +96,14 @@ public record OperationContent(
     return contents;
   }
 
+  /**
+   * Removes the call's arguments from {@code unrevealedValues}. Each belongs to one call, but a
+   * faulty member can make thousands of nested calls name one large text.
+   */
   private static Map<String, @Nullable String> revealArguments(
       FunctionCall call,
       FunctionDefinition function,
-      ResultSecrets values,
+      Map<Integer, SecretValue> unrevealedValues,
       RevealedSecrets secrets) {
     Map<String, @Nullable String> arguments = new LinkedHashMap<>();
     for (int index = 0;
@@ -107,8 +112,7 @@ public record OperationContent(
       if (call.arguments().get(index).filter(SecretValue::isSecretArgument).isPresent()) {
         arguments.put(
             function.getParameterNames(index),
-            values
-                .findArgument(call.firstArgumentIndex() + index)
+            Optional.ofNullable(unrevealedValues.remove(call.firstArgumentIndex() + index))
                 .flatMap(value -> secrets.findText(value.encode()))
                 .orElse(null));
       }

@@ -41,7 +41,8 @@ public record TransactionContent(
    *
    * @param value empty unless the kind is {@code WRITE}
    * @param amount the sum of the deltas and payments if the kind is {@code ADD}, and otherwise 0.
-   *     It is null for payments that the reader's organization may not read.
+   *     It is null for payments that the reader's organization may not read, and for a sum that is
+   *     too large to divide among several changes.
    * @param record the JSON object that the contract's formatter makes of the value or the addition,
    *     or null if it makes none
    */
@@ -154,9 +155,9 @@ public record TransactionContent(
   private static List<ContractEvent> listEvents(
       NetworkConfiguration configuration, Proposal proposal, TransactionResult result) {
     List<ContractEvent> events = new ArrayList<>(result.events().size());
+    int[] contractIds = result.listEventContractIds(proposal);
     for (Event event : result.events()) {
-      String contract =
-          configuration.getContractName(result.getEventContractId(events.size(), proposal));
+      String contract = configuration.getContractName(contractIds[events.size()]);
       events.add(new ContractEvent(contract, event.name().toStringUtf8(), event.payload()));
     }
     return events;

@@ -56,7 +56,10 @@ public enum RulesFeature {
   HASHED_CURSORS(5),
 
   /** Atomic proposals, and results of several contracts. */
-  COMPOSITION(4);
+  COMPOSITION(4),
+
+  /** A result with a shape that no correct endorser produces is malformed. */
+  RESULT_SHAPES(5);
 
   private final int rulesVersion;
 

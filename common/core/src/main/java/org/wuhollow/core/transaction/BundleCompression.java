@@ -19,6 +19,9 @@ public final class BundleCompression {
   /** Stands where a plain bundle has its number of entries, which is never 0. */
   private static final int MARKER = 0;
 
+  /** The transaction count, the marker and {@code plain_length}. */
+  private static final int MAX_PREFIX_BYTES = 11;
+
   private static final class CompressorHolder {
     static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
   }
@@ -38,6 +41,22 @@ public final class BundleCompression {
             .writeRaw(new byte[paddingLength])
             .toByteString();
     return compressed.size() < plain.size() ? compressed : plain;
+  }
+
+  /**
+   * Returns the number of bytes that a consumer decodes: the larger of the bundle's two forms.
+   * Expands nothing. A malformed prefix, which validators refuse at once, counts as plain.
+   */
+  public static int readExpandedSize(ByteString bundle) {
+    var reader = new ByteReader(bundle.substring(0, Math.min(bundle.size(), MAX_PREFIX_BYTES)));
+    try {
+      Bundle.readTransactionCount(reader);
+      return reader.readByte() != MARKER
+          ? bundle.size()
+          : Math.clamp(reader.readInt(), bundle.size(), MAX_EXPANSION * bundle.size());
+    } catch (MalformedDataException e) {
+      return bundle.size();
+    }
   }
 
   /** Returns a plain bundle as it is. Throws {@link MalformedDataException}. */

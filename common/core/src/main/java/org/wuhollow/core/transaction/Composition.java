@@ -46,10 +46,6 @@ public record Composition(List<Part> parts, List<ExecutedCall> calls) {
     return parts.isEmpty();
   }
 
-  public boolean hasContract(int contractId) {
-    return parts.stream().anyMatch(part -> part.contractId == contractId);
-  }
-
   /** Returns whether every contract is in {@code configuration}, at the version that ran. */
   public boolean hasVersionsOf(NetworkConfiguration configuration) {
     for (int i = 0; i < parts.size(); i++) {
@@ -75,12 +71,27 @@ public record Composition(List<Part> parts, List<ExecutedCall> calls) {
 
   /** Returns {@code proposalContractId} without a composition. */
   public int getRangeContractId(int rangeIndex, int proposalContractId) {
-    return findContractId(rangeIndex, Part::rangeCount, proposalContractId);
+    int endIndex = 0;
+    for (Part part : parts) {
+      endIndex += part.rangeCount;
+      if (rangeIndex < endIndex) {
+        return part.contractId;
+      }
+    }
+    return proposalContractId;
   }
 
-  /** Returns {@code proposalContractId} without a composition. */
-  public int getEventContractId(int eventIndex, int proposalContractId) {
-    return findContractId(eventIndex, Part::eventCount, proposalContractId);
+  /** Returns the contract of each item that {@code counter} divides among the parts. */
+  int[] listContractIds(ToIntFunction<Part> counter, int itemCount, int proposalContractId) {
+    int[] contractIds = new int[itemCount];
+    Arrays.fill(contractIds, proposalContractId);
+    int startIndex = 0;
+    for (Part part : parts) {
+      int endIndex = startIndex + counter.applyAsInt(part);
+      Arrays.fill(contractIds, startIndex, endIndex, part.contractId);
+      startIndex = endIndex;
+    }
+    return contractIds;
   }
 
   /** {@code result} must already hold everything else. */
@@ -104,8 +115,7 @@ public record Composition(List<Part> parts, List<ExecutedCall> calls) {
         || composition.sumCounts(Part::rangeCount) != result.ranges().size()
         || composition.sumCounts(Part::eventCount) != eventCount
         || paymentCount != result.payments().size()
-        || composition.parts.stream()
-            .anyMatch(part -> part.eventCount != composition.countCallEvents(part.contractId))
+        || !composition.hasPartForEachCall()
         || !composition.hasCallForEachChange(result)
         || !composition.hasCallsOf(result.kind() == ResultKind.EXECUTION ? operations.size() : 0)) {
       throw new MalformedDataException(
@@ -118,13 +128,11 @@ public record Composition(List<Part> parts, List<ExecutedCall> calls) {
     writer.writeList(parts, Part::encode).writeList(calls, ExecutedCall::encode);
   }
 
-  /** Each operation follows its nested calls, and every call's contract has a part. */
+  /** Each operation follows its nested calls. */
   private boolean hasCallsOf(int operationCount) {
     int operationIndex = 0;
     for (ExecutedCall call : calls) {
-      if (call.operationIndex() != operationIndex
-          || operationIndex == operationCount
-          || !hasContract(call.function().contractId())) {
+      if (call.operationIndex() != operationIndex || operationIndex == operationCount) {
         return false;
       }
       operationIndex += call.isNested() ? 0 : 1;
@@ -137,12 +145,8 @@ public record Composition(List<Part> parts, List<ExecutedCall> calls) {
     if (result.kind() != ResultKind.EXECUTION) {
       return true;
     }
-    int[] contractIds = new int[result.keyCount()];
-    int startIndex = 0;
-    for (Part part : parts) {
-      Arrays.fill(contractIds, startIndex, startIndex + part.keyCount, part.contractId);
-      startIndex += part.keyCount;
-    }
+    int[] contractIds =
+        listContractIds(Part::keyCount, result.keyCount(), StateKeys.IDENTITY_CONTRACT_ID);
     int[] callCounts = new int[contractIds.length];
     for (ExecutedCall call : calls) {
       for (int keyIndex : call.keyIndexes()) {
@@ -163,25 +167,26 @@ public record Composition(List<Part> parts, List<ExecutedCall> calls) {
     return true;
   }
 
-  private long countCallEvents(int contractId) {
-    return calls.stream()
-        .filter(call -> call.function().contractId() == contractId)
-        .mapToLong(ExecutedCall::eventCount)
-        .sum();
+  /** Every call's contract has a part, whose events are those of its calls. */
+  private boolean hasPartForEachCall() {
+    int[] contractIds = parts.stream().mapToInt(Part::contractId).toArray();
+    long[] eventCounts = new long[contractIds.length];
+    for (ExecutedCall call : calls) {
+      int partIndex = Arrays.binarySearch(contractIds, call.function().contractId());
+      if (partIndex < 0) {
+        return false;
+      }
+      eventCounts[partIndex] += call.eventCount();
+    }
+    for (int i = 0; i < eventCounts.length; i++) {
+      if (eventCounts[i] != parts.get(i).eventCount) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private long sumCounts(ToIntFunction<Part> counter) {
     return parts.stream().mapToLong(counter::applyAsInt).sum();
-  }
-
-  private int findContractId(int index, ToIntFunction<Part> counter, int proposalContractId) {
-    int endIndex = 0;
-    for (Part part : parts) {
-      endIndex += counter.applyAsInt(part);
-      if (index < endIndex) {
-        return part.contractId;
-      }
-    }
-    return proposalContractId;
   }
 }

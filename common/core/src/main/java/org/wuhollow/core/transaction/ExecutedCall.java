@@ -70,16 +70,6 @@ public record ExecutedCall(
         ByteString.EMPTY);
   }
 
-  /** Returns null if none of {@code calls} states a change of that key. */
-  public static @Nullable ExecutedCall findLastChanging(List<ExecutedCall> calls, int keyIndex) {
-    for (ExecutedCall call : calls.reversed()) {
-      if (call.keyIndexes.contains(keyIndex)) {
-        return call;
-      }
-    }
-    return null;
-  }
-
   static ExecutedCall decode(ByteReader reader, List<FunctionCall> operations, int keyCount) {
     int code = reader.readInt("operation_index", 0, 2 * operations.size() - 1);
     boolean isNested = code % 2 == 1;

@@ -23,6 +23,9 @@ public final class KeyView {
   private @Nullable OrganizationSet newGuards;
   private List<Delta> deltas = List.of();
 
+  /** Null until a payment of the current result names this key. */
+  private Payment.@Nullable Leg leg;
+
   KeyView(byte[] bytes) {
     valueBytes = bytes;
   }
@@ -44,6 +47,7 @@ public final class KeyView {
     valueLength = 0;
     newGuards = null;
     deltas = List.of();
+    leg = null;
     readChange(reader, result);
   }
 
@@ -105,6 +109,14 @@ public final class KeyView {
 
   public int getValueLength() {
     return valueLength;
+  }
+
+  Payment.@Nullable Leg getLeg() {
+    return leg;
+  }
+
+  void setLeg(Payment.Leg leg) {
+    this.leg = leg;
   }
 
   int compareKeys(byte[] bytes, KeyView other) {

@@ -39,21 +39,33 @@ public record Payment(int valueIndex, long publicUnits, List<Leg> legs) {
     return new Payment(valueIndex, publicUnits, legs);
   }
 
-  /** A leg's key must change, because only a change needs the endorsements of its guards. */
   private static Leg decodeLeg(ByteReader reader, ResultView result) {
     int code = reader.readInt("leg", 0, 2 * result.keyCount() - 1);
-    var leg = new Leg(code / 2, code % 2 == 1);
-    KeyView key = result.getKey(leg.keyIndex());
-    boolean isDebitKey =
-        AccountKeys.isDebitKey(result.bytes(), key.getKeyOffset(), key.getKeyLength());
-    if (isDebitKey != leg.isDebit()
-        || !key.isChanged()
-        || key.isDeleted()
-        || (isDebitKey && !isBlindEmptyWrite(key))) {
-      throw new MalformedDataException(
-          "key " + leg.keyIndex() + " does not fit its leg of a payment");
+    KeyView key = result.getKey(code / 2);
+    // A leg takes one byte and its key up to 512, so the legs of a key share one check and object.
+    Leg leg = key.getLeg();
+    if (leg == null) {
+      leg = createLeg(code / 2, key, result);
+      key.setLeg(leg);
+    }
+    if (leg.isDebit() != (code % 2 == 1)) {
+      throw createMisfitError(leg.keyIndex());
     }
     return leg;
+  }
+
+  /** A leg's key must change, because only a change needs the endorsements of its guards. */
+  private static Leg createLeg(int keyIndex, KeyView key, ResultView result) {
+    boolean isDebit =
+        AccountKeys.isDebitKey(result.bytes(), key.getKeyOffset(), key.getKeyLength());
+    if (!key.isChanged() || key.isDeleted() || (isDebit && !isBlindEmptyWrite(key))) {
+      throw createMisfitError(keyIndex);
+    }
+    return new Leg(keyIndex, isDebit);
+  }
+
+  private static MalformedDataException createMisfitError(int keyIndex) {
+    return new MalformedDataException("key " + keyIndex + " does not fit its leg of a payment");
   }
 
   /** Validators supply a debit key's condition and value from its {@link Reservation}. */

@@ -1,7 +1,9 @@
 package org.wuhollow.core.transaction;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.secret.SecretValue;
@@ -45,6 +47,13 @@ public record ResultSecrets(List<Value> values, List<Payment> payments, ByteStri
         .filter(value -> value.argumentIndex() == argumentIndex)
         .map(Value::secret)
         .findFirst();
+  }
+
+  /** Returns a new map of what {@link #findArgument} finds, for a caller with many look-ups. */
+  public Map<Integer, SecretValue> indexArguments() {
+    Map<Integer, SecretValue> secretsByIndex = new HashMap<>();
+    values.forEach(value -> secretsByIndex.putIfAbsent(value.argumentIndex(), value.secret()));
+    return secretsByIndex;
   }
 
   void encode(ByteWriter writer) {

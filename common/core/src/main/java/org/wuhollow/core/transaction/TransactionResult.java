@@ -198,8 +198,10 @@ public record TransactionResult(
             function, 0, keyIndexes, secrets.payments().size(), events.size()));
   }
 
-  public int getEventContractId(int eventIndex, ProposalFields proposal) {
-    return composition.getEventContractId(eventIndex, proposal.contractId());
+  /** Returns the contract of each event. */
+  public int[] listEventContractIds(ProposalFields proposal) {
+    return composition.listContractIds(
+        Composition.Part::eventCount, events.size(), proposal.contractId());
   }
 
   private TransactionResult withTrailer(

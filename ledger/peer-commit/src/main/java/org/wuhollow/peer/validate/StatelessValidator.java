@@ -24,6 +24,7 @@ import org.wuhollow.core.transaction.KeyView;
 import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.RangeRead;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.ResultShapes;
 import org.wuhollow.core.transaction.ResultView;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.protocol.ContractDefinition;
@@ -220,6 +221,10 @@ final class StatelessValidator {
       ProposalView proposal, ResultView result, OrganizationSet endorsers) {
     if (!result.ranges().isEmpty()
         && RangeRead.sumRowLimits(result.ranges()) > limits.getMaxRangeRows()) {
+      return Verdict.of(ValidityFlag.MALFORMED);
+    }
+    if (configuration.hasFeature(RulesFeature.RESULT_SHAPES)
+        && !ResultShapes.isAllowed(proposal, result)) {
       return Verdict.of(ValidityFlag.MALFORMED);
     }
     Verdict failure = checkAge(proposal, /* isCancellation= */ false);

@@ -17,6 +17,7 @@ import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.CallsByKey;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.ExecutedCall;
 import org.wuhollow.core.transaction.KeyEntry;
@@ -127,6 +128,9 @@ final class BlockWriter {
   }
 
   private void writeTransaction(ProposalView proposal, TransactionResult result, long version) {
+    // Shared by all keys with totals. Most transactions have none.
+    CallsByKey calls = null;
+    byte[] returnValue = {};
     for (int index = 0; index < result.keys().size(); index++) {
       KeyEntry entry = result.keys().get(index);
       Change change = entry.change();
@@ -141,7 +145,11 @@ final class BlockWriter {
             entry.stateKey(), replaced, applyChange(key, replaced, change, version), version);
       }
       if (rows.hasTotals(key)) {
-        listEffects(result, result.listCalls(proposal), index, replaced)
+        if (calls == null) {
+          calls = new CallsByKey(result.listCalls(proposal));
+          returnValue = result.returnValue().toByteArray();
+        }
+        listEffects(entry, index, calls, returnValue, replaced)
             .forEach(effect -> rows.addEffect(effect, Versions.getHeight(version)));
       }
     }
@@ -185,28 +193,23 @@ final class BlockWriter {
 
   /** Returns one effect for each function call that changed the key. */
   private List<Indexer.KeyEffect> listEffects(
-      TransactionResult result,
-      List<ExecutedCall> calls,
+      KeyEntry entry,
       int keyIndex,
+      CallsByKey calls,
+      byte[] returnValue,
       @Nullable HistoryRow replaced) {
-    KeyEntry entry = result.keys().get(keyIndex);
     String key = StateKeys.getContractKey(entry.stateKey()).toStringUtf8();
-    byte[] returnValue = result.returnValue().toByteArray();
     List<Indexer.KeyEffect> effects = new ArrayList<>();
     if (!(entry.change() instanceof Change.Add add)) {
       ByteString before = replaced == null ? null : replaced.value();
-      for (ExecutedCall call : calls) {
-        for (ExecutedCall.InterimValue interim : call.interimValues()) {
-          if (interim.keyIndex() == keyIndex) {
-            ByteString after = interim.write() == null ? null : interim.write().value();
-            effects.add(describeWrite(call, key, before, after, returnValue));
-            before = after;
-          }
-        }
+      for (CallsByKey.Interim interim : calls.listInterims(keyIndex)) {
+        ByteString after = interim.write() == null ? null : interim.write().value();
+        effects.add(describeWrite(interim.call(), key, before, after, returnValue));
+        before = after;
       }
       effects.add(
           describeWrite(
-              ExecutedCall.findLastChanging(calls, keyIndex),
+              calls.findLastChanging(keyIndex),
               key,
               before,
               entry.change() instanceof Change.Write write ? write.value() : null,

@@ -1,9 +1,9 @@
 package org.wuhollow.peer.history;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.transaction.CallsByKey;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
 import org.wuhollow.core.transaction.ExecutedCall;
@@ -15,15 +15,15 @@ public final class CallDeltas {
   /** Passes each call's sum, and last that of any deltas which no call states, with a null call. */
   public static void visitSums(
       Change.Add add,
-      List<ExecutedCall> calls,
+      CallsByKey calls,
       int keyIndex,
       ObjLongConsumer<@Nullable ExecutedCall> visitor) {
     List<Delta> deltas = add.deltas();
     int start = 0;
-    for (ExecutedCall call : calls) {
-      int end = Math.min(deltas.size(), start + Collections.frequency(call.keyIndexes(), keyIndex));
+    for (CallsByKey.Share share : calls.listShares(keyIndex)) {
+      int end = Math.min(deltas.size(), start + share.count());
       if (end > start) {
-        visitor.accept(call, sumDeltas(deltas.subList(start, end)));
+        visitor.accept(share.call(), sumDeltas(deltas.subList(start, end)));
       }
       start = end;
     }

@@ -1,6 +1,9 @@
 package org.wuhollow.peer.balance;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.wuhollow.core.block.StoredTransaction;
@@ -81,18 +84,34 @@ final class PaymentDecoder {
       ResultView result,
       EntryTable<AccountSum> sums) {
     result.readResult(proposal, new ByteReader(encodedResult), NetworkConfiguration.RULES_VERSION);
+    // Many legs can name one key, and many payments one value, at a byte each.
+    Map<Integer, Optional<AccountSum>> zeroSumsByKeyIndex = new HashMap<>();
+    Map<Integer, Amount> amountsByValueIndex = new HashMap<>();
     for (Payment payment : result.payments()) {
-      Amount amount = null;
       for (Payment.Leg leg : payment.legs()) {
-        ByteString stateKey = result.createStateKey(leg.keyIndex());
-        if (isGuardOf(stateKey)) {
-          amount = amount == null ? decryptAmount(payment, result) : amount;
+        Optional<AccountSum> zeroSum =
+            zeroSumsByKeyIndex.computeIfAbsent(
+                leg.keyIndex(), index -> createZeroSum(result.createStateKey(index)));
+        if (zeroSum.isPresent()) {
+          Amount amount =
+              payment.isPublic()
+                  ? new Amount(payment.publicUnits(), 0)
+                  : amountsByValueIndex.computeIfAbsent(
+                      payment.valueIndex(), _ -> decryptAmount(result.decodeAmount(payment)));
           sums.addEntry(
-              AccountSum.createZero(AccountKeys.getAccountKey(stateKey))
+              zeroSum
+                  .get()
                   .withUnits(leg.isDebit() ? -amount.units : amount.units, amount.missingInputs));
         }
       }
     }
+  }
+
+  /** Returns nothing unless the member guards the account of a leg's key. */
+  private Optional<AccountSum> createZeroSum(ByteString stateKey) {
+    return isGuardOf(stateKey)
+        ? Optional.of(AccountSum.createZero(AccountKeys.getAccountKey(stateKey)))
+        : Optional.empty();
   }
 
   /** A valid transaction requires every derived guard of the keys that it changes. */
@@ -110,11 +129,7 @@ final class PaymentDecoder {
     return guards != null && guards.contains(keyring.getOrganizationId());
   }
 
-  private Amount decryptAmount(Payment payment, ResultView result) {
-    if (payment.isPublic()) {
-      return new Amount(payment.publicUnits(), 0);
-    }
-    SecretValue value = result.decodeAmount(payment);
+  private Amount decryptAmount(SecretValue value) {
     try {
       OptionalLong units = keyring.openAmount(latestConfiguration.get(), value);
       return new Amount(units.orElse(0), units.isPresent() ? 0 : AccountSum.INVALID_BIT);

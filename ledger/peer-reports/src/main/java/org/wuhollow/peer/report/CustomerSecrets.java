@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.SecretAmount;
@@ -123,18 +124,8 @@ public final class CustomerSecrets {
         secrets.add(result.returnValue());
       }
     }
-    for (Payment payment : result.secrets().payments()) {
-      if (!payment.isPublic()
-          && payment.legs().stream()
-              .anyMatch(
-                  leg ->
-                      confinement.isCustomerAccount(
-                          configuration,
-                          AccountKeys.getAccountKey(
-                              result.keys().get(leg.keyIndex()).stateKey())))) {
-        secrets.add(result.secrets().values().get(payment.valueIndex()).secret().encode());
-      }
-    }
+    listPaidValueIndexes(configuration, confinement, result).stream()
+        .forEach(index -> secrets.add(result.secrets().values().get(index).secret().encode()));
     for (KeyEntry key : result.keys()) {
       if (key.change() instanceof Change.Write write) {
         OrganizationSet guards =
@@ -183,5 +174,26 @@ public final class CustomerSecrets {
                 Integer::toString,
                 new ConfinedReader(recorder, confinement.organizationId(), confinement.customer()));
     return secrets;
+  }
+
+  /** Returns the values that the result pays from or to an account of the customer. */
+  private static BitSet listPaidValueIndexes(
+      NetworkConfiguration configuration, Confinement confinement, TransactionResult result) {
+    // Many legs can name one key, at a byte each.
+    Map<Integer, Boolean> isCustomerAccountByKeyIndex = new HashMap<>();
+    Function<Integer, Boolean> accountTest =
+        index ->
+            confinement.isCustomerAccount(
+                configuration, AccountKeys.getAccountKey(result.keys().get(index).stateKey()));
+    var valueIndexes = new BitSet();
+    for (Payment payment : result.secrets().payments()) {
+      for (Payment.Leg leg : payment.legs()) {
+        if (!payment.isPublic()
+            && isCustomerAccountByKeyIndex.computeIfAbsent(leg.keyIndex(), accountTest)) {
+          valueIndexes.set(payment.valueIndex());
+        }
+      }
+    }
+    return valueIndexes;
   }
 }

@@ -3,6 +3,10 @@ package org.wuhollow.peer.report;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +26,7 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.BundleEntry;
+import org.wuhollow.core.transaction.CallsByKey;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.ExecutedCall;
 import org.wuhollow.core.transaction.KeyEntry;
@@ -48,9 +53,22 @@ final class OriginReader {
       Hash id,
       Proposal proposal,
       TransactionResult result,
-      List<ExecutedCall> calls) {
+      List<ExecutedCall> calls,
+      CallsByKey callsByKey,
+      IdentityHashMap<ExecutedCall, Integer> indexesByCall,
+      Map<Integer, SecretValue> secretsByArgumentIndex) {
     int findKeyIndex(ByteString stateKey) {
       return Iterables.indexOf(result.keys(), entry -> entry.stateKey().equals(stateKey));
+    }
+
+    /** Returns -1 for null. */
+    int getCallIndex(@Nullable ExecutedCall call) {
+      return indexesByCall.getOrDefault(call, -1);
+    }
+
+    String getAccountKey(int keyIndex) {
+      ByteString stateKey = AccountKeys.getAccountKey(result.keys().get(keyIndex).stateKey());
+      return StateKeys.getContractKey(stateKey).toStringUtf8();
     }
 
     String getKey(int keyIndex) {
@@ -61,6 +79,9 @@ final class OriginReader {
   private final BlockSource blocks;
   private final NetworkConfiguration configuration;
   private final Function<SecretValue, Optional<String>> decrypter;
+  private final IdentityHashMap<SecretValue, Optional<String>> plaintextsBySecret =
+      new IdentityHashMap<>();
+  private @Nullable Transaction lastTransaction;
   private long lastHeight;
   private StoredBlock lastBlock = StoredBlock.getDefaultInstance();
 
@@ -86,37 +107,39 @@ final class OriginReader {
     }
     Transaction transaction = readTransaction(row.version());
     int keyIndex = transaction.findKeyIndex(stateKey);
-    ExecutedCall lastCall = ExecutedCall.findLastChanging(transaction.calls(), keyIndex);
+    ExecutedCall lastCall = transaction.callsByKey().findLastChanging(keyIndex);
     List<Revision> revisions = new ArrayList<>();
     revisions.add(new Revision(row.toEntry(), describeCall(transaction, lastCall)));
-    for (ExecutedCall call : transaction.calls().reversed()) {
-      call.interimValues().stream()
-          .filter(interim -> interim.keyIndex() == keyIndex)
-          .findFirst()
-          .map(ExecutedCall.InterimValue::write)
-          .ifPresent(
-              write -> {
-                // Validators ignore an interim value, so it can name a guard that never endorsed
-                // it.
-                OrganizationSet endorsers =
-                    transaction
-                        .result()
-                        .requiredOrganizations()
-                        .union(row.guards())
-                        .union(replacedGuards.get())
-                        .with(transaction.proposal().organizationId());
-                List<Integer> guards =
-                    Objects.requireNonNull(write.guards()).toList().stream()
-                        .filter(
-                            id -> endorsers.contains(id) || id == NetworkConfiguration.MAJORITY_ID)
-                        .toList();
-                revisions.add(
-                    new Revision(
-                        new StateEntry(
-                            row.key().toStringUtf8(), write.value().toByteArray(), guards),
-                        describeCall(transaction, call)));
-              });
+    OrganizationSet endorsers = null;
+    String key = row.key().toStringUtf8();
+    var describedCallIndexes = new BitSet();
+    for (CallsByKey.Interim interim : transaction.callsByKey().listInterims(keyIndex)) {
+      Change.Write write = interim.write();
+      int callIndex = transaction.getCallIndex(interim.call());
+      if (write != null && !describedCallIndexes.get(callIndex)) {
+        // Validators ignore an interim value, so it can name a guard that never endorsed it.
+        if (endorsers == null) {
+          endorsers =
+              transaction
+                  .result()
+                  .requiredOrganizations()
+                  .union(row.guards())
+                  .union(replacedGuards.get())
+                  .with(transaction.proposal().organizationId())
+                  .with(NetworkConfiguration.MAJORITY_ID);
+        }
+        List<Integer> guards =
+            Objects.requireNonNull(write.guards()).toList().stream()
+                .filter(endorsers::contains)
+                .toList();
+        revisions.add(
+            new Revision(
+                new StateEntry(key, write.value().toByteArray(), guards),
+                describeCall(transaction, interim.call())));
+      }
+      describedCallIndexes.set(callIndex);
     }
+    Collections.reverse(revisions.subList(1, revisions.size()));
     return revisions;
   }
 
@@ -160,14 +183,16 @@ final class OriginReader {
       }
       start += call.paymentCount();
     }
+    // Many legs can name one key, at a byte each.
+    Map<Integer, String> accountsByKeyIndex = new HashMap<>();
     for (Payment payment :
         Iterables.limit(
             Iterables.skip(payments, start),
             payingCall == null ? payments.size() : payingCall.paymentCount())) {
       for (Payment.Leg leg : payment.legs()) {
-        ByteString stateKey =
-            AccountKeys.getAccountKey(transaction.result().keys().get(leg.keyIndex()).stateKey());
-        legs.accept(StateKeys.getContractKey(stateKey).toStringUtf8(), leg.isDebit());
+        legs.accept(
+            accountsByKeyIndex.computeIfAbsent(leg.keyIndex(), transaction::getAccountKey),
+            leg.isDebit());
       }
     }
     return payingCall;
@@ -179,7 +204,8 @@ final class OriginReader {
   private static @Nullable ExecutedCall visitPublicLegs(
       Transaction transaction, ByteString stateKey, BiConsumer<String, Boolean> legs) {
     int ownIndex = transaction.findKeyIndex(stateKey);
-    ExecutedCall changingCall = ExecutedCall.findLastChanging(transaction.calls(), ownIndex);
+    ExecutedCall changingCall = transaction.callsByKey().findLastChanging(ownIndex);
+    int changingCallIndex = transaction.getCallIndex(changingCall);
     String ownKey = transaction.getKey(ownIndex);
     ByteString typePrefix =
         StateKeys.create(
@@ -191,10 +217,10 @@ final class OriginReader {
         String key = transaction.getKey(index);
         CallDeltas.visitSums(
             add,
-            transaction.calls(),
+            transaction.callsByKey(),
             index,
             (call, sum) -> {
-              if (sum != 0 && Objects.equals(call, changingCall)) {
+              if (sum != 0 && transaction.getCallIndex(call) == changingCallIndex) {
                 legs.accept(key, sum < 0);
               }
             });
@@ -213,14 +239,12 @@ final class OriginReader {
       for (int index = 0;
           index < Math.min(call.function().arguments().size(), function.getParameterNamesCount());
           index++) {
-        Optional<SecretValue> secret =
-            transaction
-                .result()
-                .secrets()
-                .findArgument(call.function().firstArgumentIndex() + index);
-        if (secret.isPresent()) {
+        SecretValue secret =
+            transaction.secretsByArgumentIndex().get(call.function().firstArgumentIndex() + index);
+        if (secret != null) {
           arguments.put(
-              function.getParameterNames(index), decrypter.apply(secret.get()).orElse(null));
+              function.getParameterNames(index),
+              plaintextsBySecret.computeIfAbsent(secret, decrypter).orElse(null));
         }
       }
     }
@@ -233,10 +257,19 @@ final class OriginReader {
         transaction.proposal().identity(),
         function == null ? "" : function.getName(),
         arguments,
-        call == null ? 0 : transaction.calls().indexOf(call));
+        call == null ? 0 : transaction.getCallIndex(call));
   }
 
+  /** The rows of a page can all come from one large transaction, which is decoded once. */
   private Transaction readTransaction(long version) {
+    if (lastTransaction == null || lastTransaction.version() != version) {
+      lastTransaction = decodeTransaction(version);
+      plaintextsBySecret.clear();
+    }
+    return lastTransaction;
+  }
+
+  private Transaction decodeTransaction(long version) {
     if (Versions.getHeight(version) != lastHeight) {
       lastBlock = blocks.readBlock(Versions.getHeight(version));
       lastHeight = Versions.getHeight(version);
@@ -247,12 +280,18 @@ final class OriginReader {
             "the history names a transaction that is not valid");
     Proposal proposal = Proposal.decode(entry.proposal());
     TransactionResult result = TransactionResult.decode(proposal, entry.result());
+    List<ExecutedCall> calls = result.listCalls(proposal);
+    var indexesByCall = new IdentityHashMap<ExecutedCall, Integer>(calls.size());
+    calls.forEach(call -> indexesByCall.put(call, indexesByCall.size()));
     return new Transaction(
         version,
         BlockSource.decodeHeader(lastBlock).timeMs(),
         entry.computeId(configuration.getNetworkId()),
         proposal,
         result,
-        result.listCalls(proposal));
+        calls,
+        new CallsByKey(calls),
+        indexesByCall,
+        result.secrets().indexArguments());
   }
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Versions;
@@ -17,6 +18,7 @@ import org.wuhollow.grain.model.Offer;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.SecretMoney;
 import org.wuhollow.grain.model.WeightUnit;
+import org.wuhollow.peer.fixture.FaultyTransactions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
@@ -25,11 +27,37 @@ import org.wuhollow.protocol.GuardRule;
 import org.wuhollow.protocol.RevealRequest;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.Allocations;
+import org.wuhollow.testsupport.FaultyShape;
 
 /** Member 2 offers a receipt of warehouse 3 to a customer of member 1, which guards neither. */
 class CustomerSecretsTest {
   private static final int BUYER_ID = 1;
   private static final int SELLER_ID = 2;
+
+  @ParameterizedTest
+  @EnumSource
+  void faultyResultCostsInProportionToItsBytes(FaultyShape shape) throws Exception {
+    TestChain chain = TestChain.createWithRulesVersion(4);
+    try (TestLedger ledger = TestLedger.openInMemory(chain)) {
+      var _ = ledger.commit(FaultyTransactions.create(chain, shape, "owned/1/", 1));
+      StoredBlock block = ledger.get().readBlock(1);
+      RevealRequest request =
+          RevealRequest.newBuilder()
+              .addSecrets(ByteString.EMPTY)
+              .addPositions(Versions.of(1, 0))
+              .build();
+      var secrets = new CustomerSecrets(_ -> Optional.of(block));
+
+      long allocatedBytes =
+          Allocations.measureBytes(
+              () ->
+                  secrets.selectSecrets(
+                      chain.getConfiguration(), new Confinement(BUYER_ID, "farmer", "A"), request));
+
+      assertThat(allocatedBytes / block.getSerializedSize()).isLessThan(100);
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({

@@ -5,6 +5,7 @@ import java.util.Locale;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Bundle;
+import org.wuhollow.core.transaction.BundleCompression;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
 import org.wuhollow.protocol.Limits;
 import org.wuhollow.protocol.SubmitResponse;
@@ -81,16 +82,18 @@ public final class Admission {
           SubmitResponse.Status.OVERLOADED,
           "the organization exceeds max_organization_bytes_per_second");
     }
+    // The quota limits stored bytes. The other limits protect the peers, which decode plain ones.
+    int expandedBytes = BundleCompression.readExpandedSize(bundle);
     long delayMs =
         pacer.acquire(
-            organizationId, bundle.size(), transactionCount, configuration.getLimits(), nowMs);
+            organizationId, expandedBytes, transactionCount, configuration.getLimits(), nowMs);
     if (delayMs > 0) {
       metrics.countEvent("bundle_paced");
       return createDeferral("the organization exceeds its rate of large transactions", delayMs);
     }
     delayMs =
         throttle.acquire(
-            organizationId, LaneBatch.computeWeightedCount(transactionCount, bundle.size()), nowMs);
+            organizationId, LaneBatch.computeWeightedCount(transactionCount, expandedBytes), nowMs);
     if (delayMs > 0) {
       metrics.countEvent("bundle_throttled");
       return createDeferral(

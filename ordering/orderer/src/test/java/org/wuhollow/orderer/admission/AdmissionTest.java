@@ -16,7 +16,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.transaction.BundleCompression;
 import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
 import org.wuhollow.protocol.SubmitResponse;
@@ -59,6 +61,23 @@ class AdmissionTest {
     assertThat(admitBundle(1, BUNDLE_TRANSACTIONS * 20_000, 100)).isTrue();
     assertThat(admitBundle(2, paddingBytes, 100)).isTrue();
     assertThat(admitBundle(1, paddingBytes, 300)).isTrue();
+  }
+
+  @Test
+  void pacesCompressedTransactionsByTheirExpandedSize() {
+    ByteString compressed =
+        BundleCompression.compressBundle(
+            new ByteWriter()
+                .writeUvarint(BUNDLE_TRANSACTIONS)
+                .writeByte(1)
+                .writeRaw(new byte[BUNDLE_TRANSACTIONS * 64_000])
+                .toByteString());
+
+    assertThat(compressed.size()).isLessThan(BUNDLE_TRANSACTIONS * (32 << 10));
+    assertThat(admission.admitBundle(1, compressed, configuration, 0).getStatus())
+        .isEqualTo(SubmitResponse.Status.ACCEPTED);
+    assertThat(admission.admitBundle(1, compressed, configuration, 1).getMessage())
+        .contains("rate of large transactions");
   }
 
   @Test

@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The contracts and calls of a result that has several, from rules version 4. */
@@ -67,6 +69,7 @@ public record Composition(List<Part> parts, List<Call> calls) {
     }
     List<Proposal.Operation> operations = isExecution ? proposal.listOperations() : List.of();
     List<Call> calls = new ArrayList<>();
+    Set<Integer> contractIds = parts.stream().map(Part::contractId).collect(Collectors.toSet());
     int completedCount = 0;
     for (int remaining = decoder.readInt(); remaining > 0; remaining--) {
       int code = decoder.readInt();
@@ -76,8 +79,7 @@ public record Composition(List<Part> parts, List<Call> calls) {
       Proposal.Operation operation =
           code % 2 == 1 ? readNestedCall(decoder, proposal) : operations.get(completedCount++);
       require(
-          parts.stream().anyMatch(part -> part.contractId == operation.proposal().contractId()),
-          "a call's contract has no part");
+          contractIds.contains(operation.proposal().contractId()), "a call's contract has no part");
       calls.add(readEffects(decoder, operation, keyCount, code % 2 == 1));
     }
     require(completedCount == operations.size(), "an operation has no call");
@@ -106,13 +108,12 @@ public record Composition(List<Part> parts, List<Call> calls) {
     require(
         calls.stream().mapToLong(Call::paymentCount).sum() == paymentCount,
         "the calls do not account for the payments");
+    Map<Integer, Long> eventCounts = new HashMap<>();
+    calls.forEach(
+        call -> eventCounts.merge(call.proposal.contractId(), (long) call.eventCount, Long::sum));
     for (Part part : parts) {
       require(
-          calls.stream()
-                  .filter(call -> call.proposal.contractId() == part.contractId)
-                  .mapToLong(Call::eventCount)
-                  .sum()
-              == part.eventCount,
+          eventCounts.getOrDefault(part.contractId, 0L) == part.eventCount,
           "the calls do not account for the events");
     }
   }

@@ -85,10 +85,10 @@ public record Result(
       return decoder.readBytes();
     }
 
-    public Events selectEvents(int startIndex, int selectedCount) {
+    /** Divides the events, in order, into groups of the given sizes. */
+    public List<Events> splitEvents(List<Integer> counts) {
       var decoder = new Decoder(encoded);
-      var _ = readEvents(decoder, startIndex);
-      return readEvents(decoder, selectedCount);
+      return counts.stream().map(groupCount -> readEvents(decoder, groupCount)).toList();
     }
   }
 

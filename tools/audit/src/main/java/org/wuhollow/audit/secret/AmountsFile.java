@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -33,6 +34,23 @@ public final class AmountsFile implements Closeable {
   public static final FileAttribute<?> PRIVATE_MODE =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
+  private static final int MAX_ENTRIES_PER_KEY = 8;
+
+  private static final class Entry {
+    final ByteString accountKey;
+
+    /** Empty once a leg is unreadable. */
+    Optional<BigInteger> units = Optional.of(BigInteger.ZERO);
+
+    Entry(ByteString accountKey) {
+      this.accountKey = accountKey;
+    }
+
+    void addUnits(Optional<Long> added) {
+      units = units.flatMap(sum -> added.map(known -> sum.add(BigInteger.valueOf(known))));
+    }
+  }
+
   private final Writer writer;
 
   /** Creates {@code file}, which only its owner can read. */
@@ -50,41 +68,40 @@ public final class AmountsFile implements Closeable {
       List<Organization> members,
       StateView state,
       SecretOpener opener,
+      OpenedAmounts opened,
       AccountSums sums) {
     Transaction transaction = Objects.requireNonNull(validated.transaction());
     Secrets secrets = Objects.requireNonNull(transaction.result()).secrets();
     Map<ByteString, BigInteger> openingBalances = new HashMap<>();
     for (Secrets.Payment payment : secrets.payments()) {
       for (Secrets.Leg leg : payment.legs()) {
-        openingBalances.put(
-            leg.accountKey(),
-            AccountSums.readOpeningBalance(state, contract.getId(), leg.accountKey()));
+        openingBalances.computeIfAbsent(
+            leg.accountKey(), key -> AccountSums.readOpeningBalance(state, contract.getId(), key));
       }
     }
     return () -> {
       if (secrets.values().stream()
-              .allMatch(value -> opener.findPlaintext(value.secret()).isEmpty())
+              .map(Secrets.Value::secret)
+              .allMatch(
+                  value ->
+                      (value.isAmount() ? opened.findUnits(value) : opener.findPlaintext(value))
+                          .isEmpty())
           && secrets.payments().stream()
-              .allMatch(payment -> opener.findUnits(payment.amount()).isEmpty())) {
+              .allMatch(payment -> opened.findUnits(payment.amount()).isEmpty())) {
         return;
       }
       ObjectNode line = describeCall(validated, contract, members, opener);
       ArrayNode legs = line.putArray("payments");
-      for (Secrets.Payment payment : secrets.payments()) {
-        Optional<Long> units = opener.findUnits(payment.amount());
-        for (Secrets.Leg leg : payment.legs()) {
-          BigInteger openingBalance = Objects.requireNonNull(openingBalances.get(leg.accountKey()));
-          legs.addObject()
-              .put("account", leg.accountKey().toStringUtf8())
-              .put(
-                  "units",
-                  units.map(known -> Long.toString(leg.isDebit() ? -known : known)).orElse(null))
-              .put(
-                  "balance_units",
-                  sums.findSum(contract.getId(), leg.accountKey())
-                      .map(sum -> sum.add(openingBalance).toString())
-                      .orElse(null));
-        }
+      for (Entry entry : listEntries(secrets.payments(), opened)) {
+        BigInteger openingBalance = Objects.requireNonNull(openingBalances.get(entry.accountKey));
+        legs.addObject()
+            .put("account", entry.accountKey.toStringUtf8())
+            .put("units", entry.units.map(BigInteger::toString).orElse(null))
+            .put(
+                "balance_units",
+                sums.findSum(contract.getId(), entry.accountKey)
+                    .map(sum -> sum.add(openingBalance).toString())
+                    .orElse(null));
       }
       writeLine(line);
     };
@@ -93,6 +110,27 @@ public final class AmountsFile implements Closeable {
   @Override
   public void close() throws IOException {
     writer.close();
+  }
+
+  /**
+   * Returns one entry per leg, but the last of a key's {@link #MAX_ENTRIES_PER_KEY} also holds its
+   * further legs. A leg of one byte would otherwise repeat a key of 512.
+   */
+  private static List<Entry> listEntries(List<Secrets.Payment> payments, OpenedAmounts opened) {
+    List<Entry> entries = new ArrayList<>();
+    Map<Integer, List<Entry>> entriesByKeyIndex = new HashMap<>();
+    for (Secrets.Payment payment : payments) {
+      Optional<Long> units = opened.findUnits(payment.amount());
+      for (Secrets.Leg leg : payment.legs()) {
+        List<Entry> own = entriesByKeyIndex.computeIfAbsent(leg.keyIndex(), _ -> new ArrayList<>());
+        if (own.size() < MAX_ENTRIES_PER_KEY) {
+          own.add(new Entry(leg.accountKey()));
+          entries.add(own.getLast());
+        }
+        own.getLast().addUnits(units.map(known -> leg.isDebit() ? -known : known));
+      }
+    }
+    return entries;
   }
 
   private static ObjectNode describeCall(

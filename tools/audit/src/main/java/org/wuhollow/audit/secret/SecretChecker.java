@@ -33,7 +33,6 @@ import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.RunStore;
 import org.wuhollow.audit.state.StateView;
 import org.wuhollow.audit.validate.CallView;
-import org.wuhollow.audit.validate.StatelessValidator;
 import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.protocol.Configuration;
@@ -46,6 +45,7 @@ import org.wuhollow.protocol.Organization;
  */
 public final class SecretChecker implements AuditObserver {
   private static final String SUBJECT = "the confidential transactions";
+  private static final int ITEMS_PER_WEIGHT = 4;
 
   private final SecretOpener opener;
   private final RunStore store;
@@ -157,10 +157,11 @@ public final class SecretChecker implements AuditObserver {
 
   @Override
   public void onTransaction(ValidatedTransaction validated) {
-    CallView.splitCalls(validated, state).forEach(call -> checkCall(call.validated()));
+    var opened = new OpenedAmounts(opener);
+    CallView.splitCalls(validated, state).forEach(call -> checkCall(call.validated(), opened));
   }
 
-  private void checkCall(ValidatedTransaction validated) {
+  private void checkCall(ValidatedTransaction validated, OpenedAmounts opened) {
     Transaction transaction = validated.transaction();
     if (transaction == null || !validated.verdict().isValid()) {
       return;
@@ -170,6 +171,7 @@ public final class SecretChecker implements AuditObserver {
       return;
     }
     Result result = Objects.requireNonNull(transaction.result());
+    int weight = computeWeight(result.secrets());
     valueChecks.submitCheck(
         () -> {
           try {
@@ -177,20 +179,23 @@ public final class SecretChecker implements AuditObserver {
           } catch (BadDataException e) {
             findings.addFailure(validated, SUBJECT, String.valueOf(e.getMessage()));
           }
-        });
+        },
+        weight);
     List<Secrets.Payment> payments = result.secrets().payments();
     if (!payments.isEmpty()) {
       Map<ByteString, BigInteger> openingBalances = readDebitedAccounts(contract.getId(), payments);
       hasPendingPayments = true;
       paymentChecks.submitCheck(
           () -> {
-            payments.forEach(payment -> applyPayment(validated, contract, payment));
+            AccountPayments.sumLegs(contract, payments, opened)
+                .forEach(account -> applyPayments(validated, contract.getId(), account));
             checkBalances(validated, contract.getId(), openingBalances);
-          });
+          },
+          weight);
     }
     if (amounts != null) {
       paymentChecks.submitCheck(
-          amounts.prepareLine(validated, contract, members, state, opener, sums));
+          amounts.prepareLine(validated, contract, members, state, opener, opened, sums), weight);
     }
   }
 
@@ -255,39 +260,40 @@ public final class SecretChecker implements AuditObserver {
     for (Secrets.Payment payment : payments) {
       for (Secrets.Leg leg : payment.legs()) {
         if (leg.isDebit()) {
-          openingBalances.put(
-              leg.accountKey(),
-              AccountSums.readOpeningBalance(state, contractId, leg.accountKey()));
+          openingBalances.computeIfAbsent(
+              leg.accountKey(), key -> AccountSums.readOpeningBalance(state, contractId, key));
         }
       }
     }
     return openingBalances;
   }
 
-  private void applyPayment(
-      ValidatedTransaction validated, ContractDefinition contract, Secrets.Payment payment) {
-    Optional<Long> units = opener.findUnits(payment.amount());
-    for (Secrets.Leg leg : payment.legs()) {
-      byte[] key = leg.accountKey().toByteArray();
-      List<Integer> guardIds =
-          Objects.requireNonNullElse(StatelessValidator.deriveGuards(contract, key), List.of());
-      if (payment.amount() instanceof SecretValue value
-          && !value.listReaderIds().containsAll(guardIds)) {
-        findings.addFailure(
-            validated,
-            SUBJECT,
-            "a guard of " + leg.accountKey().toStringUtf8() + " is no reader of its payment");
-      }
-      BigInteger change =
-          units.map(known -> BigInteger.valueOf(leg.isDebit() ? -known : known)).orElse(null);
-      sums.addUnits(contract.getId(), leg.accountKey(), change);
-      ByteString stateKey = ByteString.copyFrom(ReplayState.buildStateKey(contract.getId(), key));
-      PaymentTotal total =
-          change == null
-              ? PaymentTotal.UNREADABLE
-              : PaymentTotal.ofUnits(Digest.compute(Digest.ACCOUNT, stateKey), change);
-      Set.copyOf(guardIds).forEach(id -> totals.merge(id, total, PaymentTotal::addTotal));
+  /** A queued check retains its result, so large ones must fill the queue sooner. */
+  private static int computeWeight(Secrets secrets) {
+    int itemCount = secrets.values().size();
+    for (Secrets.Payment payment : secrets.payments()) {
+      itemCount += payment.legs().size();
     }
+    return itemCount / ITEMS_PER_WEIGHT;
+  }
+
+  private void applyPayments(
+      ValidatedTransaction validated, int contractId, AccountPayments account) {
+    if (!account.areGuardsReaders) {
+      findings.addFailure(
+          validated,
+          SUBJECT,
+          "a guard of " + account.accountKey.toStringUtf8() + " is no reader of its payment");
+    }
+    sums.addUnits(
+        contractId, account.accountKey, account.unreadableCount > 0 ? null : account.readableUnits);
+    ByteString stateKey =
+        ByteString.copyFrom(
+            ReplayState.buildStateKey(contractId, account.accountKey.toByteArray()));
+    PaymentTotal total =
+        PaymentTotal.ofUnits(Digest.compute(Digest.ACCOUNT, stateKey), account.readableUnits)
+            .addTotal(new PaymentTotal(BigInteger.ZERO, account.unreadableCount));
+    Set.copyOf(account.guardIds).forEach(id -> totals.merge(id, total, PaymentTotal::addTotal));
   }
 
   private void checkBalances(

@@ -23,7 +23,7 @@ record ValueRules(SecretOpener opener) {
       }
     }
     for (Secrets.Value value : result.secrets().values()) {
-      checkReaders(value.secret());
+      checkReaders(value.secret(), proposal, result);
       // Any other value can be a stored one, from another member's transaction.
       if (value.argumentIndex() >= 0) {
         require(
@@ -36,14 +36,22 @@ record ValueRules(SecretOpener opener) {
     }
   }
 
-  private void checkReaders(SecretValue value) {
+  private void checkReaders(SecretValue value, Proposal proposal, Result result) {
+    // This comes first, since each decryption takes time in proportion to the number of readers.
+    require(
+        value.readers().stream().allMatch(opener::isListed),
+        "a secret names a key that no configuration lists");
     for (SecretValue.Reader reader : value.readers()) {
-      require(opener.isListed(reader), "a secret names a key that no configuration lists");
       if (opener.hasPrivateKey(reader) && opener.findPlaintext(value, reader).isEmpty()) {
+        int readerId = reader.organizationId();
         throw new BadDataException(
             "organization "
-                + reader.organizationId()
-                + " cannot decrypt a secret that names it as a reader");
+                + readerId
+                + " cannot decrypt a secret that names it as a reader, in a transaction of organization "
+                + proposal.organizationId()
+                + (result.requiredOrganizations().contains(readerId)
+                    ? ""
+                    : " that it did not have to endorse"));
       }
     }
   }

@@ -6,13 +6,21 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.audit.format.Amount;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Composition;
 import org.wuhollow.audit.format.Decoder;
@@ -57,6 +65,16 @@ public record CallView(ValidatedTransaction validated, StateView state) {
     private final Map<Integer, List<Optional<StateValue>>> values = new HashMap<>();
     private final Map<Integer, List<Integer>> callIndexes = new HashMap<>();
     private final Map<ByteString, Integer> keyIndexes = new HashMap<>();
+    private final Map<Integer, Integer> lastCallIndexes = new HashMap<>();
+    private final Map<Integer, Integer> usedDeltaCounts = new HashMap<>();
+
+    private final Map<Integer, Result.Events> eventsByCallIndex = new HashMap<>();
+    private final Map<Integer, Integer> versionsByContractId = new HashMap<>();
+
+    /** The indexes of the secret values. Those of an argument are removed by its call. */
+    private final Map<Integer, List<Integer>> valueIndexesByArgumentIndex = new HashMap<>();
+
+    private final IdentityHashMap<Amount, Integer> valueIndexesByAmount = new IdentityHashMap<>();
     private int callIndex;
     private int paymentIndex;
     private int operationIndex;
@@ -81,12 +99,56 @@ public record CallView(ValidatedTransaction validated, StateView state) {
           keyIndexes.put(buildName(change.contractId(), change.key()), i);
         }
       }
+      indexCalls();
+      indexValues();
+    }
+
+    /** A search of the whole result for each call would take time quadratic in its size. */
+    private void indexCalls() {
+      List<Composition.Call> calls = result.composition().calls();
+      for (int i = 0; i < calls.size(); i++) {
+        for (int keyIndex : calls.get(i).keyIndexes()) {
+          lastCallIndexes.put(keyIndex, i);
+        }
+      }
+      List<Integer> eventOrder =
+          IntStream.range(0, calls.size())
+              .boxed()
+              .sorted(Comparator.comparingInt(i -> calls.get(i).proposal().contractId()))
+              .toList();
+      List<Result.Events> events =
+          result
+              .events()
+              .splitEvents(eventOrder.stream().map(i -> calls.get(i).eventCount()).toList());
+      for (int i = 0; i < events.size(); i++) {
+        eventsByCallIndex.put(eventOrder.get(i), events.get(i));
+      }
+      result
+          .composition()
+          .parts()
+          .forEach(part -> versionsByContractId.put(part.contractId(), part.version()));
+    }
+
+    private void indexValues() {
+      for (int i = 0; i < result.secrets().values().size(); i++) {
+        Secrets.Value value = result.secrets().values().get(i);
+        if (value.argumentIndex() < 0) {
+          valueIndexesByAmount.put(value.secret(), i);
+        } else {
+          valueIndexesByArgumentIndex
+              .computeIfAbsent(value.argumentIndex(), _ -> new ArrayList<>())
+              .add(i);
+        }
+      }
     }
 
     CallView applyCall(Composition.Call call) {
       List<AppliedChange> callChanges = new ArrayList<>();
       List<Result.KeyEntry> entries = new ArrayList<>();
-      for (int keyIndex : call.keyIndexes().stream().distinct().sorted().toList()) {
+      Map<Integer, Integer> changeCounts = new TreeMap<>();
+      call.keyIndexes().forEach(keyIndex -> changeCounts.merge(keyIndex, 1, Integer::sum));
+      for (Map.Entry<Integer, Integer> changeCount : changeCounts.entrySet()) {
+        int keyIndex = changeCount.getKey();
         List<Optional<StateValue>> history = Objects.requireNonNull(values.get(keyIndex));
         StateValue before = history.getLast().orElse(null);
         Result.KeyEntry entry = result.keys().get(keyIndex);
@@ -94,7 +156,7 @@ public record CallView(ValidatedTransaction validated, StateView state) {
         StateValue after = Objects.requireNonNull(changes.get(keyIndex)).after();
         Optional<Result.Write> interim = call.interimWrites().get(keyIndex);
         if (change instanceof Result.Add add && before != null) {
-          List<Result.Delta> deltas = selectDeltas(add, call, keyIndex);
+          List<Result.Delta> deltas = takeDeltas(add, keyIndex, changeCount.getValue());
           long sum =
               ByteBuffer.wrap(before.value()).getLong()
                   + deltas.stream().mapToLong(Result.Delta::amount).sum();
@@ -104,7 +166,7 @@ public record CallView(ValidatedTransaction validated, StateView state) {
                   before.guards(),
                   ByteBuffer.allocate(Long.BYTES).putLong(sum).array());
           change = new Result.Add(deltas);
-        } else if (interim != null && isChangedLater(keyIndex)) {
+        } else if (interim != null && lastCallIndexes.getOrDefault(keyIndex, 0) > callIndex) {
           after =
               interim
                   .map(
@@ -123,14 +185,13 @@ public record CallView(ValidatedTransaction validated, StateView state) {
             new Result.KeyEntry(
                 entry.contractId(), entry.key(), entry.readVersion(), entry.readBounds(), change));
       }
-      entries.addAll(listOtherReads(call));
       var view =
           new Transaction(
               transaction.id(),
               call.proposal(),
               transaction.authorization(),
               transaction.session(),
-              selectResult(call, entries));
+              selectResult(call, addOtherReads(call, entries)));
       return new CallView(
           new ValidatedTransaction(
               validated.height(),
@@ -143,16 +204,16 @@ public record CallView(ValidatedTransaction validated, StateView state) {
     }
 
     /** A result does not say which call read a key, so each call gets all that its contract saw. */
-    private List<Result.KeyEntry> listOtherReads(Composition.Call call) {
+    private List<Result.KeyEntry> listOtherReads(Composition.Call call, int index) {
+      Set<Integer> changedIndexes = new HashSet<>(call.keyIndexes());
       List<Result.KeyEntry> reads = new ArrayList<>();
       for (int i = 0; i < result.keys().size(); i++) {
         Result.KeyEntry entry = result.keys().get(i);
-        if (entry.contractId() == call.proposal().contractId() && !call.keyIndexes().contains(i)) {
-          List<Optional<StateValue>> history = values.getOrDefault(i, List.of());
+        if (entry.contractId() == call.proposal().contractId() && !changedIndexes.contains(i)) {
           long version =
-              history.size() < 2
+              !values.containsKey(i) || countChanges(i, index) == 0
                   ? entry.readVersion()
-                  : history.getLast().map(StateValue::version).orElse(0L);
+                  : findValueAfter(i, index).map(StateValue::version).orElse(0L);
           reads.add(
               new Result.KeyEntry(
                   entry.contractId(), entry.key(), version, entry.readBounds(), null));
@@ -161,19 +222,25 @@ public record CallView(ValidatedTransaction validated, StateView state) {
       return reads;
     }
 
-    private Result.Events selectEvents(Composition.Call call) {
-      int contractId = call.proposal().contractId();
-      int startIndex =
-          result.composition().parts().stream()
-                  .filter(part -> part.contractId() < contractId)
-                  .mapToInt(Composition.Part::eventCount)
-                  .sum()
-              + result.composition().calls().stream()
-                  .limit(callIndex)
-                  .filter(earlier -> earlier.proposal().contractId() == contractId)
-                  .mapToInt(Composition.Call::eventCount)
-                  .sum();
-      return result.events().selectEvents(startIndex, call.eventCount());
+    /** Every call would list all keys, so that happens only if a rule asks for them. */
+    private List<Result.KeyEntry> addOtherReads(
+        Composition.Call call, List<Result.KeyEntry> changedEntries) {
+      int index = callIndex;
+      return new LazyList<>(
+          () ->
+              Stream.concat(changedEntries.stream(), listOtherReads(call, index).stream())
+                  .toList());
+    }
+
+    /** Returns how many calls up to the one at {@code index} have changed a changed key. */
+    private int countChanges(int keyIndex, int index) {
+      int position =
+          Collections.binarySearch(Objects.requireNonNull(callIndexes.get(keyIndex)), index);
+      return position >= 0 ? position : -position - 2;
+    }
+
+    private Optional<StateValue> findValueAfter(int keyIndex, int index) {
+      return Objects.requireNonNull(values.get(keyIndex)).get(countChanges(keyIndex, index));
     }
 
     private byte[] selectReturnValue(Composition.Call call) {
@@ -197,60 +264,54 @@ public record CallView(ValidatedTransaction validated, StateView state) {
     }
 
     /** The last call of a key must answer for its final value, whatever interim one it states. */
-    private boolean isChangedLater(int keyIndex) {
-      List<Composition.Call> calls = result.composition().calls();
-      return calls.subList(callIndex + 1, calls.size()).stream()
-          .anyMatch(call -> call.keyIndexes().contains(keyIndex));
+    private List<Result.Delta> takeDeltas(Result.Add add, int keyIndex, int count) {
+      int endIndex = usedDeltaCounts.merge(keyIndex, count, Integer::sum);
+      return add.deltas().subList(endIndex - count, endIndex);
     }
 
-    private List<Result.Delta> selectDeltas(Result.Add add, Composition.Call call, int keyIndex) {
-      int startIndex = 0;
-      for (Composition.Call earlier : result.composition().calls().subList(0, callIndex)) {
-        startIndex += Collections.frequency(earlier.keyIndexes(), keyIndex);
+    /** Returns the values of the call's arguments and payments, in the order of the result. */
+    private List<Secrets.Value> takeValues(Composition.Call call, List<Secrets.Payment> payments) {
+      List<Secrets.Value> all = result.secrets().values();
+      Map<Integer, Secrets.Value> selected = new TreeMap<>();
+      for (Secrets.Payment payment : payments) {
+        Integer valueIndex = valueIndexesByAmount.get(payment.amount());
+        if (valueIndex != null) {
+          selected.put(valueIndex, all.get(valueIndex));
+        }
       }
-      return add.deltas()
-          .subList(startIndex, startIndex + Collections.frequency(call.keyIndexes(), keyIndex));
+      List<ByteString> arguments = call.proposal().rawArguments();
+      for (int index = 0; index < arguments.size(); index++) {
+        int argumentIndex = call.firstArgumentIndex() + index;
+        if (valueIndexesByArgumentIndex.containsKey(argumentIndex)
+            && arguments
+                .get(index)
+                .equals(transaction.proposal().rawArguments().get(argumentIndex))) {
+          for (int valueIndex : valueIndexesByArgumentIndex.remove(argumentIndex)) {
+            selected.put(valueIndex, new Secrets.Value(index, all.get(valueIndex).secret()));
+          }
+        }
+      }
+      return List.copyOf(selected.values());
     }
 
     private Result selectResult(Composition.Call call, List<Result.KeyEntry> entries) {
       List<Secrets.Payment> payments =
           result.secrets().payments().subList(paymentIndex, paymentIndex + call.paymentCount());
       paymentIndex += call.paymentCount();
-      List<Secrets.Value> secretValues = new ArrayList<>();
-      for (Secrets.Value value : result.secrets().values()) {
-        int index = value.argumentIndex() - call.firstArgumentIndex();
-        if (value.argumentIndex() < 0) {
-          if (payments.stream().anyMatch(payment -> payment.amount().equals(value.secret()))) {
-            secretValues.add(value);
-          }
-        } else if (index >= 0
-            && index < call.proposal().rawArguments().size()
-            && call.proposal()
-                .rawArguments()
-                .get(index)
-                .equals(transaction.proposal().rawArguments().get(value.argumentIndex()))) {
-          secretValues.add(new Secrets.Value(index, value.secret()));
-        }
-      }
-      Composition.Part part =
-          result.composition().parts().stream()
-              .filter(candidate -> candidate.contractId() == call.proposal().contractId())
-              .findFirst()
-              .orElseThrow();
       return new Result(
-          part.version(),
+          Objects.requireNonNull(versionsByContractId.get(call.proposal().contractId())),
           result.identityVersion(),
           result.requiredOrganizations(),
           result.overridableOrganizations(),
           entries,
           List.of(),
-          selectEvents(call),
+          Objects.requireNonNull(eventsByCallIndex.get(callIndex)),
           selectReturnValue(call),
           result.kind(),
           result.notBeforeMs(),
           result.notAfterMs(),
           result.membersVersion(),
-          new Secrets(secretValues, payments, ByteString.EMPTY),
+          new Secrets(takeValues(call, payments), payments, ByteString.EMPTY),
           Composition.NONE);
     }
   }
@@ -262,13 +323,7 @@ public record CallView(ValidatedTransaction validated, StateView state) {
       if (keyIndex == null) {
         return splitter.stateAfter.get(contractId, key);
       }
-      long count =
-          Objects.requireNonNull(splitter.callIndexes.get(keyIndex)).stream()
-              .filter(index -> index <= callIndex)
-              .count();
-      return Objects.requireNonNull(splitter.values.get(keyIndex))
-          .get((int) count - 1)
-          .orElse(null);
+      return splitter.findValueAfter(keyIndex, callIndex).orElse(null);
     }
 
     @Override

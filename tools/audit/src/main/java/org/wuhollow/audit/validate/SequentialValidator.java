@@ -2,6 +2,7 @@ package org.wuhollow.audit.validate;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Consumer;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.audit.state.ReplayState;
@@ -34,6 +35,11 @@ public final class SequentialValidator {
    * @throws BadDataException if the header, a batch or a configuration update is invalid
    */
   public BlockVerdict validateBlock(Block block) {
+    return validateBlock(block, _ -> {});
+  }
+
+  /** {@code listener} gets each transaction while the state is that right after it. */
+  public BlockVerdict validateBlock(Block block, Consumer<ValidatedTransaction> listener) {
     Header header = Header.decode(block);
     horizon = epoch.computeHorizon(horizon, header.height());
     var context = new BlockContext(header, epoch, horizon);
@@ -44,6 +50,6 @@ public final class SequentialValidator {
       candidates = statelessValidator.validateBatches(context, block.getPayloadsList());
     }
     return statefulValidator.commitBlock(
-        context, statefulValidator.locateKeys(candidates), _ -> {});
+        context, statefulValidator.locateKeys(candidates), listener);
   }
 }

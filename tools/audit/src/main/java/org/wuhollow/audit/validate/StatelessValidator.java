@@ -21,6 +21,7 @@ import org.wuhollow.audit.format.CompressedBundle;
 import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.format.Proposal;
 import org.wuhollow.audit.format.Result;
+import org.wuhollow.audit.format.Secrets;
 import org.wuhollow.audit.format.SignatureVerifier;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.GuardRule;
@@ -31,6 +32,7 @@ import org.wuhollow.protocol.ValidityFlag;
 /** Stage 1: the checks that need only the configuration. Thread-safe. */
 public final class StatelessValidator {
   private static final int MAX_BLOCK_TRANSACTIONS = 65_535;
+  private static final int MAX_CALL_COUNT = 1_280;
   private static final long MAX_TIMESTAMP_DISTANCE_MS = 6 * 60 * 1_000;
   private static final Pattern ORGANIZATION_ID = Pattern.compile("[1-9][0-9]{0,9}");
 
@@ -191,12 +193,36 @@ public final class StatelessValidator {
             || result.ranges().stream().mapToLong(Result.RangeRead::rowLimit).sum()
                 <= limits.getMaxRangeRows(),
         "the ranges exceed max_range_rows");
+    if (result != null && rulesVersion > 4) {
+      checkShape(proposal, result);
+    }
     return new Transaction(
         encoded.id(),
         proposal,
         encoded.authorization(),
         session == null ? encoded.session() : session,
         result);
+  }
+
+  private static void checkShape(Proposal proposal, Result result) {
+    for (Secrets.Payment payment : result.secrets().payments()) {
+      List<Secrets.Leg> legs = payment.legs();
+      require(
+          legs.size() == 1
+              || (legs.size() == 2 && legs.getFirst().isDebit() && !legs.getLast().isDebit()),
+          "a payment has several legs, but not one debit and then one credit");
+    }
+    require(result.composition().calls().size() <= MAX_CALL_COUNT, "there are too many calls");
+    if (result.kind() == Result.Kind.EXECUTION
+        && result.composition().parts().isEmpty()
+        && proposal.contractId() == StatefulValidator.IDENTITY_CONTRACT_ID) {
+      require(result.secrets().payments().isEmpty(), "the identity contract has a payment");
+      for (Secrets.Value value : result.secrets().values()) {
+        require(
+            value.secret().listReaderIds().equals(List.of(proposal.organizationId())),
+            "a secret of the identity contract has another reader than its creator");
+      }
+    }
   }
 
   private static Candidate validateResult(
