@@ -178,8 +178,10 @@ final class TestSecrets {
       }
 
       @Override
-      public BigInteger getBalance(String accountKey) {
-        return BigInteger.valueOf(sumsByAccountKey.getOrDefault(accountKey, 0L));
+      public Balance getBalance(String accountKey) {
+        return new Balance(
+            BigInteger.valueOf(sumsByAccountKey.getOrDefault(accountKey, 0L)),
+            OptionalLong.empty());
       }
     };
   }

@@ -59,7 +59,10 @@ public enum RulesFeature {
   COMPOSITION(4),
 
   /** A result with a shape that no correct endorser produces is malformed. */
-  RESULT_SHAPES(5);
+  RESULT_SHAPES(5),
+
+  /** A debit is checked against the opening balance that its own transaction has written. */
+  PENDING_OPENING_BALANCES(5);
 
   private final int rulesVersion;
 

@@ -45,6 +45,7 @@ final class VaultCodec {
         writeAmount(transfer.amount(), writer);
         writer.writeOptionalText(transfer.debitedKey());
         writer.writeOptionalText(transfer.creditedKey());
+        writer.writeLong(transfer.openingBalance());
       }
     }
   }
@@ -60,7 +61,8 @@ final class VaultCodec {
           new SecretStep.Transfer(
               amount,
               reader.readOptionalText().orElse(null),
-              reader.readOptionalText().orElse(null));
+              reader.readOptionalText().orElse(null),
+              reader.readLong());
       default -> throw new StreamCorruptedException("step kind " + kind + " is unknown");
     };
   }

@@ -46,6 +46,14 @@ public interface SecretCipher {
   /** Returns the derived guards of an account, and checks that its debit key has them if needed. */
   List<Integer> listGuardIds(String accountKey, boolean isDebited);
 
-  /** Returns the balance of an account that the endorser guards, or 0 if it does not exist yet. */
-  BigInteger getBalance(String accountKey);
+  /**
+   * An account before the transaction. One that does not exist yet has the opening balance 0.
+   *
+   * @param openingBalance the part of {@code units} that is the account's integer, or empty if a
+   *     transaction's own change of that integer is ignored
+   */
+  record Balance(BigInteger units, OptionalLong openingBalance) {}
+
+  /** Returns the balance of an account that the endorser guards. */
+  Balance getBalance(String accountKey);
 }

@@ -58,6 +58,9 @@ public final class SecretEvaluator implements SecretVault {
 
   private final Map<String, Outflow> outflowsByAccountKey;
 
+  /** The integer of each loaded account that its outflow and changes include. */
+  private final Map<String, Long> openingBalancesByAccountKey;
+
   /** The readable debits so far of the accounts whose balances the caller may be unable to read. */
   private final Map<String, BigInteger> foreignDebitsByAccountKey;
 
@@ -84,6 +87,8 @@ public final class SecretEvaluator implements SecretVault {
       @Nullable SecretEvaluator previous) {
     changesByAccountKey = previous == null ? new HashMap<>() : previous.changesByAccountKey;
     outflowsByAccountKey = previous == null ? new HashMap<>() : previous.outflowsByAccountKey;
+    openingBalancesByAccountKey =
+        previous == null ? new HashMap<>() : previous.openingBalancesByAccountKey;
     foreignDebitsByAccountKey =
         previous == null ? new HashMap<>() : previous.foreignDebitsByAccountKey;
     this.callerId = callerId;
@@ -234,6 +239,7 @@ public final class SecretEvaluator implements SecretVault {
         checkForeignTotal(debitedKey, units, getLimit(transfer.amount()));
       }
       if (units != null && amounts.hasKeysOfAny(guardIds)) {
+        updateOpeningBalance(debitedKey, transfer.openingBalance());
         if (computeBalance(debitedKey).compareTo(units) < 0) {
           if (!guardIds.contains(callerId) && !cipher.hasKeysOf(callerId)) {
             throw new FundsUnavailableException(debitedKey);
@@ -292,9 +298,29 @@ public final class SecretEvaluator implements SecretVault {
         .add(changesByAccountKey.getOrDefault(accountKey, BigInteger.ZERO));
   }
 
+  /**
+   * Counts the transaction's change of an account's integer like a payment. The outflow keeps the
+   * snapshot's balance, against which concurrent debits are reserved.
+   */
+  private void updateOpeningBalance(String accountKey, long openingBalance) {
+    var unused = loadOutflow(accountKey);
+    Long previous = openingBalancesByAccountKey.replace(accountKey, openingBalance);
+    if (previous != null && previous != openingBalance) {
+      changesByAccountKey.merge(
+          accountKey,
+          BigInteger.valueOf(openingBalance).subtract(BigInteger.valueOf(previous)),
+          BigInteger::add);
+    }
+  }
+
   private Outflow loadOutflow(String accountKey) {
     return outflowsByAccountKey.computeIfAbsent(
-        accountKey, key -> new Outflow(cipher.getBalance(key), BigInteger.ZERO, null));
+        accountKey,
+        key -> {
+          SecretCipher.Balance balance = cipher.getBalance(key);
+          balance.openingBalance().ifPresent(units -> openingBalancesByAccountKey.put(key, units));
+          return new Outflow(balance.units(), BigInteger.ZERO, null);
+        });
   }
 
   private static boolean isOutOfRange(@Nullable BigInteger units) {

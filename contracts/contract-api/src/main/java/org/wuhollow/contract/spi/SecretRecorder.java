@@ -12,6 +12,7 @@ import org.wuhollow.contract.Arguments;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.Secrets;
@@ -152,6 +153,7 @@ final class SecretRecorder implements Secrets {
     if (steps.isEmpty()) {
       return;
     }
+    steps.replaceAll(this::addOpeningBalance);
     int verdict = invocation.secrets().verifySteps(steps);
     for (SecretStep step : steps) {
       if (step instanceof SecretStep.Transfer transfer) {
@@ -170,6 +172,21 @@ final class SecretRecorder implements Secrets {
               ? "a check of secret amounts fails"
               : messages.get(verdict).formatMessage(getCallerReader()));
     }
+  }
+
+  private SecretStep addOpeningBalance(SecretStep step) {
+    if (!(step instanceof SecretStep.Transfer transfer) || transfer.debitedKey() == null) {
+      return step;
+    }
+    long openingBalance =
+        keyLoader
+            .apply(transfer.debitedKey())
+            .peekEntry()
+            .filter(entry -> KeyState.isInteger(entry.value()))
+            .map(entry -> IntegerValues.decode(entry.value()))
+            .orElse(0L);
+    return new SecretStep.Transfer(
+        transfer.amount(), transfer.debitedKey(), transfer.creditedKey(), openingBalance);
   }
 
   private void changeKeys(SecretStep.Transfer transfer) {

@@ -20,7 +20,21 @@ public sealed interface SecretStep {
     }
   }
 
-  /** Moves {@code amount}, if the debited account covers it. At most one key is null. */
-  record Transfer(SecretAmount amount, @Nullable String debitedKey, @Nullable String creditedKey)
-      implements SecretStep {}
+  /**
+   * Moves {@code amount}, if the debited account covers it. At most one key is null.
+   *
+   * @param openingBalance the debited account's integer at the end of the call. Only the call knows
+   *     it if the transaction has written it.
+   */
+  record Transfer(
+      SecretAmount amount,
+      @Nullable String debitedKey,
+      @Nullable String creditedKey,
+      long openingBalance)
+      implements SecretStep {
+    public Transfer(
+        SecretAmount amount, @Nullable String debitedKey, @Nullable String creditedKey) {
+      this(amount, debitedKey, creditedKey, 0);
+    }
+  }
 }

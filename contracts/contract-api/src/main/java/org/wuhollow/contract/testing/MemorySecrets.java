@@ -146,9 +146,13 @@ final class MemorySecrets {
   }
 
   BigInteger getBalance(String accountKey) {
-    StateReader.Row row = state.get(accountKey.getBytes(UTF_8));
-    return BigInteger.valueOf(row == null ? 0 : IntegerValues.decode(row.value()))
+    return BigInteger.valueOf(getOpeningBalance(accountKey))
         .add(sumsByAccountKey.getOrDefault(accountKey, BigInteger.ZERO));
+  }
+
+  private long getOpeningBalance(String accountKey) {
+    StateReader.Row row = state.get(accountKey.getBytes(UTF_8));
+    return row == null ? 0 : IntegerValues.decode(row.value());
   }
 
   SecretReader createReader(int organizationId) {
@@ -244,8 +248,10 @@ final class MemorySecrets {
       }
 
       @Override
-      public BigInteger getBalance(String accountKey) {
-        return MemorySecrets.this.getBalance(accountKey);
+      public Balance getBalance(String accountKey) {
+        return new Balance(
+            MemorySecrets.this.getBalance(accountKey),
+            OptionalLong.of(getOpeningBalance(accountKey)));
       }
     };
   }

@@ -3,6 +3,7 @@ package org.wuhollow.peer.endorse;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
@@ -10,6 +11,7 @@ import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.spi.Call;
 import org.wuhollow.contract.spi.SecretCipher;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.secret.SecretValue;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
@@ -63,8 +65,16 @@ record CallCipher(
   }
 
   @Override
-  public BigInteger getBalance(String accountKey) {
-    return member.findBalance(snapshot, createStateKey(accountKey)).orElse(BigInteger.ZERO);
+  public Balance getBalance(String accountKey) {
+    ByteString stateKey = createStateKey(accountKey);
+    if (!snapshot.getConfiguration().hasFeature(RulesFeature.PENDING_OPENING_BALANCES)) {
+      return new Balance(
+          member.findBalance(snapshot, stateKey).orElse(BigInteger.ZERO), OptionalLong.empty());
+    }
+    // The payments of a deleted account still count if the transaction creates it again.
+    long openingBalance = MemberSecrets.findOpeningBalance(snapshot, stateKey).orElse(0);
+    return new Balance(
+        member.addPayments(snapshot, stateKey, openingBalance), OptionalLong.of(openingBalance));
   }
 
   /** An installed contract can name any index, and the next ones are another call's secrets. */

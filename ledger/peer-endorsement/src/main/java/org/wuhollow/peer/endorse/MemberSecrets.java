@@ -69,16 +69,26 @@ public record MemberSecrets(Keyring keyring, PaymentSums sums) {
 
   /** Returns nothing unless {@code stateKey}, which this member guards, is an account. */
   Optional<BigInteger> findBalance(LedgerSnapshot snapshot, ByteString stateKey) {
+    OptionalLong openingBalance = findOpeningBalance(snapshot, stateKey);
+    return openingBalance.isEmpty()
+        ? Optional.empty()
+        : Optional.of(addPayments(snapshot, stateKey, openingBalance.getAsLong()));
+  }
+
+  /** Returns nothing unless {@code stateKey} is an account. */
+  static OptionalLong findOpeningBalance(LedgerSnapshot snapshot, ByteString stateKey) {
     var entry = stateKey.size() > StateKeys.MAX_KEY_BYTES + 1 ? null : snapshot.get(stateKey);
-    if (entry == null || entry.value().size() != Long.BYTES) {
-      return Optional.empty();
-    }
-    BigInteger sum =
-        sums.findSum(snapshot, stateKey)
-            .orElseThrow(
-                () ->
-                    new RequestFailure(Failure.Code.UNAVAILABLE, describeUnknownBalance(stateKey)));
-    return Optional.of(sum.add(BigInteger.valueOf(IntegerValues.decode(entry.value()))));
+    return entry == null || entry.value().size() != Long.BYTES
+        ? OptionalLong.empty()
+        : OptionalLong.of(IntegerValues.decode(entry.value()));
+  }
+
+  /** Returns the balance of an account that this member guards. Throws {@link RequestFailure}. */
+  BigInteger addPayments(LedgerSnapshot snapshot, ByteString stateKey, long openingBalance) {
+    return sums.findSum(snapshot, stateKey)
+        .orElseThrow(
+            () -> new RequestFailure(Failure.Code.UNAVAILABLE, describeUnknownBalance(stateKey)))
+        .add(BigInteger.valueOf(openingBalance));
   }
 
   public static String describeUnknownBalance(ByteString stateKey) {

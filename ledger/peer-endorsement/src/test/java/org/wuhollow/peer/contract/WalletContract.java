@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.GuardRule;
+import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.Secrets;
 
@@ -38,6 +40,8 @@ public final class WalletContract implements Contract {
             ContractFunction.ofTransaction(
                     "pay_up_to_ten", WalletContract::payUpToTen, "amount", "readers", "from", "to")
                 .withSecretParameters("amount"),
+            ContractFunction.ofTransaction(
+                "open_and_withdraw", WalletContract::openAndWithdraw, "opening", "credit", "debit"),
             ContractFunction.ofTransaction("double_quote", WalletContract::doubleQuote),
             ContractFunction.ofTransaction("set_note", WalletContract::setNote, "note", "readers")
                 .withSecretParameters("note"),
@@ -78,6 +82,26 @@ public final class WalletContract implements Contract {
 
   private static void setNote(ContractContext context) {
     context.put("quote/note", context.getSecrets().encryptArgument("note", getReaderIds(context)));
+  }
+
+  /** Each step is omitted if its argument is 0. */
+  private static void openAndWithdraw(ContractContext context) {
+    String key = "cash/3/1/new";
+    ToLongFunction<String> units = name -> context.getArguments().getLong(name, -100, 100);
+    if (units.applyAsLong("opening") != 0) {
+      context.put(key, IntegerValues.encode(units.applyAsLong("opening")));
+    }
+    if (units.applyAsLong("credit") != 0) {
+      context.getSecrets().depositAmount(key, SecretAmount.ofPublic(units.applyAsLong("credit")));
+    }
+    if (units.applyAsLong("debit") != 0) {
+      context
+          .getSecrets()
+          .withdrawAmount(
+              key,
+              SecretAmount.ofPublic(units.applyAsLong("debit")),
+              reader -> "holds " + reader.findBalance(key).orElseThrow());
+    }
   }
 
   private static void doubleQuote(ContractContext context) {

@@ -339,6 +339,24 @@ class SecretEndorsementTest {
   }
 
   @Test
+  void debitSeesTheOpeningBalanceThatItsTransactionWrote() {
+    paymentSum = Optional.of(BigInteger.ZERO);
+    Request opening = createRequest(1, "open_and_withdraw", "100", "0", "0");
+    Request debit = createRequest(1, "open_and_withdraw", "0", "0", "60");
+    Request covered = joinRequests(opening, debit);
+    ProposalRun.EncodedResult own = runAtCreator(covered);
+
+    assertThat(own.result().kind()).isEqualTo(ResultKind.EXECUTION);
+    assertAllMembersAgree(covered, own);
+    assertThat(runAtCreator(joinRequests(opening, debit, debit)).rejectionMessage())
+        .startsWith("operations[2] (open_and_withdraw): holds 40 ");
+    assertThat(
+            runAtCreator(createRequest(1, "open_and_withdraw", "-100", "60", "60"))
+                .rejectionMessage())
+        .startsWith("holds -40 ");
+  }
+
+  @Test
   void atomicOverdraftNamesItsOperationAndDependsOnCredits() {
     ProposalRun.EncodedResult own =
         runAtCreator(joinRequests(createPayment("10.00"), createPayment("5.01")));
