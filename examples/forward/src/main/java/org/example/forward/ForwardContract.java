@@ -34,6 +34,8 @@ public final class ForwardContract implements Contract {
   /** Such text needs no escaping in a key or in JSON. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,32}");
 
+  private static final Pattern QUANTITY = Pattern.compile("[0-9]+(\\.[0-9]+)?");
+
   @Override
   public ContractDescriptor getDescriptor() {
     return new ContractDescriptor(
@@ -73,6 +75,9 @@ public final class ForwardContract implements Contract {
     String key = buildKey(context, getTraderId(context), buyerId);
     if (context.get(key).isPresent()) {
       throw new ContractRejection("forward " + getName(context, "id") + " already exists");
+    }
+    if (!QUANTITY.matcher(getName(context, "quantity")).matches()) {
+      throw new ContractRejection("quantity must be a number, in the receipt's unit");
     }
     Secrets secrets = context.getSecrets();
     SecretAmount price = secrets.getAmount("price", CENT_SCALE, 1, List.of(buyerId));
@@ -122,6 +127,11 @@ public final class ForwardContract implements Contract {
                 "currency",
                 "USD"));
     requirePrice(context, forward, offer.getAmount("price"));
+    Receipt receipt =
+        loadSellerReceipt(context, forward, serial, context.getCaller().organization().name());
+    if (!receipt.hasGoodsOf(forward)) {
+      throw new ContractRejection("receipt " + serial + " is not for the goods of the forward");
+    }
     context.put(key, forward.withStatus(Status.DELIVERED, serial).encode());
   }
 
@@ -129,6 +139,10 @@ public final class ForwardContract implements Contract {
   private static void payForward(ContractContext context) {
     String key = buildKey(context, getMemberId(context, "seller"), getTraderId(context));
     Forward forward = loadForward(context, key, Status.DELIVERED);
+    // Grain pays whoever holds the receipt, which the buyer can have got in another way.
+    var unused =
+        loadSellerReceipt(
+            context, forward, forward.serial(), context.getArguments().getText("seller"));
     Map<String, String> arguments =
         new HashMap<>(Map.of("serial", forward.serial(), "currency", "USD"));
     for (int i = 0; i < GOODS.size(); i++) {
@@ -146,6 +160,14 @@ public final class ForwardContract implements Contract {
     for (int i = 0; i < GOODS.size(); i++) {
       json.append(",\"%s\":\"%s\"".formatted(GOODS.get(i), forward.goods().get(i)));
     }
+    if (forward.status() == Status.DELIVERED) {
+      // A delivery locks nothing: the seller can cancel its offer, even in the same transaction.
+      Receipt receipt = Receipt.load(context, forward, forward.serial());
+      boolean isOffered =
+          receipt.isHeldBy(context.getArguments().getText("seller"))
+              && receipt.isOfferedTo(context.getArguments().getText("buyer"));
+      json.append(",\"is_offered\":").append(isOffered);
+    }
     String price =
         context
             .getSecrets()
@@ -156,6 +178,15 @@ public final class ForwardContract implements Contract {
         ",\"serial\":\"%s\",\"deliver_by\":\"%s\",\"price\":%s}"
             .formatted(forward.serial(), Instant.ofEpochMilli(forward.deliverByMs()), price));
     context.setReturnValue(json.toString().getBytes(UTF_8));
+  }
+
+  private static Receipt loadSellerReceipt(
+      ContractContext context, Forward forward, String serial, String seller) {
+    Receipt receipt = Receipt.load(context, forward, serial);
+    if (!receipt.isHeldBy(seller)) {
+      throw new ContractRejection(seller + " does not itself hold receipt " + serial);
+    }
+    return receipt;
   }
 
   private static void requirePrice(ContractContext context, Forward forward, SecretAmount price) {

@@ -73,12 +73,44 @@ class ForwardContractTest {
   void refusesAnotherPriceOtherGoodsAndALateDelivery() {
     assertThatThrownBy(() -> deliverReceipt("1", "4600"))
         .hasMessage("price is not that of the forward");
-    deliverReceipt("2", "4500.25");
-    assertThatThrownBy(() -> payForward("4500.25"))
-        .hasMessageStartingWith("grain.settle_trade: ")
-        .hasMessageContaining("oats");
+    assertThatThrownBy(() -> deliverReceipt("2", "4500.25"))
+        .hasMessage("receipt 2 is not for the goods of the forward");
     forward.setTime(Instant.parse("2030-06-02T00:00:00Z"));
     assertThatThrownBy(() -> deliverReceipt("1", "4500.25")).hasMessageContaining("was due by");
+  }
+
+  @Test
+  void buyerCannotSettleByPayingItself() {
+    deliverReceipt("1", "4500.25");
+    grain.invoke(bank, "open_account", "owner=buyer", "customer=C1", "account=main");
+    grain.invoke(
+        seller, "transfer_receipt", "warehouse=elevator", "serial=1", "to=buyer", "to_customer=C1");
+    grain.invoke(
+        buyer,
+        "offer_trade",
+        "warehouse=elevator",
+        "serial=1",
+        "customer=C1",
+        "buyer=buyer",
+        "bank=bank",
+        "account=main",
+        "currency=USD",
+        "price=4500.25");
+
+    assertThatThrownBy(() -> payForward("4500.25"))
+        .hasMessage("seller does not itself hold receipt 1");
+  }
+
+  @Test
+  void showsThatTheSellerHasCancelledItsOffer() {
+    deliverReceipt("1", "4500.25");
+    assertThat(forward.query(buyer, "get_forward", "seller=seller", "buyer=buyer", "id=f1"))
+        .contains("\"is_offered\":true");
+
+    grain.invoke(seller, "cancel_offer", "warehouse=elevator", "serial=1");
+
+    assertThat(forward.query(buyer, "get_forward", "seller=seller", "buyer=buyer", "id=f1"))
+        .contains("\"is_offered\":false");
   }
 
   @Test
