@@ -115,7 +115,7 @@ final class DisputeOperations {
         new Ruling(hasMajority ? vote.decision() : ruling.decision(), List.copyOf(votes)).encode());
     if (hasMajority && vote.decision() == Decision.RELEASE) {
       new LoanCollateral(state, dispute.id(), dispute.terms().customer())
-          .releaseWithoutBank(dispute.terms());
+          .releaseByMajority(dispute.terms());
     }
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.DeltaRejection;
+import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
@@ -262,11 +263,27 @@ final class GrainState implements MemberView {
     putTitle(title, stored.encode(), stored.holding());
   }
 
-  void putReceiptKeepingGuards(Title.OfReceipt title, Receipt receipt) {
+  /**
+   * Guards that are not yet overridable, as those of an unprotected loan, are replaced as usual.
+   */
+  void putReceiptWithOverridableGuards(Title.OfReceipt title, Receipt receipt) {
     String key = getKey(title);
-    List<Integer> guards = context.get(key).orElseThrow().guards();
+    boolean isOverridable = hasOverridableGuards(title);
+    List<Integer> oldGuards = context.get(key).orElseThrow().guards();
     putReceipt(title, receipt);
-    context.put(key, context.get(key).orElseThrow().value(), guards);
+    if (isOverridable || receipt.holding().status() == TitleStatus.PLEDGED) {
+      context.put(
+          key,
+          context.get(key).orElseThrow().value(),
+          isOverridable ? receipt.holding().listOverridableGuards() : oldGuards);
+    }
+  }
+
+  boolean hasOverridableGuards(Title title) {
+    return context
+        .get(getKey(title))
+        .filter(entry -> entry.guards().contains(GuardRule.MAJORITY_ID))
+        .isPresent();
   }
 
   void putShipment(Title.OfShipment title, Shipment shipment) {

@@ -91,11 +91,13 @@ record LoanCollateral(GrainState state, LoanId id, String customer) {
 
   /** Restores the holding that the receipt had before it secured the loan. */
   void releaseReceipt(LoanTerms terms, LoanTerms.Collateral item) {
-    moveReceipt(
-        item,
-        terms.servicing().priorPledges().contains(item.title())
-            ? Holding.ofPledge(getBorrower(), id.bankId())
-            : Holding.ofHolder(getBorrower()));
+    moveReceipt(item, getReleasedHolding(terms, item));
+  }
+
+  private Holding getReleasedHolding(LoanTerms terms, LoanTerms.Collateral item) {
+    return terms.servicing().priorPledges().contains(item.title())
+        ? Holding.ofPledge(getBorrower(), id.bankId())
+        : Holding.ofHolder(getBorrower());
   }
 
   /** Skips the frozen receipt of a warehouse that has left, which must not freeze the others. */
@@ -105,17 +107,23 @@ record LoanCollateral(GrainState state, LoanId id, String customer) {
     }
   }
 
-  /** A receipt that stays pledged keeps its overridable guards, since new ones need the bank. */
-  void releaseWithoutBank(LoanTerms terms) {
+  /**
+   * The guards stay overridable until the receipt's next change. Any others would have to endorse,
+   * so a silent bank or borrower could block the majority's vote.
+   */
+  void releaseByMajority(LoanTerms terms) {
     for (LoanTerms.Collateral item : terms.collateral()) {
-      if (!terms.servicing().priorPledges().contains(item.title())) {
-        releaseReceipt(terms, item);
-      } else if (!isFrozen(item)) {
-        state.putReceiptKeepingGuards(
-            item.title(),
-            getPledgedReceipt(item).withHolding(Holding.ofPledge(getBorrower(), id.bankId())));
+      if (!isFrozen(item)) {
+        state.putReceiptWithOverridableGuards(
+            item.title(), getPledgedReceipt(item).withHolding(getReleasedHolding(terms, item)));
       }
     }
+  }
+
+  /** Returns whether each receipt that can still move has the guards of collateral. */
+  boolean hasOverridableGuards(LoanTerms terms) {
+    return terms.collateral().stream()
+        .allMatch(item -> isFrozen(item) || state.hasOverridableGuards(item.title()));
   }
 
   boolean isFrozen(LoanTerms.Collateral item) {

@@ -46,7 +46,10 @@ final class LoanProtections {
     }
   }
 
-  /** Gives the collateral of a loan from before contract version 4 its overridable guards. */
+  /**
+   * Gives collateral its overridable guards: that of a loan from before contract version 4, or of a
+   * loan within one member from before version 5.
+   */
   static void protectLoan(Request request) {
     GrainState state = request.state();
     LoanId id = LoanId.parseArguments(request.arguments());
@@ -55,16 +58,26 @@ final class LoanProtections {
     LoanTerms terms = id.getOpenTerms(state);
     borrower.ifPresent(
         party -> state.requireCustomer(party, terms.customer(), () -> id.describeLoan(state)));
-    if (terms.protection() != null) {
+    var collateral = new LoanCollateral(state, id, terms.customer());
+    if (terms.protection() != null
+        && (id.isReleased(state) || collateral.hasOverridableGuards(terms))) {
       throw new ContractRejection(id.describeLoan(state) + " is already protected");
     }
+    id.putTerms(
+        request,
+        terms.protection() != null
+            ? terms
+            : terms.withProtection(createLegacyProtection(request, id, terms)));
+    terms.collateral().forEach(item -> collateral.moveReceipt(item, id.toPledge(terms.customer())));
+  }
+
+  private static LoanProtection createLegacyProtection(
+      Request request, LoanId id, LoanTerms terms) {
     long disputeMs = LoanProtection.LEGACY.disputeMs();
     if (new LoanDispute(request, id, terms).isOpenEnded()) {
       long overdueMs = request.context().getTimestampMs() - terms.maturityMs();
       disputeMs = Math.max(disputeMs, overdueMs + getMinimum(request).disputeMs());
     }
-    id.putTerms(request, terms.withProtection(new LoanProtection(0, disputeMs, 0)));
-    var collateral = new LoanCollateral(state, id, terms.customer());
-    terms.collateral().forEach(item -> collateral.moveReceipt(item, id.toPledge(terms.customer())));
+    return new LoanProtection(0, disputeMs, 0);
   }
 }

@@ -32,6 +32,9 @@ record LoanRepayments(Request request, LoanId id, LoanTerms terms) {
         arguments.isPresent("amount")
             ? arguments.getSecretMoney("amount", currency, 1, List.of(id.bankId()))
             : terms.principal().withAmount(terms.computeReleaseAmount(releaseCount));
+    if (!arguments.isPresent("amount")) {
+      requirePositive(payment.amount(), releaseCount);
+    }
     checkPayment(payment.amount(), releaseCount);
     String account =
         arguments.isPresent("account") ? arguments.getIdentifier("account") : terms.account();
@@ -69,6 +72,20 @@ record LoanRepayments(Request request, LoanId id, LoanTerms terms) {
       return (int) arguments.getLong("release", hasAmount ? 0 : 1, terms.collateral().size());
     }
     return hasAmount ? 0 : terms.collateral().size();
+  }
+
+  /** The share of a very small receipt can round to 0. */
+  private void requirePositive(SecretAmount releaseAmount, int releaseCount) {
+    request
+        .context()
+        .getSecrets()
+        .requireAtLeast(
+            releaseAmount,
+            MINOR_UNIT,
+            unused ->
+                "the shares of the first "
+                    + releaseCount
+                    + " receipts round to 0; any amount frees them, so pay one with that release");
   }
 
   /** Too low a count is rejected too, or the bank could take a receipt whose share is paid. */

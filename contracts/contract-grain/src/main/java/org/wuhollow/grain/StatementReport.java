@@ -99,6 +99,10 @@ final class StatementReport {
    * A payment between two banks passes through their accounts, so the far end is the counterparty.
    */
   private static Optional<Account> findCounterparty(Posting posting) {
+    if (posting.units().signum() == 0) {
+      // Without a sign, either end can be the account itself.
+      return Optional.empty();
+    }
     List<String> keys =
         posting.units().signum() < 0 ? posting.creditedKeys().reversed() : posting.debitedKeys();
     try {

@@ -147,6 +147,29 @@ class LoanDisputeTest extends LoanTestBase {
   }
 
   @Test
+  void majorityReleasesTheCollateralWithoutTheBorrower() {
+    invoke(seller, DISPUTE);
+    List.of(buyer, port, barge).forEach(voter -> invoke(voter, DECIDE + "release"));
+
+    assertThat(invoke(otherBank, DECIDE + "release")).doesNotContain("seller", "bank", "elevator");
+    assertFields("get_receipt" + RECEIPT, "holder=seller", "status=live");
+    assertThat(invoke(seller, "transfer_receipt to=seller to_customer=F1" + RECEIPT))
+        .doesNotContain("bank");
+    assertThat(harness.getGuards(RECEIPT_KEY)).containsExactly("elevator", "seller");
+  }
+
+  @Test
+  void majorityReleasesTheCollateralOfABorrowerThatHasLeft() {
+    invoke(seller, DISPUTE);
+    harness.removeOrganization(seller);
+
+    List.of(buyer, port, barge, otherBank).forEach(voter -> invoke(voter, DECIDE + "release"));
+
+    harness.setTime(DISPUTE_END);
+    assertRejected(bank, ENFORCE, "has barred");
+  }
+
+  @Test
   void bankEnforcesOnceTheBorrowerHasLeft() {
     harness.removeOrganization(seller);
     harness.setTime(GRACE_END);

@@ -54,6 +54,16 @@ class LoanRepaymentsTest extends LoanTestBase {
   }
 
   @Test
+  void shareThatRoundsToZeroIsFreedOnlyWithAPayment() {
+    invoke(seller, CHANGE + "elevator/1,elevator/2 shares=0.001,1000");
+    invoke(bank, APPROVE);
+
+    assertRejected(seller, REPAY + " release=1", "round to 0");
+    invoke(seller, REPAY + " amount=0.01 release=1");
+    assertFields("get_receipt" + RECEIPT, "status=live");
+  }
+
+  @Test
   void enforcementTakesOnlyTheReceiptsWithUnpaidShares() {
     invoke(seller, REPAY + " amount=699.99");
     assertFields("get_receipt" + RECEIPT, "status=pledged");

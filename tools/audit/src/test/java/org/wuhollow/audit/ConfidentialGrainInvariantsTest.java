@@ -268,6 +268,50 @@ class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
   }
 
   @Test
+  void passesARepaymentOfZeroByVersionFour() throws IOException {
+    network.selectGrainVersion(4);
+    commitLoanOfTwoShares();
+    network.commit(
+        SELLER,
+        "request_collateral_change bank=bank loan=L2 receipts=elevator/2,elevator/1 shares=0.001,100");
+    network.commit(BANK, "approve_collateral_change borrower=seller loan=L2 amendment=1");
+    network.commit(SELLER, "repay_loan bank=bank loan=L2 release=1");
+    storePeer("only");
+    network.secrets.storePrivateKey(cluster, BANK);
+
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
+  void passesAReleaseByAMajorityAndTheNextTransfer() throws IOException {
+    commitLoanOfTwoShares();
+    network.commit(SELLER, DISPUTE);
+    List.of(ELEVATOR, BUYER, BARGE).forEach(id -> network.commit(id, DECIDE + "release"));
+    network.commit(SELLER, "transfer_receipt to=buyer warehouse=elevator serial=2");
+    storePeer("only");
+
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
+  void passesTheProtectionAndEnforcementOfALoanWithinOneMember() throws IOException {
+    network.selectGrainVersion(4);
+    network.commit(SELLER, "transfer_receipt to=bank to_customer=F1" + RECEIPT);
+    network.commit(BANK, "open_account account=main owner=bank customer=F1");
+    network.commit(
+        BANK,
+        "request_loan bank=bank loan=L2 receipts=elevator/1 principal=100 account=main maturity=1000 customer=F1");
+    network.commit(BANK, "open_loan borrower=bank bank_account=main loan=L2");
+    network.selectGrainVersion(5);
+    network.commit(BANK, "protect_loan bank=bank borrower=bank loan=L2");
+    network.timestampMs = 2_000;
+    network.commit(BANK, "enforce_loan loan=L2");
+    storePeer("only");
+
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
   void findsTheReleaseOfAnUnpaidShareWithAPartysKey() throws IOException {
     commitLoanOfTwoShares();
     String key = "loan-terms/4/2/L2";

@@ -125,7 +125,8 @@ final class TestNetwork {
   private final List<KeyPair> keyPairs =
       Stream.generate(() -> generateKeyPair("Ed25519")).limit(NAMES.size()).toList();
   private final boolean isConfidential;
-  private final ContractDescriptor grain;
+  private final int genesisGrainVersion;
+  private ContractDescriptor grain;
   private final ByteString networkId;
   private final SequentialValidator validator;
   private ByteString blockHash;
@@ -146,6 +147,7 @@ final class TestNetwork {
   private TestNetwork(boolean isConfidential, Consumer<ContractDefinition.Builder> contractChange) {
     this.isConfidential = isConfidential;
     grain = isConfidential ? new GrainContract().getDescriptor() : PUBLIC_GRAIN;
+    genesisGrainVersion = grain.version();
     Configuration.Builder configuration = createConfiguration().toBuilder();
     contractChange.accept(configuration.getContractsBuilder(0));
     genesis = Genesis.newBuilder().setFormatVersion(1).setConfiguration(configuration).build();
@@ -158,6 +160,11 @@ final class TestNetwork {
   /** Runs the current contract under the current rules. */
   static TestNetwork createConfidential() {
     return new TestNetwork(true, _ -> {});
+  }
+
+  /** Runs the code of that version from now on. Its definition must equal that of the genesis. */
+  void selectGrainVersion(int version) {
+    grain = ContractVersions.selectVersion(new GrainContract(), version).getDescriptor();
   }
 
   /** Simulates a function and its arguments, separated by spaces. */
@@ -374,7 +381,7 @@ final class TestNetwork {
 
   private ByteString encodeResult(Draft draft) {
     Encoder result = new Encoder();
-    result.writeNumbers(grain.version(), 0);
+    result.writeNumbers(genesisGrainVersion, 0);
     result.writeList(draft.requiredIds, id -> result.writeNumbers(id));
     result.writeList(draft.keys, access -> writeKeyEntry(access, result));
     result.writeNumbers(0);

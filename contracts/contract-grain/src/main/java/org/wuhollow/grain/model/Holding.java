@@ -51,13 +51,18 @@ public record Holding(
    * Those of collateral are overridable, or its borrower could block the enforcement.
    */
   public List<Integer> getGuards() {
-    if (bankId == 0 || bankId == holderId) {
-      return List.of(holderId);
-    }
     return listPartyGuards(status == TitleStatus.PLEDGED && !agreement.isEmpty());
   }
 
+  /** Returns the guards of a title that a majority can give this holding without its parties. */
+  public List<Integer> listOverridableGuards() {
+    return listPartyGuards(true);
+  }
+
   private List<Integer> listPartyGuards(boolean isOverridable) {
+    if (bankId == 0 || bankId == holderId) {
+      return isOverridable ? List.of(holderId, GuardRule.MAJORITY_ID) : List.of(holderId);
+    }
     int lowId = Math.min(holderId, bankId);
     int highId = Math.max(holderId, bankId);
     return isOverridable ? List.of(lowId, highId, GuardRule.MAJORITY_ID) : List.of(lowId, highId);
@@ -72,7 +77,8 @@ public record Holding(
     return storedGuards.size() == 1
         ? storedGuards.getFirst() == (bankId == 0 ? holderId : bankId)
         : storedGuards.equals(getGuards())
-            || (status == TitleStatus.PLEDGED && storedGuards.equals(listPartyGuards(true)));
+            || ((status == TitleStatus.PLEDGED || status == TitleStatus.LIVE)
+                && storedGuards.equals(listOverridableGuards()));
   }
 
   @SuppressWarnings("EnumOrdinal")

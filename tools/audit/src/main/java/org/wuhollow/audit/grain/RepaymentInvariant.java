@@ -42,8 +42,9 @@ record RepaymentInvariant(
         WRONG_PAYMENT);
     if (total.isPresent() && increase.isPresent()) {
       long outstanding = total.get() - repaid.orElseThrow();
+      // Before contract version 5, a receipt whose share rounds to 0 was freed by a payment of 0.
       require(
-          increase.get() > 0 && outstanding >= 0,
+          (increase.get() > 0 || (increase.get() == 0 && releaseCount > 0)) && outstanding >= 0,
           "the repaid amount does not rise, or exceeds principal and interest");
       require(findUnits(paid).equals(increase), WRONG_PAYMENT);
       findUnits(before.shares().repaidBefore())

@@ -46,9 +46,15 @@ final class TitleInvariant {
 
   static boolean hasExpectedGuards(Title title, List<Integer> guards) {
     if (guards.contains(StatefulValidator.MAJORITY_ID)) {
-      return title.status() == TitleStatus.PLEDGED
+      // From contract version 5 on, a receipt that a majority has released stays overridable.
+      boolean isLive = title.status() == TitleStatus.LIVE;
+      return (isLive || title.status() == TitleStatus.PLEDGED)
           && guards.equals(
-              Stream.of(title.holderId(), title.bankId(), StatefulValidator.MAJORITY_ID)
+              Stream.of(
+                      title.holderId(),
+                      isLive ? title.holderId() : title.bankId(),
+                      StatefulValidator.MAJORITY_ID)
+                  .distinct()
                   .sorted()
                   .toList());
     }
