@@ -1,4 +1,4 @@
-# A member that uses all orderers gets 1.4 times its quota (a limit)
+# A member that uses all orderers gets 1.4 times its quota (open)
 
 **Found** by a developer (a model), with `LedgerQuotaTest`. It loses no data and gives no wrong answer, and does not affect `raft`.
 
@@ -36,5 +36,5 @@ batch format, a signature for each submission and a verification at each orderer
 possible. A strict ceiling is a matter of setting the limit to 5/7 of it. The new protocol would cost a signature and a verification for each submission, to save
 an operator that multiplication.
 
-**Test.** `LedgerQuotaTest.limitsTheSumOverAllOrderers` asserts the ceiling. The test that expected 1.0 is removed, since it contradicts
-`keepsTheQuotaIfLiarsImitateCorrectOrderers`.
+**Test.** `LedgerQuotaTest.limitsTheSumOverAllOrderers` asserts the ceiling. `limitsAMemberThatUsesAllOrderersToItsQuota` is expected to fail. It had been removed, since no rule over reports passes it together with
+`keepsTheQuotaIfLiarsImitateCorrectOrderers`, but the bug is open until submissions are attributable.

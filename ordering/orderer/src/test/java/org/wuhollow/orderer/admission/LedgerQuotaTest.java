@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.protocol.replication.AdmissionRate;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Organization 1 offers 10 MB/s to each orderer that it uses, and may have 1 MB/s. */
 class LedgerQuotaTest {
@@ -34,6 +35,12 @@ class LedgerQuotaTest {
       String plugin, int usedCount, int liarCount, int liarBytesPerMs, double expectedMbPerSecond) {
     assertThat(measureAdmittedRates(plugin, usedCount, liarCount, liarBytesPerMs).sum())
         .isBetween(0.95 * expectedMbPerSecond, 1.1 * expectedMbPerSecond);
+  }
+
+  @Test
+  @ExpectedFailure("A member that uses all bft orderers gets n / (n - f) times its byte quota.")
+  void limitsAMemberThatUsesAllOrderersToItsQuota() {
+    assertThat(measureAdmittedRates("bft", 7, 0, 0).sum()).isLessThan(1.1);
   }
 
   /** Two liars report as correct orderers do, but order other bytes than the member's. */
