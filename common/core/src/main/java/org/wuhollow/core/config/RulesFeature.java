@@ -62,7 +62,13 @@ public enum RulesFeature {
   RESULT_SHAPES(5),
 
   /** A debit is checked against the opening balance that its own transaction has written. */
-  PENDING_OPENING_BALANCES(5);
+  PENDING_OPENING_BALANCES(5),
+
+  /** The body of a secret text has a tag. */
+  TAGGED_TEXTS(5),
+
+  /** A rejection's message is padded for a number with digit groups as for any other. */
+  GROUPED_NUMBER_PADDING(5);
 
   private final int rulesVersion;
 

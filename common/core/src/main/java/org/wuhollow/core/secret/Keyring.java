@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 
 /**
@@ -79,7 +80,13 @@ public final class Keyring {
     header.encode(envelope);
     ByteString encodedHeader = envelope.toByteString();
     Hash commitment = opening.computeCommitment();
-    SecretBodies.encryptBody(header, encodedHeader, opening, paddedLength, envelope);
+    SecretBodies.encryptBody(
+        header,
+        encodedHeader,
+        opening,
+        paddedLength,
+        configuration.hasFeature(RulesFeature.TAGGED_TEXTS),
+        envelope);
     for (int i = 0; i < header.getWrapCount(); i++) {
       HmacKey pairKey =
           findDerivedKey(

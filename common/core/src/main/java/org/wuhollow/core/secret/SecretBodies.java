@@ -3,6 +3,8 @@ package org.wuhollow.core.secret;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.Optional;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
@@ -15,12 +17,17 @@ import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
 
 /**
- * Encrypts a plaintext under its value key. A body needs neither a nonce nor a tag: its key
- * encrypts one plaintext, and the commitment authenticates it.
+ * Encrypts a plaintext under its value key. A body needs no nonce, since its key encrypts one
+ * plaintext. The commitment authenticates an amount. It is the same for the texts 4711 and 4711.0,
+ * so a text also has a tag.
  */
 final class SecretBodies {
   private static final int PADDING_UNIT_BYTES = 64;
   private static final int AES_BYTES = 16;
+  private static final int TAG_BYTES = 16;
+
+  /** Set in the length of a text that a tag follows. */
+  private static final int TAG_BIT = Integer.MIN_VALUE;
 
   private SecretBodies() {}
 
@@ -30,6 +37,7 @@ final class SecretBodies {
       ByteString encodedHeader,
       Opening opening,
       int paddedLength,
+      boolean hasTag,
       ByteWriter writer) {
     Hash bodyKey = deriveBodyKey(opening.valueKey(), encodedHeader);
     if (header.isAmount()) {
@@ -37,10 +45,14 @@ final class SecretBodies {
       return;
     }
     ByteString text = opening.text();
-    int unitCount =
-        Math.ceilDiv(Integer.BYTES + Math.max(text.size(), paddedLength), PADDING_UNIT_BYTES);
-    ByteBuffer padded = ByteBuffer.allocate(unitCount * PADDING_UNIT_BYTES).putInt(text.size());
+    int minBytes = Integer.BYTES + Math.max(text.size(), paddedLength) + (hasTag ? TAG_BYTES : 0);
+    ByteBuffer padded =
+        ByteBuffer.allocate(Math.ceilDiv(minBytes, PADDING_UNIT_BYTES) * PADDING_UNIT_BYTES)
+            .putInt(text.size() | (hasTag ? TAG_BIT : 0));
     text.copyTo(padded);
+    if (hasTag) {
+      padded.put(computeTag(bodyKey, text));
+    }
     writer.writeBytes(applyKeystream(bodyKey, padded.array()));
   }
 
@@ -54,13 +66,19 @@ final class SecretBodies {
           : Optional.of(DecimalText.formatUnits(units, header.type()));
     }
     byte[] body = reader.readBytes().toByteArray();
-    ByteBuffer padded =
-        ByteBuffer.wrap(applyKeystream(deriveBodyKey(valueKey, encodedHeader), body));
-    int length = padded.getInt();
-    if (length < 0 || length > padded.remaining()) {
+    Hash bodyKey = deriveBodyKey(valueKey, encodedHeader);
+    ByteBuffer padded = ByteBuffer.wrap(applyKeystream(bodyKey, body));
+    int code = padded.getInt();
+    int length = code & ~TAG_BIT;
+    byte[] tag = new byte[code == length ? 0 : TAG_BYTES];
+    if (length > padded.remaining() - tag.length) {
       return Optional.empty();
     }
     ByteString text = ByteString.copyFrom(padded, length);
+    padded.get(tag);
+    if (tag.length > 0 && !MessageDigest.isEqual(tag, computeTag(bodyKey, text))) {
+      return Optional.empty();
+    }
     // Unchecked padding would let a member that alters a copy of the value find the text's length.
     return padded.equals(ByteBuffer.allocate(padded.remaining()))
         ? Optional.of(text)
@@ -87,6 +105,11 @@ final class SecretBodies {
               + PADDING_UNIT_BYTES);
     }
     return length;
+  }
+
+  private static byte[] computeTag(Hash bodyKey, ByteString text) {
+    Hash hash = new Hasher(HashDomain.SECRET_TEXT_TAG).update(bodyKey).update(text).finish();
+    return Arrays.copyOf(hash.toByteArray(), TAG_BYTES);
   }
 
   private static Hash deriveBodyKey(ByteString valueKey, ByteString encodedHeader) {

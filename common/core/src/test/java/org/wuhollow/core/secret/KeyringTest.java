@@ -87,6 +87,23 @@ class KeyringTest {
   }
 
   @Test
+  void textCannotBeAlteredToAnEqualNumber() {
+    var header = new SecretHeader(SecretHeader.BYTE_STRING, List.of(new ReaderKey(1, 0)), 0);
+    byte[] encoded =
+        sealValue(header, new Opening(VALUE_KEY, ByteString.copyFromUtf8("4711")))
+            .encode()
+            .toByteArray();
+    int textOffset = encoded.length - Opening.VALUE_KEY_BYTES - 64 + Integer.BYTES;
+    encoded[textOffset - 1] ^= 4 ^ 6;
+    encoded[textOffset + 4] ^= (byte) '.';
+    encoded[textOffset + 5] ^= (byte) '0';
+
+    assertThat(createKeyring(1).openValue(NETWORK, tryDecode(encoded).orElseThrow())).isEmpty();
+    encoded[textOffset - Integer.BYTES] ^= Byte.MIN_VALUE;
+    assertThat(createKeyring(1).openValue(NETWORK, tryDecode(encoded).orElseThrow())).isEmpty();
+  }
+
+  @Test
   void onlyTheRecipientUnwrapsUnchangedKeys() {
     List<EncryptionKey> keys = List.of(EncryptionKey.generate(), EncryptionKey.generate());
     EncryptionKey recipient = EncryptionKey.generate();
@@ -139,7 +156,7 @@ class KeyringTest {
     assertThat(value.open(VALUE_KEY)).contains(opening);
     assertThat(value.envelope().size())
         .isEqualTo(
-            sealValue(header, new Opening(VALUE_KEY, ByteString.copyFromUtf8("x".repeat(60))))
+            sealValue(header, new Opening(VALUE_KEY, ByteString.copyFromUtf8("x".repeat(44))))
                 .envelope()
                 .size());
   }

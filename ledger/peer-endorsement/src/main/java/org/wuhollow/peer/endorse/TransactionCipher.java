@@ -19,6 +19,7 @@ import org.wuhollow.contract.spi.Call;
 import org.wuhollow.contract.spi.SecretCipher;
 import org.wuhollow.contract.spi.SecretEvaluator;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.secret.ReaderKey;
 import org.wuhollow.core.secret.SecretHeader;
 import org.wuhollow.core.secret.SecretValue;
@@ -39,6 +40,10 @@ final class TransactionCipher {
   private static final int MAX_NUMBER_LENGTH = 40;
 
   private static final Pattern NUMBER = Pattern.compile("[0-9][0-9.]*");
+
+  /** A message can quote an amount as it was typed. Its number of groups shows its magnitude. */
+  private static final Pattern GROUPED_NUMBER =
+      Pattern.compile("[0-9][0-9.]*+(?:(?:[,'_\\u2019]|\\h(?=[0-9]{3}\\b))[0-9][0-9.]*+)*+");
 
   /** The caller chooses the commitments, and could make their hash codes collide. */
   private static final Comparator<SecretValue> VALUE_ORDER =
@@ -93,8 +98,12 @@ final class TransactionCipher {
     if (snapshot.getConfiguration().getEncryptionKeys(proposal.organizationId()).isEmpty()) {
       return ByteString.copyFromUtf8(message);
     }
+    Pattern number =
+        snapshot.getConfiguration().hasFeature(RulesFeature.GROUPED_NUMBER_PADDING)
+            ? GROUPED_NUMBER
+            : NUMBER;
     int paddedLength =
-        NUMBER.matcher(message).replaceAll("0".repeat(MAX_NUMBER_LENGTH)).getBytes(UTF_8).length;
+        number.matcher(message).replaceAll("0".repeat(MAX_NUMBER_LENGTH)).getBytes(UTF_8).length;
     SecretHeader header =
         createHeader(SecretHeader.BYTE_STRING, List.of(proposal.organizationId()));
     sealedMessage = message;

@@ -218,6 +218,18 @@ class SecretEndorsementTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",", "'", " ", "\u202f"})
+  void sizeOfARejectionDoesNotShowTheGroupsOfAMalformedAmount(String separator) {
+    assertThat(
+            IntStream.rangeClosed(1, 5)
+                .mapToObj(groupCount -> "1" + (separator + "000").repeat(groupCount))
+                .map(text -> createRequest(1, "pay", text, "23", "cash/3/1", "cash/3/2"))
+                .map(request -> runAtCreator(request).bytes().size())
+                .distinct())
+        .hasSize(1);
+  }
+
   @Test
   void storedValuesAreComparedAndShownOnlyForTheirReaders() {
     Request quote = createRequest(1, "quote_half", "0.05", "2", "007");

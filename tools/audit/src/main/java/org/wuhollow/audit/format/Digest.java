@@ -32,6 +32,7 @@ public final class Digest {
   public static final int COMMITMENT = 0x22;
   public static final int SECRET_BODY = 0x23;
   public static final int RESERVED_SUBSET = 0x25;
+  public static final int SECRET_TEXT_TAG = 0x26;
   public static final int ACCOUNT = 0x2f;
 
   /** Used only in the audit's own summary files. */

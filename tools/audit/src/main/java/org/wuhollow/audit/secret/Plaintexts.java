@@ -17,6 +17,7 @@ public final class Plaintexts {
   private static final Pattern PLAIN_DECIMAL = Pattern.compile("[0-9]+(\\.[0-9]+)?");
   private static final int MAX_DECIMAL_BYTES = 64;
   private static final int AES_BLOCK_BYTES = 16;
+  private static final int TAG_BYTES = 16;
 
   private Plaintexts() {}
 
@@ -62,11 +63,18 @@ public final class Plaintexts {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK lacks AES-CTR", e);
     }
-    int length = padded.getInt();
-    if (Integer.compareUnsigned(length, padded.remaining()) > 0) {
+    int code = padded.getInt();
+    int length = code & Integer.MAX_VALUE;
+    boolean hasTag = code < 0;
+    if (length > padded.remaining() - (hasTag ? TAG_BYTES : 0)) {
       return Optional.empty();
     }
     ByteString text = ByteString.copyFrom(padded, length);
+    if (hasTag
+        && !Digest.compute(Digest.SECRET_TEXT_TAG, bodyKey, text)
+            .startsWith(ByteString.copyFrom(padded, TAG_BYTES))) {
+      return Optional.empty();
+    }
     return padded.equals(ByteBuffer.allocate(padded.remaining()))
         ? Optional.of(text)
         : Optional.empty();
