@@ -6,13 +6,10 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
-import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.IdentityAdministration;
 import org.wuhollow.client.LedgerClient;
-import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.transaction.IdentityLimits;
 import org.wuhollow.gateway.access.TokenStore;
@@ -70,10 +67,7 @@ final class IdentityEnrollCommand implements Callable<Integer>, OutcomeCommand {
       var identities = new IdentityAdministration(client, admin);
       if (limitOptions.isAnyPresent()) {
         var _ = client.refreshConfiguration().join();
-        IdentityLimits current = fetchLimits(identities);
-        identities =
-            identities.withLimits(
-                UsageException.callWithArguments(() -> limitOptions.applyOptions(current)));
+        identities = identities.withLimitsChange(this::changeLimits);
       }
       return new OutcomePrinter(output, "")
           .printOutcome(
@@ -84,14 +78,11 @@ final class IdentityEnrollCommand implements Callable<Integer>, OutcomeCommand {
     }
   }
 
-  private IdentityLimits fetchLimits(IdentityAdministration identities) {
+  private IdentityLimits changeLimits(IdentityLimits current) {
     try {
-      return identities.getLimits(name).join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof LedgerException cause && cause.getCode() == ErrorCode.REJECTED) {
-        return IdentityLimits.NONE;
-      }
-      throw e;
+      return limitOptions.applyOptions(current);
+    } catch (IllegalArgumentException e) {
+      throw new UsageException(String.valueOf(e.getMessage()));
     }
   }
 

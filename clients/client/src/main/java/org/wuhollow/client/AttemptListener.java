@@ -21,6 +21,22 @@ public interface AttemptListener {
   }
 
   /**
+   * Returns the ID of the gateway token behind the operation, or "". Its revocation ends the
+   * operation like {@link #isAuthorized}. This must not throw.
+   */
+  default String getTokenId() {
+    return "";
+  }
+
+  /**
+   * Returns the digest of the preview that the caller has reviewed, or "". If the operation needs
+   * an approval, that applies only those effects. This must not throw.
+   */
+  default String getPreviewDigest() {
+    return "";
+  }
+
+  /**
    * Called with the result of each transaction before it first leaves in a bundle. Validators apply
    * exactly that result, or nothing. If this returns false or throws, the operation ends as {@link
    * Outcome.Refused} with {@link ErrorCode#CONFLICT}.

@@ -29,5 +29,7 @@ public enum ErrorCode {
   /** The client stopped waiting for the verdict of a transaction that can still commit. */
   TIMEOUT,
   /** The client was closed. */
-  CLOSED
+  CLOSED,
+  /** The operation would no longer have the effects that its requester reviewed in a preview. */
+  EFFECTS_CHANGED
 }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.ConfigurationDefaults;
@@ -18,13 +19,18 @@ public final class IdentityAdministration {
   private final LedgerClient client;
   private final ClientIdentity admin;
   private final @Nullable IdentityLimits limits;
+  private final @Nullable UnaryOperator<IdentityLimits> limitsChange;
 
   public IdentityAdministration(LedgerClient client, ClientIdentity admin) {
-    this(client, admin, null);
+    this(client, admin, null, null);
   }
 
   private IdentityAdministration(
-      LedgerClient client, ClientIdentity admin, @Nullable IdentityLimits limits) {
+      LedgerClient client,
+      ClientIdentity admin,
+      @Nullable IdentityLimits limits,
+      @Nullable UnaryOperator<IdentityLimits> limitsChange) {
+    this.limitsChange = limitsChange;
     this.limits = limits;
     this.client = client;
     this.admin = admin;
@@ -38,7 +44,16 @@ public final class IdentityAdministration {
    */
   public IdentityAdministration withLimits(IdentityLimits limits) {
     requireLimitsSupport();
-    return new IdentityAdministration(client, admin, limits);
+    return new IdentityAdministration(client, admin, limits, null);
+  }
+
+  /**
+   * Like {@link #withLimits}, but with the limits that {@code change} derives from those in force.
+   * It runs again if another transaction has changed the identity, so that no change is lost.
+   */
+  public IdentityAdministration withLimitsChange(UnaryOperator<IdentityLimits> change) {
+    requireLimitsSupport();
+    return new IdentityAdministration(client, admin, null, change);
   }
 
   /** Returns an identity's limits. Fails as {@code REJECTED} if it was never enrolled. */
@@ -52,6 +67,9 @@ public final class IdentityAdministration {
         new HashMap<>(
             Map.of(
                 "name", name, "public_key", publicKey.toHex(), "roles", String.join(",", roles)));
+    if (limitsChange != null) {
+      return new LimitsChange(client, admin, arguments, limitsChange).submitEnrollment();
+    }
     if (limits != null) {
       arguments.put("limits", limits.formatText());
     }

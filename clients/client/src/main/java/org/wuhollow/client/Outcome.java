@@ -63,7 +63,8 @@ public sealed interface Outcome {
 
   /**
    * {@code OVERLOADED}, {@code UNAVAILABLE}, {@code CONFLICT}, {@code CONTRACT_FAILED}, {@code
-   * APPROVAL_REQUIRED} or {@code CLOSED}. No transaction of this call can commit.
+   * APPROVAL_REQUIRED}, {@code EFFECTS_CHANGED} or {@code CLOSED}. No transaction of this call can
+   * commit.
    */
   record Refused(ErrorCode code, String message, int orderedAttemptCount) implements Unsettled {
     /** Returns the ID of the request if the operation waits for an approval. */

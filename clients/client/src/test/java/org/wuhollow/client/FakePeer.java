@@ -455,6 +455,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
         .setReferenceHolder(status)
         .setIsOtherRequest(
             !earlier.isReferenceCall()
+                && !proposal.isReferenceCall()
                 && !earlier.computeRequestHash().equals(proposal.computeRequestHash()))
         .setHolderProposal(holder.proposal())
         .setHolderResult(lacksOldBlocks ? ByteString.EMPTY : holder.result());

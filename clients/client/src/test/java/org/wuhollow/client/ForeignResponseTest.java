@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SessionResponse;
@@ -61,13 +60,9 @@ class ForeignResponseTest extends SimulatedClientTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void truncatesARefusalMessage(boolean isPerProposal) {
-    Failure failure =
-        Failure.newBuilder()
-            .setCode(Failure.Code.UNAVAILABLE)
-            .setMessage("x".repeat(100_000))
-            .build();
+  @CsvSource({"UNAVAILABLE, false", "UNAVAILABLE, true", "APPROVAL_REQUIRED, true"})
+  void truncatesARefusalMessage(Failure.Code code, boolean isPerProposal) {
+    Failure failure = Failure.newBuilder().setCode(code).setMessage("x".repeat(100_000)).build();
     for (int peerId : List.of(21, 22)) {
       network.peers.put(
           peerId,

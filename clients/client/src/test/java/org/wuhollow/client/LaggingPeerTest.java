@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.TokenRevocations;
 import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.QueryOutcome;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.TransactionStatus;
 
@@ -63,6 +65,39 @@ class LaggingPeerTest extends SimulatedClientTest {
     for (int seed = 0; seed < 8; seed++) {
       LedgerClient coldClient = network.openClient(TestConfigurations.GENESIS, 1, seed);
       assertThat(loop.await(coldClient.evaluate(createQuery("a"))).getText()).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void findsTheRevocationAndTheRecordThatOnlyAnotherPeerHas() {
+    String reference = TokenRevocations.formatReference("1");
+    network.run(client, createIncrement("a"));
+    loop.await(client.cancel(FakeNetwork.IDENTITY, reference));
+    network.peers.put(
+        11,
+        new FakePeer(loop, ledger, 11) {
+          @Override
+          void sendResponse(SessionResponse.Builder response, Session session) {
+            if (response.hasQuery()) {
+              QueryOutcome.Builder outcome = response.getQueryBuilder().getOutcomesBuilder(0);
+              boolean isLookUp = outcome.hasFailure();
+              outcome.clear();
+              if (!isLookUp) {
+                outcome.getFailureBuilder().setCode(Failure.Code.REJECTED);
+              }
+            }
+            super.sendResponse(response, session);
+          }
+        });
+    network.getPeer(11).maxHeight = 0;
+
+    // The fake peer answers any query with the counter that its first argument names.
+    Query query = Query.of(FakeNetwork.IDENTITY, "identity", "get_identity", Map.of("name", "a"));
+    for (int seed = 0; seed < 8; seed++) {
+      LedgerClient first = network.openClient(TestConfigurations.GENESIS, 1, seed);
+      assertThat(loop.await(first.findOutcome(FakeNetwork.IDENTITY, reference))).isPresent();
+      LedgerClient second = network.openClient(TestConfigurations.GENESIS, 1, seed);
+      assertThat(loop.await(second.evaluate(query)).getText()).isEqualTo("1");
     }
   }
 

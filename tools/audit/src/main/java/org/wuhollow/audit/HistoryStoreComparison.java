@@ -308,11 +308,13 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
         - (endVersion <= lastVersion ? hashRow(contractId, key, row, endVersion) : 0);
   }
 
-  /** A history omits debit keys, and the references of rules version 1. */
+  /** A history omits debit keys, authority keys, and the references of rules version 1. */
   private static long hashRow(int contractId, byte[] key, @Nullable StateValue row, long version) {
     String text = new String(key, ISO_8859_1) + "/";
     String type = text.substring(0, text.indexOf('/'));
-    if (row == null || type.endsWith("-debit") || (contractId == 0 && type.equals("reference"))) {
+    if (row == null
+        || type.endsWith("-debit")
+        || (contractId == 0 && (type.equals("reference") || type.equals("authority")))) {
       return 0;
     }
     var digest = new Digest(Digest.AUDIT_SUMMARY);

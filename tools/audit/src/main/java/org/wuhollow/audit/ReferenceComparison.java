@@ -1,21 +1,30 @@
 package org.wuhollow.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.Findings;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Proposal;
+import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
+import org.wuhollow.audit.validate.AuthorityRules;
 import org.wuhollow.audit.validate.Transaction;
 import org.wuhollow.audit.validate.ValidatedTransaction;
 import org.wuhollow.audit.validate.Verdict;
+import org.wuhollow.protocol.ClientRecord;
+import org.wuhollow.protocol.Configuration;
 
 /**
  * Compares the peers' reference indexes, which alone keep an old reference from applying twice,
@@ -46,6 +55,8 @@ final class ReferenceComparison implements AuditObserver {
   /** By organization ID, the holders outside the sums that the replay has not reached. */
   private final Map<Integer, Set<ReferenceSpan.Holder>> unmatchedHolders = new HashMap<>();
 
+  private int rulesVersion;
+
   ReferenceComparison(Findings findings) {
     this.findings = findings;
   }
@@ -62,6 +73,11 @@ final class ReferenceComparison implements AuditObserver {
 
   @Override
   public void onStart(StateView state, Findings unused) {}
+
+  @Override
+  public void onConfiguration(Configuration configuration) {
+    rulesVersion = configuration.getRulesVersion();
+  }
 
   @Override
   public void onTransaction(ValidatedTransaction validated) {
@@ -89,11 +105,33 @@ final class ReferenceComparison implements AuditObserver {
     return proposal.checkedHeight() < 0;
   }
 
-  private static Hashes hashHolder(ValidatedTransaction validated, Transaction transaction) {
+  /** From rules version 5, each customer has references of its own. */
+  private ByteString hashReference(Proposal proposal, @Nullable StateValue identity) {
+    Optional<String> role =
+        rulesVersion < 5 || identity == null || AuthorityRules.isTokenRevocation(proposal)
+            ? Optional.empty()
+            : findCustomerRole(identity);
+    if (role.isEmpty()) {
+      return Digest.compute(Digest.REFERENCE_KEY, proposal.reference());
+    }
+    var digest = new Digest(Digest.CUSTOMER_REFERENCE_KEY);
+    digest.addBytes(role.get().substring(role.get().indexOf(':') + 1).getBytes(UTF_8));
+    digest.addRaw(proposal.reference());
+    return digest.finish();
+  }
+
+  private static Optional<String> findCustomerRole(StateValue identity) {
+    try {
+      return AuthorityRules.findCustomerRole(ClientRecord.parseFrom(identity.value()));
+    } catch (InvalidProtocolBufferException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Hashes hashHolder(ValidatedTransaction validated, Transaction transaction) {
     Proposal proposal = transaction.proposal();
     ByteString key =
-        Digest.compute(Digest.REFERENCE_KEY, proposal.reference())
-            .substring(0, ReferenceSpan.KEY_BYTES);
+        hashReference(proposal, validated.identity()).substring(0, ReferenceSpan.KEY_BYTES);
     int flag = validated.verdict().flag().getNumber();
     LongUnaryOperator hasher =
         requestHash ->

@@ -179,6 +179,12 @@ public final class Authenticator {
   /** Returns a listener that stops an operation once {@link #checkToken} would throw. */
   public AttemptListener createSubmissionCheck(Caller caller) {
     return new AttemptListener() {
+      /** The last look-up can be older than a revocation that the peer has committed. */
+      @Override
+      public String getTokenId() {
+        return caller.tokenId();
+      }
+
       @Override
       public boolean isAuthorized() {
         try {

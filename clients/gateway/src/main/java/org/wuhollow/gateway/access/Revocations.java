@@ -10,6 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.core.transaction.TokenRevocations;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
 
@@ -82,7 +83,7 @@ public final class Revocations {
 
   /** Returns the reference whose cancellation revokes the token. */
   public static String formatReference(String tokenId) {
-    return "revoked-token:" + tokenId;
+    return TokenRevocations.formatReference(tokenId);
   }
 
   /** Returns the last answer, and asks again in the background if that is old. */

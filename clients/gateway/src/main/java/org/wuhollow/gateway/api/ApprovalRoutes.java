@@ -16,10 +16,10 @@ import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Response;
 
 /** Approves or declines an operation that waits for a second identity. */
-record ApprovalRoutes(LedgerClient client, Authenticator authenticator) {
+record ApprovalRoutes(LedgerClient client, Authenticator authenticator, ContractCalls calls) {
   private interface Decision {
     CompletableFuture<Response> decideRequest(
-        ApprovalRequest request, Caller caller, Duration timeout);
+        ApprovalRequest request, Caller caller, CallOptions options);
   }
 
   void addRoutes(TokenRouter router) {
@@ -38,32 +38,29 @@ record ApprovalRoutes(LedgerClient client, Authenticator authenticator) {
     Parameters.parse(request);
     String id = request.getPathParameter("id");
     CallOptions options = CallOptions.parse(request);
-    Duration timeout = options.getTimeout(Operation.DEFAULT_TIMEOUT);
     return Endpoint.Admission.withoutBody(
         responder ->
             ContractCalls.respondWhenDone(
                 new Approvals(client, caller.identity())
                     .getRequest(id, options.minHeight(), options.getTimeout(Query.DEFAULT_TIMEOUT))
-                    .thenCompose(approval -> decision.decideRequest(approval, caller, timeout)),
+                    .thenCompose(approval -> decision.decideRequest(approval, caller, options)),
                 Function.identity(),
                 responder::sendResponse));
   }
 
   private CompletableFuture<Response> approveRequest(
-      ApprovalRequest request, Caller caller, Duration timeout) {
+      ApprovalRequest request, Caller caller, CallOptions options) {
     Operation operation =
         request
             .createApproval(caller.identity())
-            .withTimeout(timeout)
-            .withListener(authenticator.createSubmissionCheck(caller));
-    return client
-        .submit(operation)
-        .thenApply(outcome -> OutcomeResponses.describeOutcome(operation, outcome));
+            .withTimeout(options.getTimeout(Operation.DEFAULT_TIMEOUT));
+    return calls.submitOperation(operation, caller, options, _ -> {});
   }
 
   private CompletableFuture<Response> declineRequest(
-      ApprovalRequest request, Caller caller, Duration timeout) {
+      ApprovalRequest request, Caller caller, CallOptions options) {
     String key = request.reference();
+    Duration timeout = options.getTimeout(Operation.DEFAULT_TIMEOUT);
     return client
         .cancel(caller.identity(), key, timeout, authenticator.createSubmissionCheck(caller))
         .thenApply(outcome -> OutcomeResponses.describeCancellation(key, outcome));

@@ -100,7 +100,7 @@ final class ContractCalls {
         new BatchRoute(this, authenticator, requestMemory, router.log())::admitBatch);
     router.addRoute("POST", "/v1/references/cancel", this::admitCancellation);
     router.addRoute("POST", "/v1/session/revoke", this::admitRevocation);
-    new ApprovalRoutes(client, authenticator).addRoutes(router);
+    new ApprovalRoutes(client, authenticator, this).addRoutes(router);
   }
 
   private Endpoint.Admission admitQuery(Request request, Caller caller) {
@@ -155,20 +155,35 @@ final class ContractCalls {
         callerKey == null
             ? call.toOperation().withGeneratedReference()
             : call.toOperation().withReference(callerKey);
-    String key = operation.reference();
-    AttemptListener authorization = authenticator.createSubmissionCheck(call.caller());
-    String digest = call.options().previewDigest();
-    PreviewCondition condition =
-        digest == null ? null : new PreviewCondition(digest, operation, authorization);
     respondWhenDone(
-        client.submit(operation.withListener(condition == null ? authorization : condition)),
-        outcome -> {
-          metrics.recordTransaction(outcome, System.nanoTime() - startNanos);
-          return condition != null && condition.isViolated()
-              ? OutcomeResponses.describeChangedEffects(key)
-              : OutcomeResponses.describeOutcome(operation, outcome);
-        },
+        submitOperation(
+            operation,
+            call.caller(),
+            call.options(),
+            outcome -> metrics.recordTransaction(outcome, System.nanoTime() - startNanos)),
+        Function.identity(),
         consumer);
+  }
+
+  /** Submits {@code operation} under the caller's token and its {@code Preview-Digest}, if any. */
+  CompletableFuture<Response> submitOperation(
+      Operation operation, Caller caller, CallOptions options, Consumer<Outcome> observer) {
+    AttemptListener authorization = authenticator.createSubmissionCheck(caller);
+    String digest = options.previewDigest();
+    PreviewCondition condition =
+        digest == null
+            ? null
+            : new PreviewCondition(
+                digest, operation, authorization, () -> client.getConfiguration().getNumber());
+    return client
+        .submit(operation.withListener(condition == null ? authorization : condition))
+        .thenApply(
+            outcome -> {
+              observer.accept(outcome);
+              return condition != null && condition.isViolated()
+                  ? OutcomeResponses.describeChangedEffects(operation.reference())
+                  : OutcomeResponses.describeOutcome(operation, outcome);
+            });
   }
 
   /** Either throws, or passes exactly one response to {@code consumer}. */
@@ -214,7 +229,7 @@ final class ContractCalls {
   private ObjectNode describePreview(Operation operation, Simulation simulation) {
     return TransactionDocuments.describePreview(
             operation, simulation, decoder.decodeChanges(operation, simulation.result()))
-        .put("digest", PreviewCondition.computeDigest(operation, simulation.result()));
+        .put("digest", PreviewCondition.computeDigest(operation, simulation));
   }
 
   /** A read can wait for a Min-Height above a revocation. A rejection discloses state too. */

@@ -109,6 +109,9 @@ final class OutcomeResponses {
               ProblemCode.APPROVAL_REQUIRED, "not settled: the operation " + refused.message())
           .addExtension("approval_id", refused.findApprovalId().orElseThrow());
     }
+    if (outcome.code() == ErrorCode.EFFECTS_CHANGED) {
+      return new Problem(ProblemCode.EFFECTS_CHANGED, "not settled: " + outcome.message());
+    }
     Problem problem =
         new Problem(
             ProblemCode.fromErrorCode(outcome.code()),

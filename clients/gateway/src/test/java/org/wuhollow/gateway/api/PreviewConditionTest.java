@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.Operation;
+import org.wuhollow.client.Simulation;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.KeyEntry;
@@ -19,20 +20,32 @@ import org.wuhollow.core.transaction.TimeBounds;
 import org.wuhollow.core.transaction.TransactionResult;
 
 class PreviewConditionTest {
+  private static final ReadBounds ENOUGH = new ReadBounds(10, Long.MAX_VALUE);
+
+  private final Operation operation =
+      Operation.of(new ClientIdentity("clerk", SigningKey.generate()), "shop", "buy", Map.of());
+  private long configurationNumber = 3;
+  private final PreviewCondition condition =
+      new PreviewCondition(
+          PreviewCondition.computeDigest(
+              operation, new Simulation(createResult(ENOUGH, "100"), 1, configurationNumber)),
+          operation,
+          AttemptListener.NONE,
+          () -> configurationNumber);
+
   @Test
   void otherEffectsNeedTheSameReadBounds() {
-    Operation operation =
-        Operation.of(new ClientIdentity("clerk", SigningKey.generate()), "shop", "buy", Map.of());
-    var enough = new ReadBounds(10, Long.MAX_VALUE);
-    var condition =
-        new PreviewCondition(
-            PreviewCondition.computeDigest(operation, createResult(enough, "100")),
-            operation,
-            AttemptListener.NONE);
-
-    assertThat(condition.acceptsResult(createResult(enough, "101"))).isTrue();
+    assertThat(condition.acceptsResult(createResult(ENOUGH, "101"))).isTrue();
     assertThat(condition.acceptsResult(createResult(new ReadBounds(Long.MIN_VALUE, 9), "900")))
         .isFalse();
+  }
+
+  @Test
+  void otherEffectsNeedTheSameConfiguration() {
+    configurationNumber++;
+
+    assertThat(condition.acceptsResult(createResult(ENOUGH, "100"))).isTrue();
+    assertThat(condition.acceptsResult(createResult(ENOUGH, "101"))).isFalse();
   }
 
   private static TransactionResult createResult(ReadBounds bounds, String returnValue) {

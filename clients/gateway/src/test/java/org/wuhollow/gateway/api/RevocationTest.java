@@ -113,6 +113,7 @@ class RevocationTest {
   void waitingTransactionLosesItsAuthorization(String target) throws IOException {
     admitRequest("POST", target).handleBody("{}".getBytes(UTF_8), responder);
     assertThat(submissionListeners.getFirst().isAuthorized()).isTrue();
+    assertThat(submissionListeners.getFirst().getTokenId()).isEqualTo(token.stored().id());
     store.revokeToken(token.stored().id());
     assertThat(submissionListeners.getFirst().isAuthorized()).isFalse();
   }

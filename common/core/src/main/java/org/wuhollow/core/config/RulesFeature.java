@@ -55,6 +55,12 @@ public enum RulesFeature {
   /** An event's cursor names its block's hash. An earlier gateway or SDK would refuse it. */
   HASHED_CURSORS(5),
 
+  /** A revocation or a change of limits invalidates the transactions that can depend on it. */
+  AUTHORITY_VERSIONS(5),
+
+  /** The identities that are confined to a customer have references of their own. */
+  CUSTOMER_REFERENCES(5),
+
   /** Atomic proposals, and results of several contracts. */
   COMPOSITION(4),
 

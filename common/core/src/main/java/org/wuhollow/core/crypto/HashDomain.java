@@ -29,6 +29,7 @@ public enum HashDomain {
   SECRET_TEXT_TAG(0x26),
   ACCOUNT(0x2f),
   APPROVAL_REQUEST(0x30),
+  CUSTOMER_REFERENCE(0x38),
   SHARED_LEAF(0x33);
 
   final byte code;

@@ -27,7 +27,7 @@ public final class FlagDescriber {
       case CANCELLED ->
           "the client withdrew this overdue attempt automatically; another attempt can apply the operation";
       case IDENTITY_CHANGED ->
-          "the creator's identity was revoked or changed before the transaction was ordered";
+          "an identity or token of the creator's organization was revoked or changed before the transaction was ordered";
       case REFERENCE_USED -> "an earlier transaction holds the reference";
       case REJECTED ->
           result == null
@@ -35,7 +35,8 @@ public final class FlagDescriber {
               : describeRejection(result.returnValue());
       case REFERENCE_CONTENDED ->
           "another transaction of the block had the same reference, and did not settle it";
-      case REFERENCE_CANCELLED -> "the caller cancelled the reference";
+      case REFERENCE_CANCELLED ->
+          "the reference was cancelled, or its approval request was declined";
       case CONFIGURATION_CHANGED -> "the configuration changed after the contract had run";
       case OUTSIDE_TIME_BOUNDS -> "the block's time is outside the bounds that the contract set";
       case TIMESTAMP_OUT_OF_RANGE -> "the transaction's timestamp is too far from the block's time";

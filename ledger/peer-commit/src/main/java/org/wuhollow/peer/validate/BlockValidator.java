@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.crypto.Hasher;
@@ -40,6 +43,10 @@ final class BlockValidator {
   /** Those of the current block. */
   private final List<ProvisionalRejection> rejections = new ArrayList<>();
 
+  /** Null until the first block. */
+  private @Nullable AuthorityVersions authority;
+
+  private boolean changesAuthorityKeys;
   private BlockDecisions decisions;
   private Hash commitHash;
 
@@ -61,7 +68,11 @@ final class BlockValidator {
     overlay.raiseFloor(floorHeight);
     encodedChanges.clear();
     decisions = new BlockDecisions(duplicateIndex);
-    var validator = new StatefulValidator(overlay, snapshot, block, decisions);
+    if (authority == null) {
+      authority = new AuthorityVersions(overlay, block.height() - 1);
+    }
+    changesAuthorityKeys = block.configuration().hasFeature(RulesFeature.AUTHORITY_VERSIONS);
+    var validator = new StatefulValidator(overlay, snapshot, block, decisions, authority);
     SortedMap<Integer, Integer> subjectsByIndex = new TreeMap<>();
     byte[] flags = new byte[slices.stream().mapToInt(Slice::size).sum()];
     List<CommittedTransaction> transactions = new ArrayList<>(flags.length);
@@ -167,6 +178,9 @@ final class BlockValidator {
     if (flag == ValidityFlag.VALID) {
       applyChanges(candidate, slice, version);
     }
+    if (changesAuthorityKeys) {
+      applyAuthorityChange(candidate, slice, flag, version);
+    }
     if (flag != ValidityFlag.READ_BUDGET_EXCEEDED) {
       ProposalView proposal = slice.getProposal(candidate);
       ByteString result =
@@ -206,6 +220,18 @@ final class BlockValidator {
               slice.getId(candidate).toByteArray(),
               0,
               Hash.BYTES);
+      finishChange(changeIndex, version);
+    }
+  }
+
+  private void applyAuthorityChange(
+      Candidate candidate, Slice slice, ValidityFlag flag, long version) {
+    ProbeBatch key =
+        Objects.requireNonNull(authority)
+            .recordChange(candidate, slice, flag, Versions.getHeight(version));
+    if (key != null) {
+      int changeIndex = overlay.startChange(key, 0, StateOverlay.hashKey(key, 0));
+      overlay.getChanges().setValue(changeIndex, version, OrganizationSet.EMPTY, new byte[0], 0, 0);
       finishChange(changeIndex, version);
     }
   }

@@ -23,6 +23,7 @@ final class StatefulValidator {
   private final StateOverlay overlay;
   private final StateSnapshot snapshot;
   private final BlockDecisions decisions;
+  private final AuthorityVersions authority;
   private final NetworkConfiguration configuration;
   private final Limits limits;
   private final boolean isVersion1;
@@ -34,7 +35,12 @@ final class StatefulValidator {
 
   /** {@code snapshot} must be at or above the overlay's floor. */
   StatefulValidator(
-      StateOverlay overlay, StateSnapshot snapshot, VerifiedBlock block, BlockDecisions decisions) {
+      StateOverlay overlay,
+      StateSnapshot snapshot,
+      VerifiedBlock block,
+      BlockDecisions decisions,
+      AuthorityVersions authority) {
+    this.authority = authority;
     this.overlay = overlay;
     this.snapshot = snapshot;
     this.decisions = decisions;
@@ -75,7 +81,7 @@ final class StatefulValidator {
       return Verdict.of(
           isVersion1 ? ValidityFlag.READ_BUDGET_EXCEEDED : ValidityFlag.READ_LIMIT_EXCEEDED);
     }
-    Verdict failure = checkRequest(candidate, keys);
+    Verdict failure = checkRequest(candidate, slice);
     failure = failure != null ? failure : checkReads(candidate, slice);
     failure = failure != null ? failure : rangeFailure;
     if (failure == null && candidate.isRejection()) {
@@ -150,9 +156,11 @@ final class StatefulValidator {
     }
   }
 
-  private @Nullable Verdict checkRequest(Candidate candidate, ProbeBatch keys) {
+  private @Nullable Verdict checkRequest(Candidate candidate, Slice slice) {
+    ProbeBatch keys = slice.getKeys();
     int identityIndex = candidate.getIdentityKeyIndex();
-    if (keys.getVersion(identityIndex) != candidate.identityVersion) {
+    if (keys.getVersion(identityIndex) != candidate.identityVersion
+        || authority.isOutdated(candidate, slice, snapshot)) {
       return Verdict.of(ValidityFlag.IDENTITY_CHANGED);
     }
     if (candidate.hasReferenceId()

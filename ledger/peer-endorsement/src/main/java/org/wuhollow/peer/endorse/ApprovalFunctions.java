@@ -10,7 +10,6 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Arguments;
@@ -18,12 +17,11 @@ import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
-import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.FunctionCall;
+import org.wuhollow.core.transaction.PreviewDigest;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.reference.ReferenceChecker;
-import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.FunctionDefinition;
 
@@ -119,7 +117,7 @@ final class ApprovalFunctions {
         context
             .get(key)
             .flatMap(entry -> requests.decryptRequest(entry.value()))
-            .filter(stored -> !stored.request().isExpiredAt(timeMs))
+            .filter(stored -> !stored.request().isReplacedBy(identified.request(), timeMs))
             .isPresent();
     if (!isStored) {
       context.put(key, encrypted);
@@ -218,19 +216,15 @@ final class ApprovalFunctions {
   }
 
   private void putCalls(ArrayNode calls, Proposal proposal) {
-    NetworkConfiguration configuration = requests.snapshot().getConfiguration();
-    for (FunctionCall call : proposal.listCalls()) {
-      ContractDefinition contract =
-          Objects.requireNonNull(configuration.findContract(call.contractId()));
-      FunctionDefinition function = contract.getFunctions(call.functionId());
+    for (PreviewDigest.Call call : requests.listNamedCalls(proposal)) {
       ObjectNode arguments =
           calls
               .addObject()
-              .put("contract", contract.getName())
-              .put("function", function.getName())
+              .put("contract", call.contract())
+              .put("function", call.function())
               .put("is_permit", call.isPermit())
               .putObject("arguments");
-      call.getNamedArguments(function).forEach(arguments::put);
+      call.arguments().forEach(arguments::put);
     }
   }
 

@@ -1,8 +1,10 @@
 package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -14,9 +16,14 @@ import org.wuhollow.core.secret.Opening;
 import org.wuhollow.core.secret.ReaderKey;
 import org.wuhollow.core.secret.SecretHeader;
 import org.wuhollow.core.secret.SecretValue;
+import org.wuhollow.core.transaction.FunctionCall;
+import org.wuhollow.core.transaction.PreviewDigest;
+import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.state.StateEntry;
+import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.FunctionDefinition;
 
 /**
  * Encrypts, authenticates and loads the approval requests of this peer's member. Methods throw
@@ -85,10 +92,30 @@ record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
         : decryptRequest(entry.value().toByteArray()).map(Identified::request);
   }
 
-  /** Returns whether the requester was revoked or enrolled again after the request. */
+  /**
+   * Returns whether the requester was revoked or enrolled again after the request. Validators cover
+   * the later blocks: see {@link org.wuhollow.core.transaction.AuthorityKeys}.
+   */
   boolean hasRequesterChanged(ApprovalRequest request) {
     StateEntry identity = snapshot.get(request.proposal().createIdentityKey());
     return identity == null || identity.version() != request.identityVersion();
+  }
+
+  /** {@code plainProposal} must have run, so that its functions exist. */
+  List<PreviewDigest.Call> listNamedCalls(Proposal plainProposal) {
+    List<PreviewDigest.Call> calls = new ArrayList<>();
+    for (FunctionCall call : plainProposal.listCalls()) {
+      ContractDefinition contract =
+          Objects.requireNonNull(snapshot.getConfiguration().findContract(call.contractId()));
+      FunctionDefinition function = contract.getFunctions(call.functionId());
+      calls.add(
+          new PreviewDigest.Call(
+              contract.getName(),
+              function.getName(),
+              call.getNamedArguments(function),
+              call.isPermit()));
+    }
+    return calls;
   }
 
   String buildKey(String id) {

@@ -111,6 +111,7 @@ public final class Endorser {
     private final List<Hash> leafHashes;
     private final Reservations.Batch debits;
     private final RequestSessions sessions;
+    private final AuthorityCheck authority;
 
     Execution(LedgerSnapshot snapshot, Requester requester, EndorseRequest request) {
       this.snapshot = snapshot;
@@ -118,6 +119,7 @@ public final class Endorser {
       configuration = snapshot.getConfiguration();
       proposals = request.getProposalsList();
       calls = new CallBatch(runner, snapshot, proposals);
+      authority = new AuthorityCheck(snapshot, references);
       ids = new ArrayList<>(proposals.size());
       leafHashes = new ArrayList<>(proposals.size());
       debits = reservations.startBatch(snapshot.getHeight());
@@ -191,7 +193,7 @@ public final class Endorser {
       var run =
           new ProposalRun(
               runner, signed, call, id, creator, proposal.organizationId() == organizationId);
-      checkReference(run.getPlainProposal(), creator);
+      checkOwnProposal(run.getPlainProposal(), signed);
       FunctionRunner.checkProposalSize(signed.getProposal(), configuration);
       try {
         return new FinishedRun(
@@ -291,14 +293,11 @@ public final class Endorser {
           || (entry != null && entry.storedGuards().contains(creatorId));
     }
 
-    private void checkReference(Proposal proposal, Credential creator) {
+    private void checkOwnProposal(Proposal proposal, SignedProposal signed) {
       if (proposal.organizationId() == organizationId) {
-        RequestFailure.throwIfPresent(
-            ConfinedReferences.restrictFailure(
-                references.checkReference(proposal, snapshot.getHeight()),
-                proposal,
-                creator,
-                snapshot));
+        authority.checkToken(proposal, signed.getTokenId());
+        RequestFailure.throwIfPresent(references.checkReference(proposal, snapshot.getHeight()));
+        authority.checkHeight(proposal);
       }
     }
 

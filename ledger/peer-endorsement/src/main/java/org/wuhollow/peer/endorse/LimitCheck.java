@@ -17,8 +17,10 @@ import org.wuhollow.core.secret.MissingKeyException;
 import org.wuhollow.core.transaction.ApprovalNotice;
 import org.wuhollow.core.transaction.FunctionCall;
 import org.wuhollow.core.transaction.IdentityLimits;
+import org.wuhollow.core.transaction.PreviewDigest;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.SignedProposal;
@@ -103,8 +105,11 @@ final class LimitCheck {
     }
   }
 
-  /** Checks the sum over all calls of the transaction, after they have succeeded. */
-  void checkAmount(TransactionVaults vaults, List<Integer> secretArgumentIndexes) {
+  /**
+   * Checks the effects and the sum over all calls of the transaction, after they have succeeded.
+   */
+  void checkResult(
+      TransactionResult result, TransactionVaults vaults, List<Integer> secretArgumentIndexes) {
     BigDecimal amountLimit = limits.amountLimit();
     BigDecimal approvalAbove = limits.approvalAbove();
     if (amountLimit == null && approvalAbove == null && approvedRequest.isEmpty()) {
@@ -118,6 +123,7 @@ final class LimitCheck {
       throw refuseProposal(describeExcess(amount, "amount_limit", amountLimit));
     }
     if (approvedRequest.isPresent()) {
+      checkEffects(approvedRequest.get().previewDigest(), result);
       BigDecimal requested = approvedRequest.get().amount();
       if (amount.compareTo(requested) > 0) {
         throw refuseProposal(
@@ -127,10 +133,23 @@ final class LimitCheck {
     } else if (approvalAbove != null
         && amount.compareTo(approvalAbove) > 0
         && !signed.getIsSimulation()) {
+      checkEffects(signed.getPreviewDigest(), result);
       String reason = describeExcess(amount, "approval_above", approvalAbove);
       throw new RequestFailure(
           Failure.Code.APPROVAL_REQUIRED,
           createNotice(amount, reason, secretArgumentIndexes).formatMessage());
+    }
+  }
+
+  /** The client checks the results that it gets, but sees none of a request or its approval. */
+  private void checkEffects(String previewDigest, TransactionResult result) {
+    if (!previewDigest.isEmpty()
+        && !new PreviewDigest(requests.listNamedCalls(proposal))
+            .matchesDigest(
+                previewDigest, result, requests.snapshot().getConfiguration().getNumber())) {
+      throw new RequestFailure(
+          Failure.Code.EFFECTS_CHANGED,
+          "the operation would no longer have the effects of its requester's preview; the requester must preview and submit it again");
     }
   }
 
@@ -154,11 +173,12 @@ final class LimitCheck {
                 0),
             creator.identityVersion(),
             amount,
-            proposal.timestampMs() + REQUEST_LIFETIME.toMillis());
+            proposal.timestampMs() + REQUEST_LIFETIME.toMillis(),
+            signed.getPreviewDigest());
     String id = requests.computeId(request);
     if (requests
         .findRequest(id)
-        .filter(found -> !found.isExpiredAt(proposal.timestampMs()))
+        .filter(found -> !found.isReplacedBy(request, proposal.timestampMs()))
         .isPresent()) {
       return new ApprovalNotice(id, reason, "");
     }

@@ -148,7 +148,7 @@ final class ProposalRun {
       EncodedResult encoded =
           requireFit(encodeResult(cipher, () -> convertOutcome(outcome, cipher, vaults)));
       if (limits != null) {
-        limits.checkAmount(vaults, proposal.listSecretArgumentIndexes());
+        limits.checkResult(encoded.result(), vaults, proposal.listSecretArgumentIndexes());
       }
       return encoded;
     } catch (RequestFailure e) {

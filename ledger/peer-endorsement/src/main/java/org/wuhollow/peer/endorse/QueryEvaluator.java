@@ -84,9 +84,7 @@ public final class QueryEvaluator {
     Authenticator.checkConnection(query, connectionOrganizationId, configuration);
     Credential creator = authenticator.authenticateReader(snapshot, query, signed.getSignature());
     if (query.isReferenceCall()) {
-      RequestFailure.throwIfPresent(
-          ConfinedReferences.restrictFailure(
-              references.checkReference(query, snapshot.getHeight()), query, creator, snapshot));
+      RequestFailure.throwIfPresent(references.checkReference(query, snapshot.getHeight()));
       return ByteString.EMPTY;
     }
     var requests = new ApprovalRequests(runner.getMemberSecrets().keyring(), snapshot);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.wuhollow.peer.endorse.LimitedNetwork.ALL_ROLES;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Base64;
@@ -22,14 +23,19 @@ import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
 import org.wuhollow.core.transaction.ApprovalNotice;
-import org.wuhollow.core.transaction.KeyEntry;
+import org.wuhollow.core.transaction.Change;
+import org.wuhollow.core.transaction.PreviewDigest;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.peer.contract.WalletContract;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.protocol.ClientRecord;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SignedProposal;
-import org.wuhollow.testsupport.ExpectedFailure;
+import org.wuhollow.protocol.ValidityFlag;
 
 /** Members 1 and 2 trade, 3 and 4 are their banks, and 4 is also the warehouse. */
 class LimitCheckTest {
@@ -38,6 +44,8 @@ class LimitCheckTest {
   private static final String PAY =
       "transfer_cash bank=3 account=main to=2 to_account=main amount=";
   private static final String WITHDRAW = "withdraw_cash bank=3 account=main amount=";
+  private static final String OFFER =
+      "offer_trade warehouse=4 serial=1 buyer=2 bank=3 account=main price_per_bushel=0.90";
   private static final String DEADLINE = "2031-01-01T00:00:00Z";
   private static final String OPEN_LOAN = "open_loan borrower=1 loan=L bank_account=main";
 
@@ -338,18 +346,49 @@ class LimitCheckTest {
     assertThat(listPendingIds(MANAGER)).isEmpty();
   }
 
-  /** Validators invalidate a transaction only for its creator's record or a key of its result. */
+  /** The approval's result does not name the requester, so validators get the real records. */
   @Test
-  @ExpectedFailure("an approval in flight commits after its requester's revocation")
-  void revocationInvalidatesAnEndorsedApproval() {
-    String id = fileRequest("r", PAY + "300");
-    TransactionResult approval =
-        network.runCalls(MANAGER, "r", signed -> signed.setApprovalId(id), PAY + "300").result();
-
+  void revocationInvalidatesAnEndorsedApproval() throws Exception {
+    TransactionResult enrollment = network.enrollIdentity(CLERK, "trader", "approval_above=100");
+    approveRequest("1/admin", fileRequest("r", PAY + "300"), "r", PAY + "300");
     TransactionResult revocation = network.commitCalls("1/admin", "identity.revoke name=clerk");
 
-    assertThat(approval.keys().stream().map(KeyEntry::stateKey))
-        .containsAnyElementsOf(revocation.keys().stream().map(KeyEntry::stateKey).toList());
+    try (TestLedger ledger = TestLedger.openInMemory(new TestChain())) {
+      ledger.commit(new TestTransaction(0, 10).setEnrollment("clerk", readRecord(enrollment)));
+      assertThat(
+              ledger.commit(
+                  new TestTransaction(1, 10).setEnrollment("clerk", readRecord(revocation)),
+                  new TestTransaction(2, 10).setReference("r").setCheckedHeight(1)))
+          .containsExactly(ValidityFlag.VALID, ValidityFlag.IDENTITY_CHANGED);
+    }
+  }
+
+  @Test
+  void approvalAppliesOnlyThePreviewedEffects() {
+    String staleDigest = previewOffer();
+    String id = fileOffer(staleDigest);
+    approveRequest("1/admin", id, "r", OFFER);
+
+    network.commitCalls("1/admin", "redeem_receipt warehouse=4 serial=1 quantity=28000");
+    for (ThrowingCallable call :
+        List.<ThrowingCallable>of(
+            () -> approveRequest("1/admin", id, "r", OFFER), () -> fileOffer(staleDigest))) {
+      assertRefusal(call, Failure.Code.EFFECTS_CHANGED, "preview");
+    }
+    approveRequest("1/admin", fileOffer(previewOffer()), "r", OFFER);
+  }
+
+  @Test
+  void laterPreviewReplacesThatOfARequestButARepeatWithoutOneDoesNot() {
+    String id = fileOffer(previewOffer());
+    network.commitCalls("1/admin", OFFER);
+    network.commitCalls("1/admin", "cancel_offer warehouse=4 serial=1");
+
+    assertThat(requestNotice("r", OFFER).encryptedRequest()).isEmpty();
+    assertRefusal(
+        () -> approveRequest("1/admin", id, "r", OFFER), Failure.Code.EFFECTS_CHANGED, "preview");
+    assertThat(fileOffer(previewOffer())).isEqualTo(id);
+    approveRequest("1/admin", id, "r", OFFER);
   }
 
   @Test
@@ -410,6 +449,32 @@ class LimitCheckTest {
         () -> network.commitCalls(caller, calls), "the amount " + amount + " exceeds");
     network.enrollIdentity(caller, ALL_ROLES, "amount_limit=" + amount);
     network.commitCalls(caller, calls);
+  }
+
+  private static ClientRecord readRecord(TransactionResult result) throws IOException {
+    return ClientRecord.parseFrom(((Change.Write) result.keys().getFirst().change()).value());
+  }
+
+  private String previewOffer() {
+    Map<String, String> arguments =
+        Splitter.on(' ').withKeyValueSeparator('=').split(OFFER.substring(OFFER.indexOf(' ') + 1));
+    return new PreviewDigest(
+            List.of(new PreviewDigest.Call("grain", "offer_trade", arguments, false)))
+        .computeDigest(
+            network.runCalls(CLERK, "", signed -> signed.setIsSimulation(true), OFFER).result(), 0);
+  }
+
+  private String fileOffer(String previewDigest) {
+    RequestFailure refusal =
+        catchThrowableOfType(
+            RequestFailure.class,
+            () ->
+                network.runCalls(
+                    CLERK, "r", signed -> signed.setPreviewDigest(previewDigest), OFFER));
+    ApprovalNotice notice =
+        ApprovalNotice.parseMessage(refusal.getFailure().getMessage()).orElseThrow(() -> refusal);
+    network.commitCalls(CLERK, "identity.request_approval request=" + notice.encryptedRequest());
+    return notice.approvalId();
   }
 
   private static String requestLoan(String principal) {

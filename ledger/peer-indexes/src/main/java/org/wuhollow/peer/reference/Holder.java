@@ -5,9 +5,11 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
+import org.wuhollow.core.crypto.Hasher;
 import org.wuhollow.core.transaction.ProposalView;
 import org.wuhollow.core.transaction.ResultView;
 import org.wuhollow.core.transaction.Versions;
@@ -36,6 +38,16 @@ public record Holder(
     return new RunKey(hash.word0(), hash.word1());
   }
 
+  /** Returns the key of a reference of the identities that are confined to {@code customer}. */
+  static RunKey computeKey(String customer, ByteString reference) {
+    Hash hash =
+        new Hasher(HashDomain.CUSTOMER_REFERENCE)
+            .update(
+                new ByteWriter().writeBytes(ByteString.copyFromUtf8(customer)).writeRaw(reference))
+            .finish();
+    return new RunKey(hash.word0(), hash.word1());
+  }
+
   /** Returns the holder at or below {@code height}. Throws {@link RunIndex.IncompleteException}. */
   public static Optional<Holder> findHolder(RunIndex<Holder> index, RunKey key, long height)
       throws InterruptedException {
@@ -45,17 +57,13 @@ public record Holder(
 
   /** The transaction must {@linkplain ProposalView#takesReference take a reference}. */
   static Holder fromTransaction(
+      RunKey key,
       ProposalView proposal,
       @Nullable ByteString result,
       Hash id,
       ValidityFlag flag,
       long position) {
-    return new Holder(
-        Holder.computeKey(proposal.decodeReference()),
-        position,
-        flag,
-        readRequestHash(proposal, result),
-        id);
+    return new Holder(key, position, flag, readRequestHash(proposal, result), id);
   }
 
   /** Returns the value for {@link #requestHash}. */

@@ -1,15 +1,19 @@
 package org.wuhollow.peer.reference;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.StoredTransaction;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ProposalView;
+import org.wuhollow.core.transaction.TokenRevocations;
 import org.wuhollow.core.transaction.ValidityFlags;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.commit.Ledger;
@@ -19,6 +23,7 @@ import org.wuhollow.peer.run.EntryTable;
 import org.wuhollow.peer.run.IndexFactory;
 import org.wuhollow.peer.run.IndexKind;
 import org.wuhollow.peer.run.RunIndex;
+import org.wuhollow.peer.run.RunKey;
 import org.wuhollow.peer.run.StoredBlockSource;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.StoredBlock;
@@ -29,11 +34,13 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   private final int organizationId;
   private final RunIndex<Holder> index;
   private final HolderDescriber describer;
+  private final IdentityCustomers customers;
 
   /** Call it on the commit thread, or while no block is being committed. */
   public OrganizationReferences(IndexFactory factory, Ledger ledger, Keyring keyring) {
     this.ledger = ledger;
     organizationId = factory.organizationId();
+    customers = new IdentityCustomers(ledger, organizationId);
     describer =
         new HolderDescriber(
             height -> StoredBlockSource.findBlock(ledger, height),
@@ -67,8 +74,8 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
           "checked_height " + proposal.checkedHeight() + " is above the peer's height " + height);
     }
     try {
-      return findHolder(proposal.reference(), height)
-          .map(holder -> describer.describeHolder(holder, isOfVersion1(holder), proposal))
+      return findHolder(proposal, height)
+          .map(holder -> describeHolder(holder, proposal))
           .orElse(null);
     } catch (RunIndex.IncompleteException e) {
       return createFailure(
@@ -85,7 +92,58 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
     index.close();
   }
 
-  private Optional<Holder> findHolder(ByteString reference, long height)
+  private Optional<Holder> findHolder(Proposal proposal, long height)
+      throws RunIndex.IncompleteException, InterruptedException {
+    Optional<String> customer =
+        TokenRevocations.isRevocationCall(proposal)
+            ? Optional.empty()
+            : customers.findCustomer(proposal.identity());
+    Optional<Holder> holder = findMemberHolder(proposal.reference(), height);
+    // A customer's reference from before the activation is in the member's part of the index.
+    return customer.isEmpty() || holder.filter(found -> isShared(found.getHeight())).isPresent()
+        ? holder
+        : Holder.findHolder(index, Holder.computeKey(customer.get(), proposal.reference()), height);
+  }
+
+  private Failure describeHolder(Holder holder, Proposal repeat) {
+    Failure failure = describer.describeHolder(holder, isOfVersion1(holder), repeat);
+    boolean canBeOfOtherCustomer =
+        isShared(holder.getHeight())
+            && !TokenRevocations.isRevocationCall(repeat)
+            && (!isBelowFeature(holder.getHeight(), RulesFeature.IDENTITY_LIMITS)
+                || customers.findCustomer(repeat.identity()).isPresent());
+    return canBeOfOtherCustomer
+        ? new SharedReferences(customers).restrictFailure(failure, repeat)
+        : failure;
+  }
+
+  /** Returns whether confined identities shared the member's references at {@code height}. */
+  private boolean isShared(long height) {
+    return isBelowFeature(height, RulesFeature.CUSTOMER_REFERENCES);
+  }
+
+  private boolean isBelowFeature(long height, RulesFeature feature) {
+    return height <= ledger.getLastHeightBelowRules(feature.getRulesVersion());
+  }
+
+  /** A token's revocation holds for the whole member, also if a confined identity signs out. */
+  private RunKey computeKey(ProposalView proposal, boolean isShared) {
+    ByteString reference = proposal.decodeReference();
+    Optional<String> customer =
+        isShared || TokenRevocations.isRevocationCall(proposal)
+            ? Optional.empty()
+            : customers.findCustomer(
+                new String(
+                    proposal.bytes(),
+                    proposal.identityOffset(),
+                    proposal.identityLength(),
+                    ISO_8859_1));
+    return customer.isEmpty()
+        ? Holder.computeKey(reference)
+        : Holder.computeKey(customer.get(), reference);
+  }
+
+  private Optional<Holder> findMemberHolder(ByteString reference, long height)
       throws RunIndex.IncompleteException, InterruptedException {
     Optional<Holder> holder = findExactHolder(reference, height);
     if (holder.isPresent()) {
@@ -112,10 +170,12 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
 
   private void indexBlock(CommittedBlock block) {
     EntryTable<Holder> holders = index.createTable();
+    boolean isShared = isShared(block.height());
     for (CommittedTransaction transaction : block.transactions()) {
       if (transaction.organizationId() == organizationId && transaction.takesReference()) {
         holders.addEntry(
             Holder.fromTransaction(
+                computeKey(transaction.proposalView(), isShared),
                 transaction.proposalView(),
                 transaction.encodedResult(),
                 transaction.id(),
@@ -131,6 +191,7 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   }
 
   private void indexStoredBlock(long height, StoredBlock block, EntryTable<Holder> holders) {
+    boolean isShared = isShared(height);
     Hash networkId = ledger.getConfiguration().getNetworkId();
     for (StoredTransaction transaction : StoredTransaction.decodeAll(block)) {
       BundleEntry.Transaction entry = transaction.entry();
@@ -142,6 +203,7 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
           && proposal.takesReference(transaction.flag())) {
         holders.addEntry(
             Holder.fromTransaction(
+                computeKey(proposal, isShared),
                 proposal,
                 entry.result(),
                 entry.computeId(networkId),

@@ -10,7 +10,7 @@ public interface ReferenceChecker {
   /**
    * Returns null if the proposal has no reference, or if nothing has taken it up to {@code height}
    * and {@code checked_height}. Otherwise the failure names the holder, or says why this peer
-   * cannot tell.
+   * cannot tell. A confined identity has the references of its customer.
    *
    * @param proposal with the plain text of each secret argument, as the caller gave it
    * @param height a height that the ledger has published

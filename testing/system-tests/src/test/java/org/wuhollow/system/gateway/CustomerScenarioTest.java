@@ -27,6 +27,7 @@ import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultSecrets;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.gateway.http.Json;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.InspectionServiceGrpc;
@@ -181,16 +182,22 @@ class CustomerScenarioTest {
         .join()
         .assertProblem(422, "rejected", MEMBER_DEPOSIT);
 
-    // A right guess of the amount gets the same answer as a wrong one.
+    // The member's key is unused for the customer, so no guess of the amount is compared with it.
+    farmer.requestPath("/v1/references?key=overdraft").assertProblem(404, "not_found", "");
+    JsonNode cancellation =
+        farmer
+            .postJson("/v1/references/cancel?key=overdraft", Json.createObject(), farmer.getToken())
+            .assertSuccess();
+    assertThat(cancellation.path("outcome").asText()).isEqualTo("cancelled");
     for (String amount : List.of(MEMBER_OVERDRAFT, "1")) {
       JsonNode answer =
           farmer.submitCall(WITHDRAW + amount, "Idempotency-Key", "overdraft").join().body();
-      assertThat(answer.path("code").asText()).isEqualTo("idempotency_key_reused");
+      assertThat(answer.path("code").asText()).isEqualTo("cancelled");
       assertThat(SCANNER.scanText(answer.toString())).isEmpty();
     }
-    TestGateway.Answer outcome = farmer.requestPath("/v1/references?key=overdraft");
-    outcome.assertProblem(422, "rejected", "");
-    assertThat(SCANNER.scanText(outcome.body().toString())).isEmpty();
+    member
+        .requestPath("/v1/references?key=overdraft")
+        .assertProblem(422, "rejected", MEMBER_DEPOSIT);
 
     // Equal arguments of the member concern its own account, so they are no repeat.
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -203,14 +210,10 @@ class CustomerScenarioTest {
                   .asBoolean())
           .isEqualTo(attempt == 1);
     }
-    assertThat(
-            member
-                .submitCall(WITHDRAW + "1", "Idempotency-Key", "own")
-                .join()
-                .body()
-                .path("code")
-                .asText())
-        .isEqualTo("idempotency_key_reused");
+    member
+        .submitCall(WITHDRAW + MEMBER_OVERDRAFT, "Idempotency-Key", "own")
+        .join()
+        .assertProblem(422, "rejected", MEMBER_DEPOSIT);
   }
 
   private void controlAccounts() {

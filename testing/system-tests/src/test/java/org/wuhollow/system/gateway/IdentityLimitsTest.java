@@ -60,6 +60,7 @@ class IdentityLimitsTest {
         decideThroughCommands();
         importPayments();
         approveOnceAcrossFailover();
+        withdrawAuthorityInFlight();
         changeLimits();
         assertRivalLearnsNothing();
         cluster.assertConsistent();
@@ -219,6 +220,24 @@ class IdentityLimitsTest {
     }
     assertReceivedAmount("1120.00");
     cluster.startCluster().assertSuccess();
+  }
+
+  /**
+   * {@code client} holds each endorsed transaction until {@code other} has changed its authority.
+   * That blocks its event loop, and the next client gets another loop.
+   */
+  private void withdrawAuthorityInFlight() throws Exception {
+    OrganizationDirectory trader = cluster.getDirectory().loadOrganization("trader1");
+    try (LedgerClient client = LedgerClient.open(trader.getPath());
+        LedgerClient other = LedgerClient.open(trader.getPath())) {
+      var races = new AuthorityRaces(trader, client, other);
+      races.assertChangeInvalidatesApproval();
+      races.assertRevocationStopsToken();
+      races.assertConcurrentChangeOfLimitsIsKept();
+      races.assertLargeRequestIsStored();
+      maxHeight.accumulateAndGet(Math.max(client.getHeight(), other.getHeight()), Math::max);
+    }
+    assertReceivedAmount("1120.00");
   }
 
   private void changeLimits() throws IOException {

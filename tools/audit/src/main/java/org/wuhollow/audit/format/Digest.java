@@ -34,6 +34,7 @@ public final class Digest {
   public static final int RESERVED_SUBSET = 0x25;
   public static final int SECRET_TEXT_TAG = 0x26;
   public static final int ACCOUNT = 0x2f;
+  public static final int CUSTOMER_REFERENCE_KEY = 0x38;
 
   /** Used only in the audit's own summary files. */
   public static final int AUDIT_SUMMARY = 0xff;

@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Header;
@@ -40,6 +41,7 @@ public final class StatefulValidator {
   public record Locations(ReplayState.Location identity, List<ReplayState.Location> keys) {}
 
   private final ReplayState state;
+  private final AuthorityRules authority;
 
   /** An ID binds its expiry height, and a copy past that height fails stage 1. */
   private final ExpiringSet usedIds = new ExpiringSet();
@@ -63,6 +65,7 @@ public final class StatefulValidator {
   public StatefulValidator(ByteString commitHash, ReplayState state) {
     this.state = state;
     this.commitHash = commitHash;
+    authority = new AuthorityRules(state);
   }
 
   /** Writes the IDs and references that later blocks depend on. */
@@ -109,6 +112,7 @@ public final class StatefulValidator {
     Header header = block.header();
     readUnitsByOrganizationId.clear();
     provisionalHolderCounts.clear();
+    authority.startBlock();
     usedIds.removeThrough(header.height() - 1);
     takenReferences.removeThrough(block.horizon());
     List<ValidatedTransaction> transactions = new ArrayList<>(candidates.size());
@@ -189,6 +193,18 @@ public final class StatefulValidator {
                 candidate.debits(),
                 Objects.requireNonNull(located.locations))
             : List.of();
+    AppliedChange authorityChange =
+        block.getRulesVersion() < 5 || transaction.result() == null
+            ? null
+            : authority.applyChange(
+                proposal,
+                transaction.result(),
+                verdict.flag(),
+                changes,
+                height * VERSIONS_PER_BLOCK + index + 1);
+    if (authorityChange != null) {
+      changes = Stream.concat(changes.stream(), Stream.of(authorityChange)).toList();
+    }
     return new ValidatedTransaction(height, index, verdict, transaction, identity, changes);
   }
 
@@ -263,7 +279,8 @@ public final class StatefulValidator {
     if (!verdict.isValid()) {
       return verdict;
     }
-    if (getVersion(locations.identity.getValue()) != result.identityVersion()) {
+    if (getVersion(locations.identity.getValue()) != result.identityVersion()
+        || (block.getRulesVersion() > 4 && authority.isOutdated(proposal))) {
       return Verdict.of(ValidityFlag.IDENTITY_CHANGED);
     }
     if (!proposal.reference().isEmpty() && isReferenceUsed(block, proposal)) {

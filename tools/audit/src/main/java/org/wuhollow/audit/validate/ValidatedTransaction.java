@@ -9,8 +9,8 @@ import org.wuhollow.audit.state.StateValue;
  *
  * @param transaction null if it is malformed or its bundle failed
  * @param identity the creator's identity record before the transaction, if stage 2 read one
- * @param changes in key table order, then a reference of rules version 1; empty unless the
- *     transaction is valid
+ * @param changes in key table order, then a reference of rules version 1 or an authority key; empty
+ *     unless the transaction is valid or revokes a token
  */
 public record ValidatedTransaction(
     long height,

@@ -24,7 +24,7 @@ public final class ResponseLimits {
     boolean isWithinLimits =
         response.getKeyTurnsCount() <= MAX_KEY_TURN_COUNT && !isTooLong(response.getFailure());
     for (ProposalOutcome outcome : response.getEndorse().getOutcomesList()) {
-      isWithinLimits &= !isTooLong(outcome.getFailure());
+      isWithinLimits &= !needsTruncation(outcome.getFailure());
     }
     if (isWithinLimits) {
       return response;
@@ -38,10 +38,16 @@ public final class ResponseLimits {
       truncateFailure(builder.getFailureBuilder());
     } else if (response.hasEndorse()) {
       builder.getEndorseBuilder().getOutcomesBuilderList().stream()
-          .filter(ProposalOutcome.Builder::hasFailure)
+          .filter(outcome -> needsTruncation(outcome.getFailure()))
           .forEach(outcome -> truncateFailure(outcome.getFailureBuilder()));
     }
     return builder.build();
+  }
+
+  /** The message of {@code APPROVAL_REQUIRED} holds the request, which a cut would destroy. */
+  private static boolean needsTruncation(Failure proposalFailure) {
+    return isTooLong(proposalFailure)
+        && proposalFailure.getCode() != Failure.Code.APPROVAL_REQUIRED;
   }
 
   private static boolean isTooLong(Failure failure) {

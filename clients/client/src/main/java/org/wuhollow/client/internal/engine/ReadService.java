@@ -11,6 +11,8 @@ import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.Simulation;
@@ -30,7 +32,10 @@ import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.core.crypto.SignerException;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.secret.Opening;
+import org.wuhollow.core.transaction.AtomicCalls;
 import org.wuhollow.core.transaction.Proposal;
+import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.core.transaction.TokenRevocations;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.Failure;
@@ -98,12 +103,21 @@ final class ReadService {
           Failure failure = outcome.getFailure();
           if (!outcome.hasFailure()) {
             call.complete(Optional.empty());
+          } else if (failure.getIsOtherRequest()) {
+            String message = Outcomes.describeReuse(referenceCall.reference(), failure);
+            call.fail(new LedgerException(ErrorCode.REFERENCE_REUSED, message, height));
           } else if (failure.getCode() == Failure.Code.REFERENCE_COMMITTED) {
             call.complete(
                 Optional.of(Outcomes.fromHolder(failure, topology.getConfiguration(), 0)));
           }
         };
-    window.add(new OpenQuery(referenceCall, call, handler));
+    var query = new OpenQuery(referenceCall, call, handler);
+    if (TokenRevocations.namesToken(referenceCall.reference())) {
+      // Without the other peers' heights, one that has missed the revocation could answer.
+      topology.getHeightSurvey().awaitRecentSurvey(() -> window.add(query));
+    } else {
+      window.add(query);
+    }
   }
 
   void simulate(ContractCall contractCall, OpenCall<Simulation> call) {
@@ -134,9 +148,16 @@ final class ReadService {
         .withInstalledContract(contractCall.isInstalled(topology.getConfiguration()));
   }
 
-  /** A peer that is behind may not know of the identity's enrollment. */
-  private static boolean needsHeightSurvey(Failure failure, OpenCall<?> call, long surveyTimeMs) {
-    return failure.getCode() == Failure.Code.UNAUTHORIZED && surveyTimeMs < call.getStartTimeMs();
+  /** A peer that is behind may not know of an enrollment, or of an approval request. */
+  private static boolean needsHeightSurvey(
+      Failure failure, ContractCall contractCall, OpenCall<?> call, long surveyTimeMs) {
+    boolean isUnknown =
+        failure.getCode() == Failure.Code.UNAUTHORIZED
+            || (failure.getCode() == Failure.Code.REJECTED
+                && contractCall.contractId() == StateKeys.IDENTITY_CONTRACT_ID
+                && !AtomicCalls.isReservedFunction(
+                    contractCall.contractId(), contractCall.functionId()));
+    return isUnknown && surveyTimeMs < call.getStartTimeMs();
   }
 
   private Failure interpretFailure(Peer peer, Failure failure, SessionResponse response) {
@@ -245,7 +266,8 @@ final class ReadService {
           continue;
         }
         query.handler().accept(outcome, response.getHeight());
-        if (needsHeightSurvey(outcome.getFailure(), query.call(), surveyTimeMs)) {
+        if (needsHeightSurvey(
+            outcome.getFailure(), query.contractCall(), query.call(), surveyTimeMs)) {
           needsSurvey = true;
         } else if (query.call().isOpen()) {
           query
@@ -357,14 +379,16 @@ final class ReadService {
       if (!outcome.hasFailure()) {
         call.complete(
             new Simulation(
-                TransactionResult.decode(executed, outcome.getResult()), response.getHeight()));
+                TransactionResult.decode(executed, outcome.getResult()),
+                response.getHeight(),
+                response.getConfigurationNumber()));
       } else if (executed.expiryHeight() <= response.getHeight()) {
         // A new client has only now learned the height.
         start();
       } else if (response.getConfigurationNumber() > configurationNumber) {
         // An update can have replaced the admin key, or made a parameter secret.
         follower.refresh(call::isOpen, this::start);
-      } else if (needsHeightSurvey(outcome.getFailure(), call, surveyTimeMs)) {
+      } else if (needsHeightSurvey(outcome.getFailure(), contractCall, call, surveyTimeMs)) {
         topology.getHeightSurvey().surveyPeers(this::start);
       } else {
         call.handleFailure(

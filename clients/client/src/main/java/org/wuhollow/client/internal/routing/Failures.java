@@ -15,6 +15,7 @@ public final class Failures {
       case FUNDS_UNAVAILABLE -> ErrorCode.FUNDS_UNAVAILABLE;
       case NOT_PERMITTED -> ErrorCode.NOT_PERMITTED;
       case APPROVAL_REQUIRED -> ErrorCode.APPROVAL_REQUIRED;
+      case EFFECTS_CHANGED -> ErrorCode.EFFECTS_CHANGED;
       case INVALID_REQUEST -> ErrorCode.INVALID_REQUEST;
       case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;
       case CONTRACT_FAILED -> ErrorCode.CONTRACT_FAILED;

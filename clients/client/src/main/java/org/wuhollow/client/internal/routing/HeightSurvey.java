@@ -14,9 +14,16 @@ public final class HeightSurvey {
   private static final long TIMEOUT_MS = 1_500;
   private static final long BACKGROUND_INTERVAL_MS = 1_000;
 
+  private static final long MAX_RECENT_AGE_MS = 500;
+
   private final Topology topology;
   private final List<Runnable> nextCallbacks = new ArrayList<>();
+
+  /** Those of the running survey. */
+  private final List<Runnable> runningCallbacks = new ArrayList<>();
+
   private boolean isRunning;
+  private long completedTimeMs = Long.MIN_VALUE;
   private long completedStartTimeMs = Long.MIN_VALUE;
 
   HeightSurvey(Topology topology) {
@@ -34,6 +41,20 @@ public final class HeightSurvey {
     startIfNeeded();
   }
 
+  /**
+   * Runs {@code callback} at once if a survey has just ended, and otherwise when the next one ends.
+   * A silent peer thus delays it by at most one timeout.
+   */
+  public void awaitRecentSurvey(Runnable callback) {
+    if (topology.getLoop().getTimeMs() < completedTimeMs + MAX_RECENT_AGE_MS) {
+      callback.run();
+    } else if (isRunning) {
+      runningCallbacks.add(callback);
+    } else {
+      surveyPeers(callback);
+    }
+  }
+
   /** Starts a survey unless one started recently. */
   public void surveyInBackground() {
     if (!isRunning
@@ -45,21 +66,16 @@ public final class HeightSurvey {
   private void startIfNeeded() {
     if (!isRunning && !nextCallbacks.isEmpty()) {
       isRunning = true;
-      Round round = new Round(List.copyOf(nextCallbacks));
+      runningCallbacks.addAll(nextCallbacks);
       nextCallbacks.clear();
-      round.sendRequests();
+      new Round().sendRequests();
     }
   }
 
   private final class Round {
     private final long startTimeMs = topology.getLoop().getTimeMs();
     private final Set<Peer> awaitedPeers = new HashSet<>();
-    private final List<Runnable> callbacks;
     private EventLoop.Timer timer = EventLoop.Timer.NONE;
-
-    Round(List<Runnable> callbacks) {
-      this.callbacks = callbacks;
-    }
 
     void sendRequests() {
       timer = topology.getLoop().schedule(TIMEOUT_MS, this::runCallbacks);
@@ -81,6 +97,9 @@ public final class HeightSurvey {
       awaitedPeers.clear();
       isRunning = false;
       completedStartTimeMs = startTimeMs;
+      completedTimeMs = topology.getLoop().getTimeMs();
+      List<Runnable> callbacks = List.copyOf(runningCallbacks);
+      runningCallbacks.clear();
       startIfNeeded();
       callbacks.forEach(Runnable::run);
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.OperationTrace.Event;
 import org.wuhollow.client.OperationTrace.Stage;
+import org.wuhollow.client.internal.connection.ResponseLimits;
 import org.wuhollow.client.internal.routing.Failures;
 import org.wuhollow.client.internal.routing.Peer;
 import org.wuhollow.client.internal.routing.PeerCall;
@@ -384,7 +385,10 @@ final class EndorsementCollector {
     /** Another organization's refusal is never final: it may be ahead, or it may lie. */
     private RetryCause interpretRefusal(Attempt attempt, Peer peer, Failure failure, long height) {
       String message =
-          "organization " + group.getName() + " did not endorse: " + failure.getMessage();
+          "organization "
+              + group.getName()
+              + " did not endorse: "
+              + ResponseLimits.truncateMessage(failure.getMessage());
       Authorization authorization = attempt.proposal.authorization();
       if (failure.getCode() == Failure.Code.UNAUTHORIZED && authorization.isDelegated()) {
         listener.onDelegationRefused(attempt.operation, authorization);

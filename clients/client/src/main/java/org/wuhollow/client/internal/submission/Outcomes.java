@@ -47,6 +47,14 @@ public final class Outcomes {
         orderedAttemptCount);
   }
 
+  /** Returns the message for a {@code failure} whose holder is another request. */
+  public static String describeReuse(ByteString reference, Failure failure) {
+    return "a request with another function or other arguments took reference \""
+        + reference.toStringUtf8()
+        + "\" at height "
+        + failure.getReferenceHolder().getHeight();
+  }
+
   static Outcome.Rejected createRejection(
       TransactionStatus status,
       @Nullable TransactionResult result,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.Outcome;
@@ -122,12 +123,15 @@ final class SignedRound implements ExecutionRound.Owner {
   private RoundContent createContent(@Nullable RoundSession session) {
     EndorseRequest.Builder request = EndorseRequest.newBuilder().setAcceptsEarlyResults(true);
     for (int index = 0; index < proposals.size(); index++) {
+      AttemptListener caller = operations.get(index).getRequest().listener();
       request.addProposals(
           proposals
               .get(index)
               .createExecutionMessage()
               .setOperationNumber(operations.get(index).getOperationNumber())
               .setApprovalId(operations.get(index).getCall().approvalId())
+              .setTokenId(caller.getTokenId())
+              .setPreviewDigest(caller.getPreviewDigest())
               .setRecordsRejection(true)
               .setHasConflicted(operations.get(index).hasConflicted())
               .setIsRejectionContended(operations.get(index).isRejectionContended()));
@@ -224,12 +228,8 @@ final class SignedRound implements ExecutionRound.Owner {
   }
 
   private void reportHolder(OpenOperation operation, SaltedProposal proposal, Failure failure) {
-    if (failure.getIsOtherRequest() && !proposal.content().isReferenceCall()) {
-      String message =
-          "a request with another function or other arguments took reference \""
-              + proposal.content().reference().toStringUtf8()
-              + "\" at height "
-              + failure.getReferenceHolder().getHeight();
+    if (failure.getIsOtherRequest()) {
+      String message = Outcomes.describeReuse(proposal.content().reference(), failure);
       finishWithError(operation, ErrorCode.REFERENCE_REUSED, message);
     } else {
       listener.finish(operation, count -> Outcomes.fromHolder(failure, configuration, count));
