@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.wuhollow.client.ApprovalRequest;
 import org.wuhollow.client.Approvals;
+import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
@@ -119,9 +120,15 @@ final class ApprovalCommand {
     @Override
     int decideRequest(LedgerClient client, ClientIdentity identity, ApprovalRequest request)
         throws IOException {
-      return new OutcomePrinter(output, request.reference())
-          .printCancellation(
-              client.cancel(identity, request.reference(), signer.getTimeout()).join());
+      var printer = new OutcomePrinter(output, request.reference());
+      try {
+        return printer.printCancellation(
+            new Approvals(client, identity)
+                .declineRequest(request, signer.getTimeout(), AttemptListener.NONE)
+                .join());
+      } catch (CompletionException e) {
+        return printer.printFailedRead(e);
+      }
     }
   }
 

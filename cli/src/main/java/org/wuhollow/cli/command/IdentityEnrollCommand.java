@@ -65,8 +65,11 @@ final class IdentityEnrollCommand implements Callable<Integer>, OutcomeCommand {
     VerifyingKey publicKey = UsageException.callWithArguments(() -> getPublicKey());
     try (LedgerClient client = clientOptions.openClient()) {
       var identities = new IdentityAdministration(client, admin);
+      if (limitOptions.isAnyPresent() || customer != null) {
+        // Both need an activation, which the directory's updates.bin can lack.
+        limitOptions.checkEnforcement(client.refreshConfiguration().join().getMessage());
+      }
       if (limitOptions.isAnyPresent()) {
-        var _ = client.refreshConfiguration().join();
         identities = identities.withLimitsChange(this::changeLimits);
       }
       return new OutcomePrinter(output, "")

@@ -2,8 +2,11 @@ package org.wuhollow.cli.command;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.transaction.IdentityLimits;
+import org.wuhollow.governance.ReplacedContracts;
+import org.wuhollow.protocol.Configuration;
 import picocli.CommandLine.Option;
 
 /** The options that set an identity's limits. An omitted one keeps its limit. */
@@ -33,6 +36,17 @@ final class LimitOptions {
 
   boolean isAnyPresent() {
     return functions != null || amountLimit != null || approvalAbove != null;
+  }
+
+  /** Refuses a limit on amounts that a contract's code would not count. */
+  void checkEnforcement(Configuration configuration) {
+    List<String> causes = ReplacedContracts.describeJarsWithoutSecrets(configuration);
+    if (!causes.isEmpty()
+        && Stream.of(amountLimit, approvalAbove)
+            .anyMatch(text -> text != null && !text.equals(UNLIMITED))) {
+      throw new UsageException(
+          "--amount-limit and --approval-above would not be enforced: " + causes.getFirst());
+    }
   }
 
   /** Throws {@link IllegalArgumentException} for a malformed value. */

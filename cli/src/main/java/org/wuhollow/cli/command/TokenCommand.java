@@ -7,11 +7,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
@@ -150,14 +154,16 @@ final class TokenCommand {
     }
   }
 
-  @Command(name = "list", description = "Lists the tokens.")
+  @Command(name = "list", description = "Lists the tokens that are not revoked.")
   static final class ListAll implements Callable<Integer> {
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(5);
+
     @Mixin private ClientOptions clientOptions;
     @Mixin private Output output;
 
     @Override
     public Integer call() throws IOException {
-      List<TokenRecord> tokens = openStore(clientOptions).listTokens();
+      List<TokenRecord> tokens = omitRevokedTokens(openStore(clientOptions).listTokens());
       List<List<String>> rows = new ArrayList<>();
       rows.add(List.of("ID", "IDENTITY", "ACCESS", "CREATED", "EXPIRES"));
       for (TokenRecord token : tokens) {
@@ -173,6 +179,53 @@ final class TokenCommand {
           Map.of("tokens", tokens.stream().map(TokenCommand::describeToken).toList()),
           Output.formatTable(rows));
       return ExitCodes.SUCCESS;
+    }
+
+    /** A token can have been revoked from another directory, or through a gateway. */
+    private List<TokenRecord> omitRevokedTokens(List<TokenRecord> tokens) throws IOException {
+      if (tokens.isEmpty()) {
+        return tokens;
+      }
+      Map<String, CompletableFuture<Optional<Outcome.Settled>>> lookups = new HashMap<>();
+      try (LedgerClient client = clientOptions.openClient()) {
+        for (TokenRecord token : tokens) {
+          lookups.put(token.id(), startLookup(client, token));
+        }
+        CompletableFuture.allOf(lookups.values().toArray(CompletableFuture<?>[]::new))
+            .exceptionally(_ -> null)
+            .join();
+      }
+      List<TokenRecord> listed = new ArrayList<>();
+      List<String> uncheckedIds = new ArrayList<>();
+      for (TokenRecord token : tokens) {
+        var lookup = Objects.requireNonNull(lookups.get(token.id()));
+        if (lookup.isCompletedExceptionally()) {
+          uncheckedIds.add(token.id());
+        }
+        if (lookup.isCompletedExceptionally() || lookup.join().isEmpty()) {
+          listed.add(token);
+        }
+      }
+      if (!uncheckedIds.isEmpty()) {
+        output.printProgress(
+            "warning: no peer has told whether these tokens were revoked elsewhere: "
+                + String.join(", ", uncheckedIds));
+      }
+      return listed;
+    }
+
+    private CompletableFuture<Optional<Outcome.Settled>> startLookup(
+        LedgerClient client, TokenRecord token) {
+      try {
+        return client
+            .findOutcome(
+                clientOptions.loadIdentity(token.identity()),
+                Revocations.formatReference(token.id()))
+            .orTimeout(LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (IOException | UsageException e) {
+        // The identity's key has left the directory.
+        return CompletableFuture.failedFuture(e);
+      }
     }
   }
 

@@ -44,10 +44,38 @@ public final class Approvals {
 
   /**
    * Cancels the request's reference. The outcome is that of {@link LedgerClient#cancel}, so it is
-   * {@link Outcome.AlreadyCommitted} if an approval came first.
+   * {@link Outcome.AlreadyCommitted} if an approval came first. If another operation took the
+   * reference, it is {@link ErrorCode#REFERENCE_REUSED}.
    */
   public CompletableFuture<Outcome> declineRequest(String id) {
-    return getRequest(id).thenCompose(request -> client.cancel(identity, request.reference()));
+    return getRequest(id)
+        .thenCompose(
+            request -> declineRequest(request, Operation.DEFAULT_TIMEOUT, AttemptListener.NONE));
+  }
+
+  /** Like {@link #declineRequest(String)}, with the options of {@link LedgerClient#cancel}. */
+  public CompletableFuture<Outcome> declineRequest(
+      ApprovalRequest request, Duration timeout, AttemptListener listener) {
+    return client
+        .cancel(identity, request.reference(), timeout, listener)
+        .thenCompose(
+            outcome ->
+                outcome instanceof Outcome.AlreadyCommitted commit
+                    ? getRequest(request.id(), commit.height(), timeout)
+                        .thenApply(decided -> attributeCommit(decided, commit))
+                    : CompletableFuture.completedFuture(outcome));
+  }
+
+  /** A cancellation has no arguments, so only the request tells whose commit it has met. */
+  private static Outcome attributeCommit(ApprovalRequest request, Outcome.AlreadyCommitted commit) {
+    return request.status() == ApprovalRequest.Status.SUPERSEDED
+        ? new Outcome.Failed(
+            ErrorCode.REFERENCE_REUSED,
+            "another operation took the request's reference at height "
+                + commit.height()
+                + ", so the requested one is never applied",
+            commit.orderedAttemptCount())
+        : commit;
   }
 
   private CompletableFuture<List<ApprovalRequest>> appendPages(

@@ -54,8 +54,18 @@ public interface LedgerClient extends AutoCloseable {
   }
 
   /** Cancels {@code reference}, with a listener as in {@link Operation#withListener}. */
+  default CompletableFuture<Outcome> cancel(
+      ClientIdentity identity, String reference, Duration timeout, AttemptListener listener) {
+    return cancel(identity, reference, timeout, 0, listener);
+  }
+
+  /** Cancels {@code reference} once the client has reached {@code minHeight}. */
   CompletableFuture<Outcome> cancel(
-      ClientIdentity identity, String reference, Duration timeout, AttemptListener listener);
+      ClientIdentity identity,
+      String reference,
+      Duration timeout,
+      long minHeight,
+      AttemptListener listener);
 
   /** Cancels {@code reference} within {@link Operation#DEFAULT_TIMEOUT}. */
   default CompletableFuture<Outcome> cancel(ClientIdentity identity, String reference) {

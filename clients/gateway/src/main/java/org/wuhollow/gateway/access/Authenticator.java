@@ -15,10 +15,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
+import org.wuhollow.client.Query;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
@@ -142,11 +145,23 @@ public final class Authenticator {
     if (!revocations.awaitAnswer(
             caller, needsPeer ? timeout : Comparators.min(timeout, STATUS_TIMEOUT))
         && needsPeer) {
-      throw new Problem(
-          ProblemCode.UNAVAILABLE,
-          "not settled: no peer of the organization has answered within "
-              + timeout.toSeconds()
-              + " s whether the token is revoked; repeat the request");
+      throw createUnansweredProblem(timeout);
+    }
+    checkToken(caller);
+  }
+
+  /** Returns whether {@link #confirmToken} would not block. */
+  public boolean isConfirmed(Caller caller) {
+    return revocations.isConfirmed(caller);
+  }
+
+  /**
+   * Like {@link #checkToken}, but also throws unless a peer has just answered for the token. Call
+   * it before data leaves: the peer that served it may be the first one to return after an outage.
+   */
+  public void confirmToken(Caller caller) {
+    if (!revocations.awaitConfirmation(caller, Query.DEFAULT_TIMEOUT)) {
+      throw createUnansweredProblem(Query.DEFAULT_TIMEOUT);
     }
     checkToken(caller);
   }
@@ -177,9 +192,14 @@ public final class Authenticator {
   }
 
   /** Returns a listener that stops an operation once {@link #checkToken} would throw. */
-  public AttemptListener createSubmissionCheck(Caller caller) {
+  public AttemptListener createSubmissionCheck(Caller caller, Consumer<Hash> submissionConsumer) {
     return new AttemptListener() {
-      /** The last look-up can be older than a revocation that the peer has committed. */
+      @Override
+      public void onSubmit(Hash transactionId, long expiryHeight) {
+        submissionConsumer.accept(transactionId);
+      }
+
+      // The last look-up can be older than a revocation that the peer has committed.
       @Override
       public String getTokenId() {
         return caller.tokenId();
@@ -272,6 +292,14 @@ public final class Authenticator {
                   ? "; 'wuhollow token create' makes another"
                   : "; sign in again"));
     }
+  }
+
+  private static Problem createUnansweredProblem(Duration timeout) {
+    return new Problem(
+        ProblemCode.UNAVAILABLE,
+        "not settled: no peer of the organization has answered within "
+            + timeout.toSeconds()
+            + " s whether the token is revoked; repeat the request");
   }
 
   private static Problem createUnknownTokenProblem() {

@@ -1,6 +1,7 @@
 package org.wuhollow.gateway.access;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,10 @@ public final class Revocations {
   /** With an older answer, a request waits for the next one. */
   private static final Duration MAX_ANSWER_AGE = Duration.ofSeconds(4);
 
-  /** After this wait the last answer stands, so that an outage of references stops no reads. */
+  /**
+   * After this wait a request starts on the last answer. Peers check the token of a transaction,
+   * and a read ends with a confirmation.
+   */
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
@@ -44,11 +48,17 @@ public final class Revocations {
     /** Of the last answer or, after one, of the last wait that timed out. */
     volatile long checkedNanos;
 
+    volatile long answerNanos;
+
     private @Nullable CompletableFuture<Void> lookup;
     private long lookupNanos;
 
     boolean isYoungerThan(Duration age) {
       return isRevoked || (hasAnswer && System.nanoTime() - checkedNanos < age.toNanos());
+    }
+
+    boolean isConfirmed() {
+      return isRevoked || (hasAnswer && System.nanoTime() - answerNanos < MAX_ANSWER_AGE.toNanos());
     }
 
     /** Concurrent requests share a look-up, and a failure is not repeated at once. */
@@ -68,7 +78,8 @@ public final class Revocations {
       if (outcome.isPresent()) {
         isRevoked = true;
       }
-      checkedNanos = System.nanoTime();
+      answerNanos = System.nanoTime();
+      checkedNanos = answerNanos;
       hasAnswer = true;
     }
   }
@@ -103,18 +114,31 @@ public final class Revocations {
     getState(tokenId).isRevoked = true;
   }
 
+  /** Returns whether a peer has answered recently, unlike a wait that timed out. */
+  boolean isConfirmed(Caller caller) {
+    return getState(caller.tokenId()).isConfirmed();
+  }
+
   /** Blocks for a new answer. Returns false if there has been none at all after {@code timeout}. */
   boolean awaitAnswer(Caller caller, Duration timeout) {
     TokenState state = getState(caller.tokenId());
-    long deadlineNanos =
-        System.nanoTime()
-            + Math.min(
-                timeout.toNanos(), state.hasAnswer ? REFRESH_TIMEOUT.toNanos() : Long.MAX_VALUE);
-    while (!state.isYoungerThan(MAX_ANSWER_AGE)) {
+    if (hasRecentAnswer(caller)
+        || awaitConfirmation(
+            caller, state.hasAnswer ? Comparators.min(timeout, REFRESH_TIMEOUT) : timeout)) {
+      return true;
+    }
+    state.checkedNanos = System.nanoTime();
+    return state.hasAnswer;
+  }
+
+  /** Blocks until {@link #isConfirmed}. Returns false after {@code timeout}. */
+  boolean awaitConfirmation(Caller caller, Duration timeout) {
+    TokenState state = getState(caller.tokenId());
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!state.isConfirmed()) {
       long remainingNanos = deadlineNanos - System.nanoTime();
       if (remainingNanos <= 0) {
-        state.checkedNanos = System.nanoTime();
-        return state.hasAnswer;
+        return false;
       }
       Throwable failure =
           state

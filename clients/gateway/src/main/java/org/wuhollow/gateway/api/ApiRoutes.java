@@ -214,8 +214,10 @@ public final class ApiRoutes {
         createBlockingRead(
             (request, caller) -> {
               waitForMinHeight(CallOptions.parse(request), caller);
-              return enrollments.trackRefusal(
-                  caller.identity(), () -> route.apply(request, caller));
+              Object result =
+                  enrollments.trackRefusal(caller.identity(), () -> route.apply(request, caller));
+              authenticator.confirmToken(caller);
+              return result;
             }));
   }
 
@@ -244,7 +246,7 @@ public final class ApiRoutes {
   private void waitForMinHeight(CallOptions options, Caller caller) {
     enrollments.checkEnrollment(
         caller.identity(), options.minHeight(), options.getTimeout(LedgerReader.DEFAULT_TIMEOUT));
-    authenticator.checkToken(caller);
+    authenticator.confirmToken(caller);
   }
 
   /**

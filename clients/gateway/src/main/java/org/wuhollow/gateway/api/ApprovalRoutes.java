@@ -8,7 +8,6 @@ import org.wuhollow.client.Approvals;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Query;
-import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.Parameters;
@@ -16,7 +15,7 @@ import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Response;
 
 /** Approves or declines an operation that waits for a second identity. */
-record ApprovalRoutes(LedgerClient client, Authenticator authenticator, ContractCalls calls) {
+record ApprovalRoutes(LedgerClient client, ContractCalls calls) {
   private interface Decision {
     CompletableFuture<Response> decideRequest(
         ApprovalRequest request, Caller caller, CallOptions options);
@@ -61,8 +60,8 @@ record ApprovalRoutes(LedgerClient client, Authenticator authenticator, Contract
       ApprovalRequest request, Caller caller, CallOptions options) {
     String key = request.reference();
     Duration timeout = options.getTimeout(Operation.DEFAULT_TIMEOUT);
-    return client
-        .cancel(caller.identity(), key, timeout, authenticator.createSubmissionCheck(caller))
+    return new Approvals(client, caller.identity())
+        .declineRequest(request, timeout, calls.createListener(caller, options, key))
         .thenApply(outcome -> OutcomeResponses.describeCancellation(key, outcome));
   }
 }

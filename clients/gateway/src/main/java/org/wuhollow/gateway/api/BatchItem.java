@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
 import org.wuhollow.gateway.http.RequestBodies;
+import org.wuhollow.gateway.http.SubmissionListener;
 
 /** One call of a batch request. */
 record BatchItem(
@@ -88,7 +89,9 @@ record BatchItem(
             fields.get("min_height"),
             fields.get("token"));
     // A malformed option must refuse the batch before any item starts.
-    var _ = new CallOptions(null, 0, null, null).applyItem(item);
+    var _ =
+        new CallOptions(null, 0, null, null, SubmissionListener.NONE)
+            .applyItem(item, SubmissionListener.NONE);
     return item;
   }
 }

@@ -101,7 +101,7 @@ final class BatchRoute {
                   item.contract(),
                   item.function(),
                   item.arguments(),
-                  batchOptions.applyItem(item));
+                  batchOptions.applyItem(item, log.trackSubmissions(entry)));
           if (item.token() == null || authenticator.hasRecentAnswer(caller)) {
             startCall(item, call, consumer);
           } else {

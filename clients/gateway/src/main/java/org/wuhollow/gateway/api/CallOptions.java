@@ -5,13 +5,15 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.Request;
+import org.wuhollow.gateway.http.SubmissionListener;
 
 /** The options of a call. They are headers, so that no name can collide with an argument. */
 record CallOptions(
     @Nullable String idempotencyKey,
     long minHeight,
     @Nullable Duration timeout,
-    @Nullable String previewDigest) {
+    @Nullable String previewDigest,
+    SubmissionListener submissionListener) {
   static final long MAX_HEIGHT = 999_999_999_999_999_999L;
   private static final long MAX_TIMEOUT_SECONDS = 300;
   private static final int MAX_KEY_LENGTH = 128;
@@ -32,15 +34,17 @@ record CallOptions(
             ? null
             : Duration.ofSeconds(
                 Parameters.parseInteger("Timeout-Seconds", seconds, 1, MAX_TIMEOUT_SECONDS)),
-        request.findHeader("preview-digest"));
+        request.findHeader("preview-digest"),
+        request.getSubmissionListener());
   }
 
-  CallOptions applyItem(BatchItem item) {
+  CallOptions applyItem(BatchItem item, SubmissionListener itemListener) {
     return new CallOptions(
         item.idempotencyKey(),
         Math.max(minHeight, parseHeight("min_height", item.minHeight())),
         timeout,
-        previewDigest);
+        previewDigest,
+        itemListener);
   }
 
   Duration getTimeout(Duration defaultTimeout) {

@@ -100,7 +100,7 @@ final class ContractCalls {
         new BatchRoute(this, authenticator, requestMemory, router.log())::admitBatch);
     router.addRoute("POST", "/v1/references/cancel", this::admitCancellation);
     router.addRoute("POST", "/v1/session/revoke", this::admitRevocation);
-    new ApprovalRoutes(client, authenticator, this).addRoutes(router);
+    new ApprovalRoutes(client, this).addRoutes(router);
   }
 
   private Endpoint.Admission admitQuery(Request request, Caller caller) {
@@ -118,12 +118,16 @@ final class ContractCalls {
   private Endpoint.Admission admitCancellation(Request request, Caller caller) {
     checkWritable(caller);
     String key = Parameters.parseIdempotencyKey(request);
-    Duration timeout = CallOptions.parse(request).getTimeout(Operation.DEFAULT_TIMEOUT);
+    CallOptions options = CallOptions.parse(request);
     return Endpoint.Admission.withoutBody(
         responder ->
             respondWhenDone(
                 client.cancel(
-                    caller.identity(), key, timeout, authenticator.createSubmissionCheck(caller)),
+                    caller.identity(),
+                    key,
+                    options.getTimeout(Operation.DEFAULT_TIMEOUT),
+                    options.minHeight(),
+                    createListener(caller, options, key)),
                 outcome -> OutcomeResponses.describeCancellation(key, outcome),
                 responder::sendResponse));
   }
@@ -168,7 +172,7 @@ final class ContractCalls {
   /** Submits {@code operation} under the caller's token and its {@code Preview-Digest}, if any. */
   CompletableFuture<Response> submitOperation(
       Operation operation, Caller caller, CallOptions options, Consumer<Outcome> observer) {
-    AttemptListener authorization = authenticator.createSubmissionCheck(caller);
+    AttemptListener authorization = createListener(caller, options, operation.reference());
     String digest = options.previewDigest();
     PreviewCondition condition =
         digest == null
@@ -184,6 +188,12 @@ final class ContractCalls {
                   ? OutcomeResponses.describeChangedEffects(operation.reference())
                   : OutcomeResponses.describeOutcome(operation, outcome);
             });
+  }
+
+  /** Returns a listener that checks the caller's token, and logs each transaction that is sent. */
+  AttemptListener createListener(Caller caller, CallOptions options, String key) {
+    return authenticator.createSubmissionCheck(
+        caller, id -> options.submissionListener().recordSubmission(key, id.toHex()));
   }
 
   /** Either throws, or passes exactly one response to {@code consumer}. */
@@ -235,10 +245,18 @@ final class ContractCalls {
   /** A read can wait for a Min-Height above a revocation. A rejection discloses state too. */
   private <T> CompletableFuture<T> checkTokenAfter(CompletableFuture<T> read, Caller caller) {
     return read.handle(
-        (_, _) -> {
-          authenticator.checkToken(caller);
-          return read.join();
-        });
+            (_, failure) -> {
+              authenticator.checkToken(caller);
+              return failure == null
+                  || Problem.fromFailure(failure).getCode() == ProblemCode.REJECTED;
+            })
+        .thenCompose(
+            hasData ->
+                !hasData || authenticator.isConfirmed(caller)
+                    ? read
+                    : CompletableFuture.runAsync(
+                            () -> authenticator.confirmToken(caller), Thread::startVirtualThread)
+                        .thenCompose(_ -> read));
   }
 
   private static Endpoint.Admission admitArguments(

@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Simulation;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.PreviewDigest;
 import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.TransactionResult;
@@ -57,6 +58,11 @@ final class PreviewCondition implements AttemptListener {
   @Override
   public String getPreviewDigest() {
     return digest;
+  }
+
+  @Override
+  public void onSubmit(Hash transactionId, long expiryHeight) {
+    authorization.onSubmit(transactionId, expiryHeight);
   }
 
   @Override

@@ -18,6 +18,7 @@ public final class Request {
   private InetAddress sourceAddress = InetAddress.getLoopbackAddress();
   private InetAddress clientAddress = sourceAddress;
   private Consumer<Response> responseListener = _ -> {};
+  private SubmissionListener submissionListener = SubmissionListener.NONE;
 
   /** {@code headerLookup} returns all values of a lowercase header name. */
   public Request(
@@ -83,6 +84,14 @@ public final class Request {
   /** The listener gets the response, or the head of a stream, also after a disconnect. */
   public void setResponseListener(Consumer<Response> listener) {
     responseListener = listener;
+  }
+
+  public void setSubmissionListener(SubmissionListener listener) {
+    submissionListener = listener;
+  }
+
+  public SubmissionListener getSubmissionListener() {
+    return submissionListener;
   }
 
   public void reportResponse(Response response) {

@@ -12,9 +12,13 @@ import org.wuhollow.gateway.oidc.BearerListener;
 
 /**
  * One request, or one item of a batch. It holds no query, argument or message, since those can
- * state confidential amounts. Its setters precede the response, after which only the log reads it.
+ * state confidential amounts. Its setters precede its first line, after which only the log reads
+ * it.
  */
 public final class AccessEntry implements BearerListener {
+  /** The status of a submission's line, which precedes the response. */
+  static final int NO_STATUS = 0;
+
   private static final int MAX_TEXT_LENGTH = 256;
 
   private final long startTimeMs = System.currentTimeMillis();
@@ -77,7 +81,11 @@ public final class AccessEntry implements BearerListener {
     if (itemIndex >= 0) {
       json.writeNumberField("batch_item", itemIndex);
     }
-    json.writeNumberField("status", status);
+    if (status == NO_STATUS) {
+      json.writeBooleanField("submitted", true);
+    } else {
+      json.writeNumberField("status", status);
+    }
     writeText(json, "code", summary.code());
     writeText(json, "idempotency_key", summary.idempotencyKey());
     writeText(json, "transaction_id", summary.transactionId());

@@ -20,6 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.Response;
+import org.wuhollow.gateway.http.SubmissionListener;
 
 /** Writes entries as JSON lines on a thread of its own, so no request waits for the disk. */
 public final class AccessLog implements AutoCloseable {
@@ -57,15 +58,28 @@ public final class AccessLog implements AutoCloseable {
   public AccessEntry trackRequest(Request request) {
     AccessEntry entry = AccessEntry.ofRequest(request);
     request.setResponseListener(response -> addEntry(entry, response));
+    request.setSubmissionListener(trackSubmissions(entry));
     return entry;
+  }
+
+  /**
+   * Returns a listener that logs each transaction of {@code entry} when it is sent. It can commit
+   * long before the response, or after this gateway has been killed.
+   */
+  public SubmissionListener trackSubmissions(AccessEntry entry) {
+    return (key, transactionId) ->
+        queueLine(entry, AccessEntry.NO_STATUS, new Response.Summary(null, key, transactionId));
   }
 
   public void addEntry(AccessEntry entry, Response response) {
     if (!entry.hasCaller() && anonymousCount.incrementAndGet() > MAX_ANONYMOUS_COUNT_PER_WRITE) {
       return;
     }
-    if (!queue.offer(
-        new Line(entry, System.currentTimeMillis(), response.status(), response.summary()))) {
+    queueLine(entry, response.status(), response.summary());
+  }
+
+  private void queueLine(AccessEntry entry, int status, Response.Summary summary) {
+    if (!queue.offer(new Line(entry, System.currentTimeMillis(), status, summary))) {
       omittedCount.incrementAndGet();
     }
   }

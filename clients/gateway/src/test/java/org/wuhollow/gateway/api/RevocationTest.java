@@ -3,6 +3,7 @@ package org.wuhollow.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -14,12 +15,17 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
@@ -29,9 +35,11 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.EnrollmentChecker;
+import org.wuhollow.gateway.access.Revocations;
 import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.MemoryBudget;
@@ -51,7 +59,12 @@ class RevocationTest {
   private Instant now = Instant.parse("2030-01-01T00:00:00Z");
   private final Router router = new Router();
   private final List<AttemptListener> submissionListeners = new ArrayList<>();
-  private final List<Integer> statuses = new ArrayList<>();
+  private final BlockingQueue<Integer> statuses = new LinkedBlockingQueue<>();
+  private final List<Object> cancellationArguments = new ArrayList<>();
+  private final StringBuilder logText = new StringBuilder();
+  private final AccessLog log = new AccessLog(logText::append);
+  private volatile CompletableFuture<Optional<Outcome.Settled>> revocation =
+      CompletableFuture.completedFuture(Optional.empty());
   private final GatewayMetrics metrics = new GatewayMetrics(() -> now);
   private CompletableFuture<QueryResult> queryResult = new CompletableFuture<>();
   private final LedgerClient client =
@@ -62,6 +75,8 @@ class RevocationTest {
               return 1L;
             } else if (method.getName().equals("evaluate")) {
               return queryResult;
+            } else if (method.getName().equals("cancel")) {
+              cancellationArguments.addAll(List.of(arguments));
             }
             submissionListeners.add(
                 arguments[0] instanceof Operation operation
@@ -81,16 +96,17 @@ class RevocationTest {
   void addRoutes() throws IOException {
     store = new TokenStore(directory, () -> now);
     token = store.createToken(CLERK, false, Duration.ofDays(1));
-    var authenticator = new Authenticator(store, _ -> CLERK, () -> now);
+    var authenticator =
+        new Authenticator(
+            store, _ -> CLERK, () -> now, new Revocations((_, _) -> revocation), null);
     new ContractCalls(client, (_, _) -> List.of(), authenticator, metrics)
-        .addRoutes(
-            new TokenRouter(router, authenticator, new AccessLog(_ -> {})),
-            new MemoryBudget(1 << 20));
+        .addRoutes(new TokenRouter(router, authenticator, log), new MemoryBudget(1 << 20));
   }
 
   @AfterEach
   void closeMetrics() {
     metrics.close();
+    log.close();
   }
 
   @ParameterizedTest
@@ -126,6 +142,48 @@ class RevocationTest {
     assertThat(statuses).containsExactly(401);
   }
 
+  /** The peer that ends an outage can answer a waiting query before the token's look-up. */
+  @Test
+  void queryAfterAnOutageWaitsForTheTokensLookUp() throws Exception {
+    admitRequest("GET", "/v1/contracts/c/queries/q").handleBody(new byte[0], responder);
+    revocation = new CompletableFuture<>();
+    Thread.sleep(Duration.ofMillis(4_100));
+
+    queryResult.complete(RESULT);
+    revocation.complete(Optional.of(new Outcome.Rejected("", 1, true, 0)));
+
+    assertThat(statuses.poll(1, TimeUnit.MINUTES)).isEqualTo(401);
+  }
+
+  @Test
+  void cancellationWaitsForItsMinHeight() {
+    admitRequest("POST", "/v1/references/cancel?key=k").handleBody(new byte[0], responder);
+
+    assertThat(cancellationArguments).contains(7L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /v1/contracts/c/transactions/t | {}
+          /v1/references/cancel?key=k    | {}
+          /v1/batch                      | [{"contract": "c", "transaction": "t"}]
+          """)
+  void transactionIsLoggedBeforeItsResponse(String target, String body) {
+    admitRequest("POST", target).handleBody(body.getBytes(UTF_8), responder);
+    var id = new Hash(1, 2, 3, 4);
+
+    submissionListeners.getFirst().onSubmit(id, 10);
+    log.close();
+
+    assertThat(logText.toString().lines().filter(line -> line.contains("submitted")))
+        .singleElement(STRING)
+        .contains(token.stored().id(), "idempotency_key", id.toHex())
+        .doesNotContain("status");
+  }
+
   @Test
   void enrollmentThatNoPeerConfirmsAllowsNoLedgerRead() throws InterruptedException {
     var enrollments = new EnrollmentChecker(client);
@@ -146,6 +204,8 @@ class RevocationTest {
         Map.of(
             "authorization",
             List.of("Bearer " + token.text()),
+            "min-height",
+            List.of("7"),
             "content-type",
             List.of("application/json"));
     return router

@@ -61,6 +61,9 @@ public enum RulesFeature {
   /** The identities that are confined to a customer have references of their own. */
   CUSTOMER_REFERENCES(5),
 
+  /** A reference has the pending approval requests of only one operation. */
+  REQUESTED_REFERENCES(5),
+
   /** Atomic proposals, and results of several contracts. */
   COMPOSITION(4),
 

@@ -120,6 +120,16 @@ final class ApprovalFunctions {
             .filter(stored -> !stored.request().isReplacedBy(identified.request(), timeMs))
             .isPresent();
     if (!isStored) {
+      // This read is recorded, so one of two concurrent requests for a reference conflicts.
+      Optional<String> rival =
+          requests.describeRivalRequest(
+              identified.request(), timeMs, pointer -> context.get(pointer).map(StateEntry::value));
+      if (rival.isPresent()) {
+        throw new ContractRejection(rival.get());
+      }
+      requests
+          .findReferenceKey(identified.request())
+          .ifPresent(pointer -> context.put(pointer, identified.id().getBytes(UTF_8)));
       context.put(key, encrypted);
       context.put(
           buildQueuePrefix(requests)

@@ -1,13 +1,17 @@
 package org.wuhollow.peer.endorse;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.secret.Keyring;
@@ -41,6 +45,7 @@ record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
 
   private static final int VALUE_KEY_INDEX = 0;
   private static final int ID_INDEX = 1;
+  private static final int REFERENCE_INDEX = 2;
 
   /** Each amount is padded to this size, so that the request's size does not depend on it. */
   private static final int PADDED_AMOUNT_BYTES = 40;
@@ -83,13 +88,49 @@ record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
 
   /** Records no read, since other members compute the approved transaction's result too. */
   Optional<ApprovalRequest> findRequest(String id) {
-    StateEntry entry =
-        ID.matcher(id).matches()
-            ? snapshot.get(StateKeys.create(StateKeys.IDENTITY_CONTRACT_ID, buildKey(id)))
-            : null;
-    return entry == null
-        ? Optional.empty()
-        : decryptRequest(entry.value().toByteArray()).map(Identified::request);
+    return ID.matcher(id).matches()
+        ? findValue(buildKey(id)).flatMap(this::decryptRequest).map(Identified::request)
+        : Optional.empty();
+  }
+
+  /** Reads a key of the identity contract, and records no read. */
+  Optional<byte[]> findValue(String key) {
+    return Optional.ofNullable(snapshot.get(StateKeys.create(StateKeys.IDENTITY_CONTRACT_ID, key)))
+        .map(entry -> entry.value().toByteArray());
+  }
+
+  /**
+   * Returns the key that holds the ID of the last request for the reference of {@code request}. It
+   * is a keyed hash, so other members learn only that two requests share a reference.
+   */
+  Optional<String> findReferenceKey(ApprovalRequest request) {
+    if (!snapshot.getConfiguration().hasFeature(RulesFeature.REQUESTED_REFERENCES)) {
+      return Optional.empty();
+    }
+    ByteString hash = deriveKey(REFERENCE_INDEX, createHeader(), request.proposal().reference());
+    return Optional.of(buildKey("reference-" + HexFormat.of().formatHex(hash.toByteArray())));
+  }
+
+  /**
+   * Describes a pending request of another operation under the reference of {@code request}. With
+   * both pending, an approver could apply the outdated one, and a decline would end both.
+   */
+  Optional<String> describeRivalRequest(
+      ApprovalRequest request, long timeMs, Function<String, Optional<byte[]>> valueReader) {
+    Hash requestHash = request.proposal().computeRequestHash();
+    return findReferenceKey(request)
+        .flatMap(valueReader)
+        .map(value -> new String(value, UTF_8))
+        .filter(
+            id ->
+                findRequest(id)
+                    .filter(rival -> !rival.proposal().computeRequestHash().equals(requestHash))
+                    .filter(rival -> !rival.isExpiredAt(timeMs) && !hasRequesterChanged(rival))
+                    .isPresent())
+        .map(
+            id ->
+                "approval request %s for another function or other arguments is pending under this reference; decline it, and use another reference"
+                    .formatted(id));
   }
 
   /**

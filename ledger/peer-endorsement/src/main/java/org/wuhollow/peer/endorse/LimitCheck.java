@@ -13,6 +13,7 @@ import java.util.UUID;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.spi.FunctionTarget;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.secret.MissingKeyException;
 import org.wuhollow.core.transaction.ApprovalNotice;
 import org.wuhollow.core.transaction.FunctionCall;
@@ -61,11 +62,24 @@ final class LimitCheck {
     return !creator.encryptedLimits().isEmpty() || !signed.getApprovalId().isEmpty();
   }
 
-  /** Refuses an enrollment with malformed limits, which the contract cannot read. */
+  /**
+   * Refuses an enrollment with malformed limits, which the contract cannot read, or with a
+   * confinement that not all peers enforce.
+   */
   static void checkEnrollment(Proposal plainProposal, NetworkConfiguration configuration) {
     FunctionCall call = plainProposal.listCalls().getFirst();
     FunctionDefinition function = call.findDefinition(configuration);
     Map<String, String> arguments = function == null ? Map.of() : call.getNamedArguments(function);
+    List<String> roles =
+        Arrays.stream(arguments.getOrDefault("roles", "").split(",", -1))
+            .map(String::strip)
+            .toList();
+    boolean isConfined = Caller.findCustomer(roles).isPresent();
+    if (isConfined && !configuration.hasFeature(RulesFeature.IDENTITY_LIMITS)) {
+      throw new RequestFailure(
+          Failure.Code.INVALID_REQUEST,
+          "roles names a customer, but under rules_version 3 a peer can be one that confines no identity");
+    }
     String text = arguments.get("limits");
     if (text == null) {
       return;
@@ -73,11 +87,7 @@ final class LimitCheck {
     try {
       IdentityLimits enrolled = IdentityLimits.parseText(text);
       enrolled.checkFunctions(configuration);
-      List<String> roles =
-          Arrays.stream(arguments.getOrDefault("roles", "").split(",", -1))
-              .map(String::strip)
-              .toList();
-      if (enrolled.approvalAbove() != null && Caller.findCustomer(roles).isPresent()) {
+      if (enrolled.approvalAbove() != null && isConfined) {
         // Its calls leave the customer implicit, so an approver would act on other assets.
         throw new IllegalArgumentException(
             "an identity that is confined to a customer cannot have approval_above");
@@ -182,6 +192,12 @@ final class LimitCheck {
         .isPresent()) {
       return new ApprovalNotice(id, reason, "");
     }
+    requests
+        .describeRivalRequest(request, proposal.timestampMs(), requests::findValue)
+        .ifPresent(
+            message -> {
+              throw new RequestFailure(Failure.Code.REFERENCE_REQUESTED, message);
+            });
     ByteString encrypted = requests.encryptRequest(request, secretArgumentIndexes);
     return new ApprovalNotice(
         id, reason, Base64.getEncoder().encodeToString(encrypted.toByteArray()));

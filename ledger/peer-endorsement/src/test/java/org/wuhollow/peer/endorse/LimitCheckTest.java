@@ -7,12 +7,15 @@ import static org.wuhollow.peer.endorse.LimitedNetwork.ALL_ROLES;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +28,9 @@ import org.wuhollow.contract.GuardRule;
 import org.wuhollow.core.transaction.ApprovalNotice;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.PreviewDigest;
+import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.grain.GrainContract;
 import org.wuhollow.peer.contract.WalletContract;
@@ -291,7 +296,49 @@ class LimitCheckTest {
     assertNotPermitted(() -> approveRequest(MANAGER, id, "r", WITHDRAW + "300"), message);
     assertNotPermitted(
         () -> approveRequest(MANAGER, "0".repeat(32), "r", PAY + "300"), "no request");
-    assertThat(fileRequest("r", PAY + "301")).isNotEqualTo(id);
+    assertThat(fileRequest("r2", PAY + "300")).isNotEqualTo(id);
+  }
+
+  @Test
+  void referenceHasThePendingRequestOfOnlyOneOperation() throws IOException {
+    String concurrent = requestNotice("r", PAY + "301").encryptedRequest();
+    String id = fileRequest("r", PAY + "300");
+
+    assertRefusal(
+        () -> network.runCalls(CLERK, "r", _ -> {}, PAY + "301"),
+        Failure.Code.REFERENCE_REQUESTED,
+        id);
+    assertThat(storeRequest(CLERK, concurrent)).contains(id);
+
+    network.enrollIdentity(CLERK, "trader", "");
+    String afterVoiding = fileRequest("r", PAY + "301");
+    assertThat(listPendingIds(MANAGER)).containsExactly(afterVoiding).doesNotContain(id);
+    network.timeMs += LimitCheck.REQUEST_LIFETIME.toMillis();
+    assertThat(fileRequest("r", PAY + "302")).isNotEqualTo(afterVoiding);
+  }
+
+  @Test
+  void confinementNeedsRulesVersion4() {
+    var enrollment =
+        new Proposal(
+            1,
+            "admin",
+            StateKeys.IDENTITY_CONTRACT_ID,
+            0,
+            Stream.of("farmer", "00", "trader, customer:A")
+                .map(text -> Optional.of(ByteString.copyFromUtf8(text)))
+                .toList(),
+            ByteString.EMPTY,
+            0,
+            1);
+
+    LimitCheck.checkEnrollment(enrollment, TestChain.createWithRulesVersion(4).getConfiguration());
+    assertRefusal(
+        () ->
+            LimitCheck.checkEnrollment(
+                enrollment, TestChain.createWithRulesVersion(3).getConfiguration()),
+        Failure.Code.INVALID_REQUEST,
+        "rules_version 3");
   }
 
   @Test

@@ -61,7 +61,9 @@ class IdentityLimitsTest {
         importPayments();
         approveOnceAcrossFailover();
         withdrawAuthorityInFlight();
+        reuseRequestedReference();
         changeLimits();
+        listTokensAfterSignOut();
         assertRivalLearnsNothing();
         cluster.assertConsistent();
       }
@@ -238,6 +240,25 @@ class IdentityLimitsTest {
       maxHeight.accumulateAndGet(Math.max(client.getHeight(), other.getHeight()), Math::max);
     }
     assertReceivedAmount("1120.00");
+  }
+
+  private void reuseRequestedReference() {
+    String id = requestApproval("2000", "corrected");
+    submitCall(PAY + "200", "corrected").assertProblem(422, "idempotency_key_reused", id);
+
+    submitCall(PAY + "20", "corrected").assertSuccess();
+    postDecision(manager, id, "decline")
+        .assertProblem(422, "idempotency_key_reused", "never applied");
+  }
+
+  /** A sign-out changes no file of the directory. */
+  private void listTokensAfterSignOut() {
+    assertThat(cluster.runCommand("token list --as trader1").assertSuccess().output())
+        .contains("clerk", "manager");
+    clerk.postJson("/v1/session/revoke", Json.createObject(), clerk.getToken()).assertSuccess();
+    assertThat(cluster.runCommand("token list --as trader1").assertSuccess().output())
+        .contains("manager")
+        .doesNotContain("clerk");
   }
 
   private void changeLimits() throws IOException {

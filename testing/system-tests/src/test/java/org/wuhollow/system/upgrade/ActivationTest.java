@@ -2,6 +2,7 @@ package org.wuhollow.system.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.cli.cluster.NodeProcess;
 import org.wuhollow.system.TestCluster;
+import org.wuhollow.transport.UpdatesFile;
 
 final class ActivationTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -63,6 +65,10 @@ final class ActivationTest {
           .assertSuccess();
       cluster.runCommand("token revoke --foreign --as bank1 0123456789abcdef").assertSuccess();
       cluster.runCommand(enrollment).assertSuccess();
+      // Only the member that submits an update is sure to have it in its directory.
+      Files.deleteIfExists(
+          cluster.getDirectory().getOrganizationPath("trader1").resolve(UpdatesFile.FILE_NAME));
+      cluster.runCommand("identity enroll farmer --customer F1 --as trader1").assertSuccess();
       cluster
           .invokeGrain(
               "bank1", "deposit_cash owner=trader1 account=main amount=6", "--identity", "clerk")

@@ -106,9 +106,16 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
 
   @Override
   public CompletableFuture<Outcome> cancel(
-      ClientIdentity identity, String reference, Duration timeout, AttemptListener listener) {
+      ClientIdentity identity,
+      String reference,
+      Duration timeout,
+      long minHeight,
+      AttemptListener listener) {
     return startOperation(
-        Operation.of(identity, "", "", Map.of()).withTimeout(timeout).withListener(listener),
+        Operation.of(identity, "", "", Map.of())
+            .withTimeout(timeout)
+            .withMinHeight(minHeight)
+            .withListener(listener),
         () -> ContractCall.createReferenceCall(identity, reference));
   }
 

@@ -16,6 +16,7 @@ public final class Failures {
       case NOT_PERMITTED -> ErrorCode.NOT_PERMITTED;
       case APPROVAL_REQUIRED -> ErrorCode.APPROVAL_REQUIRED;
       case EFFECTS_CHANGED -> ErrorCode.EFFECTS_CHANGED;
+      case REFERENCE_REQUESTED -> ErrorCode.REFERENCE_REUSED;
       case INVALID_REQUEST -> ErrorCode.INVALID_REQUEST;
       case UNAUTHORIZED -> ErrorCode.UNAUTHORIZED;
       case CONTRACT_FAILED -> ErrorCode.CONTRACT_FAILED;
