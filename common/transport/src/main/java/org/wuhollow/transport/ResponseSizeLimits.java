@@ -1,5 +1,6 @@
 package org.wuhollow.transport;
 
+import org.wuhollow.protocol.replication.AnnouncementResponse;
 import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class ResponseSizeLimits {
       Map.ofEntries(
           Map.entry(HeadResponse.class, SMALL_RESPONSE_BYTES),
           Map.entry(OptionalMarker.class, SMALL_RESPONSE_BYTES),
+          Map.entry(AnnouncementResponse.class, SMALL_RESPONSE_BYTES),
           Map.entry(NodeDescription.class, SMALL_RESPONSE_BYTES),
           Map.entry(ReplicateResponse.class, SMALL_RESPONSE_BYTES),
           Map.entry(LedgerDescription.class, DESCRIPTION_BYTES),

@@ -201,6 +201,9 @@ public final class PeerNode implements AutoCloseable {
     resources.push(synchronizer);
     var hashBackfill = new BlockHashBackfill(context, ledger);
     resources.push(hashBackfill);
+    var announcer = new UpdateAnnouncer(context, ledger);
+    resources.push(announcer);
+    announcer.start();
     Optional.ofNullable(lastSynchronizer).ifPresent(synchronizer::copyEvidenceFrom);
     lastSynchronizer = synchronizer;
     knownHeight = () -> synchronizer.getStatus().knownHeight();

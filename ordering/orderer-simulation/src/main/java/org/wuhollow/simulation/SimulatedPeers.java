@@ -1,5 +1,6 @@
 package org.wuhollow.simulation;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -73,6 +74,10 @@ public final class SimulatedPeers {
   /** Gives every peer a final block, unless they hold one at {@code height}. */
   public void addBlock(long height, Block block) {
     blocks.putIfAbsent(height, block);
+  }
+
+  public Block getBlock(long height) {
+    return Objects.requireNonNull(blocks.get(height));
   }
 
   /** Keeps the first {@code count} signatures of each block, as an earlier release wrote them. */

@@ -1,5 +1,7 @@
 package org.wuhollow.orderer;
 
+import org.wuhollow.protocol.replication.UpdateAnnouncement;
+import org.wuhollow.orderer.catchup.AnnouncementVerifier;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +70,7 @@ public final class Orderer implements AutoCloseable {
   private final NetworkClock clock;
   private final MarkerExchange markers;
   private final PeerHeadSurvey survey;
+  private final AnnouncementVerifier announcements;
   private final PeerBlockFetcher peerFetcher;
   private final WaitLogger waitLogger = new WaitLogger();
   private final BlockFetcher fetcher;
@@ -125,7 +128,8 @@ public final class Orderer implements AutoCloseable {
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
     equivocations = new EquivocationArchive(environment);
     markers = new MarkerExchange(environment, store.getConfigurations(), markerClient);
-    survey = new PeerHeadSurvey(environment, store, ledgerClient, this::learnConfiguration);
+    survey = new PeerHeadSurvey(environment, store, ledgerClient, () -> latestKnownConfiguration, this::learnConfiguration);
+    announcements = new AnnouncementVerifier(environment, store, survey);
     peerFetcher =
         new PeerBlockFetcher(
             environment.scheduler(), store, ledgerClient, survey, fetcher::applyBlock);
@@ -139,6 +143,7 @@ public final class Orderer implements AutoCloseable {
 
   public void start() {
     listener.onConfiguration(getConfiguration());
+    survey.start();
     epochs.startEpoch();
     store.reportDamagedBlocks();
     tick();
@@ -165,11 +170,25 @@ public final class Orderer implements AutoCloseable {
 
   /** The TLS roots and addresses of a later configuration may be needed to fetch its blocks. */
   private void learnConfiguration(NetworkConfiguration configuration) {
-    if (configuration.getNumber()
-        > Math.max(latestKnownConfiguration.getNumber(), getConfiguration().getNumber())) {
+    if (configuration.getNumber() > getLatestConfiguration().getNumber()) {
       latestKnownConfiguration = configuration;
       listener.onConfiguration(configuration);
     }
+  }
+
+  private NetworkConfiguration getLatestConfiguration() {
+    return survey.hasMissedUpdate() ? latestKnownConfiguration : getConfiguration();
+  }
+
+  /** Returns the number of the latest configuration that this orderer knows afterwards. */
+  public long acceptAnnouncement(int organizationId, UpdateAnnouncement announcement) {
+    learnConfiguration(
+        announcements.applyAnnouncement(
+            organizationId,
+            announcement,
+            getLatestConfiguration(),
+            /* needsUpdateHeader= */ status.isCurrent()));
+    return getLatestConfiguration().getNumber();
   }
 
   public OrdererStatus getStatus() {
@@ -334,7 +353,7 @@ public final class Orderer implements AutoCloseable {
   private boolean isAcceptedSender(int senderId, OrdererMessage message) {
     return getConfiguration().findOrderer(senderId) != null
         || ((message.hasChainStatus() || message.hasBlockResponse())
-            && hasMissedUpdate()
+            && survey.hasMissedUpdate()
             && latestKnownConfiguration.findOrderer(senderId) != null);
   }
 
@@ -424,7 +443,7 @@ public final class Orderer implements AutoCloseable {
         .setClockOffset(
             environment.scheduler().getWallTimeMs() - clock.getTimeMs(getConfiguration()));
     publishStatus();
-    waitLogger.logIfDue(status, getConfiguration(), getTimeMs());
+    waitLogger.logIfDue(status, getLatestConfiguration(), getTimeMs());
     tickTimer.scheduleWithin(TICK_MS);
   }
 
@@ -437,10 +456,7 @@ public final class Orderer implements AutoCloseable {
     boolean isCatchUpStalled = store.getHeight() == lastTickHeight && mayLackBlocks();
     lastTickHeight = store.getHeight();
     survey.repeatSurveyDuringWait(isWaiting || isCatchUpStalled);
-    survey.sendQuestions(getConfiguration());
-    if (hasMissedUpdate()) {
-      survey.sendQuestions(latestKnownConfiguration);
-    }
+    survey.sendQuestions();
   }
 
   /**
@@ -486,7 +502,7 @@ public final class Orderer implements AutoCloseable {
     // The peers' blocks end no wait while orderers are missing, which may bring the blocks too.
     // A later configuration may not need those orderers.
     if (epoch == null
-        || hasMissedUpdate()
+        || survey.hasMissedUpdate()
         || epoch.getGuard().isVouchedByOperator()
         || statusExchange.canFormQuorum()) {
       peerFetcher.fetchIfStalled();
@@ -545,13 +561,9 @@ public final class Orderer implements AutoCloseable {
     return getConfiguration().findOrderer(environment.selfId()) != null;
   }
 
-  private boolean hasMissedUpdate() {
-    return latestKnownConfiguration.getNumber() > getConfiguration().getNumber();
-  }
-
   private boolean isAddedLater() {
     return !isInConfiguration()
-        && hasMissedUpdate()
+        && survey.hasMissedUpdate()
         && latestKnownConfiguration.findOrderer(environment.selfId()) != null;
   }
 

@@ -37,6 +37,13 @@ final class RejoinGuard {
   private static final long STRAGGLER_TIMEOUT_MS = 1_000;
 
   /**
+   * The wait, from the start of the process, for the announcement of a peer that this disk does not
+   * know. It covers that peer's delay between two reconnections. If the orderer or a peer has a
+   * block that no marker confirms, a restore is likely, and {@link #SURVEY_TIMEOUT_MS} applies.
+   */
+  private static final long ANNOUNCEMENT_TIMEOUT_MS = 2_000;
+
+  /**
    * The wait for a block whose header a peer has shown. After it, intact disks rebuild the block
    * from its decision, so that one member cannot halt ordering by withholding it.
    */
@@ -159,7 +166,7 @@ final class RejoinGuard {
     if (verdict != null) {
       applyVerdict(verdict);
     }
-    survey.sendQuestions(context.getConfiguration());
+    survey.sendQuestions();
   }
 
   private void applyVerdict(DiskVerdict verdict) {
@@ -182,10 +189,28 @@ final class RejoinGuard {
             && nowMs - startTimeMs >= SURVEY_TIMEOUT_MS
             && survey.hasHalfOfEachOrganizationAnswered();
     long timeoutMs = areOnlyStragglersSilent ? STRAGGLER_TIMEOUT_MS : SURVEY_TIMEOUT_MS;
-    boolean isSurveyComplete = silentIds.isEmpty() || acceptTimeMs <= nowMs - timeoutMs;
-    if (isSurveyComplete && (hasPeerBlocks() || (verdict.isCurrent() && areBlocksOverdue()))) {
+    boolean isSurveyComplete =
+        (silentIds.isEmpty() || acceptTimeMs <= nowMs - timeoutMs)
+            && survey.getRunTimeMs() >= getAnnouncementTimeoutMs(verdict);
+    if (isSurveyComplete
+        && !lacksOrderedUpdate(verdict)
+        && (hasPeerBlocks() || (verdict.isCurrent() && areBlocksOverdue()))) {
       permitVoting(verdict);
     }
+  }
+
+  private long getAnnouncementTimeoutMs(DiskVerdict verdict) {
+    return verdict.isCurrent() || survey.getHighestHead().height() == 0
+        ? ANNOUNCEMENT_TIMEOUT_MS
+        : SURVEY_TIMEOUT_MS;
+  }
+
+  /**
+   * A vote in an ended epoch could replace the update's block. An intact disk votes nevertheless,
+   * since a power loss can leave only the decision of that block.
+   */
+  private boolean lacksOrderedUpdate(DiskVerdict verdict) {
+    return survey.hasMissedUpdate() && !verdict.isCurrent() && !isVouchedByOperator();
   }
 
   private void permitVoting(DiskVerdict verdict) {
@@ -195,7 +220,7 @@ final class RejoinGuard {
       LOG.info("The peers' markers show that this disk is current");
       isSelfVouched = true;
     }
-    consensus.get().onPeersChecked(hasPeerBlocks() && survey.listSilentPeerIds().isEmpty());
+    consensus.get().onPeersChecked(hasPeerBlocks() && !survey.hasMissedUpdate() && survey.listSilentPeerIds().isEmpty());
     if (isSelfVouched || isVouchedByOperator()) {
       consensus.get().vouchForDisk();
     }
@@ -218,6 +243,9 @@ final class RejoinGuard {
     }
     if (isDiskAccepted() && !hasPeerBlocks()) {
       return new OrdererWait(Reason.PEER_BLOCKS, survey.listPeerIdsAhead());
+    }
+    if (hasPeerBlocks() && lacksOrderedUpdate(verdict)) {
+      return new OrdererWait(Reason.UPDATE_BLOCK, silentIds);
     }
     return verdict.isCurrent() || isVouchedByOperator()
         ? new OrdererWait(Reason.QUORUM, List.of())

@@ -59,6 +59,7 @@ final class Machine implements OrdererListener {
   private long transportConfigurationNumber;
   private Runnable commitVoteAction;
   private OptionalMarker falseMarker;
+  private NetworkConfiguration recordedConfiguration;
   private boolean isDiskFailing;
   private boolean isDiskReplaced;
   private long slowDiskDelayMs;
@@ -142,6 +143,9 @@ final class Machine implements OrdererListener {
                   world.peers().createClient(getOrdererId(), scheduler),
                   world.peers().createLedgerClient(scheduler),
                   this);
+          if (recordedConfiguration != null) {
+            orderer.setLatestKnownConfiguration(recordedConfiguration);
+          }
           orderer.start();
           if (isByzantine() && world.random().nextBoolean()) {
             orderer.vouchForDisk();
@@ -216,6 +220,11 @@ final class Machine implements OrdererListener {
   /** Makes the orderer report {@code marker} for every other orderer, whatever it holds. */
   void setFalseMarker(OptionalMarker marker) {
     falseMarker = marker;
+  }
+
+  /** Gives the later processes an {@code updates.bin} that leads to {@code configuration}. */
+  void recordConfiguration(NetworkConfiguration configuration) {
+    recordedConfiguration = configuration;
   }
 
   void takeBackup() {

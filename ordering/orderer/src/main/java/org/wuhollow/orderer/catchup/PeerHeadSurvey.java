@@ -1,5 +1,7 @@
 package org.wuhollow.orderer.catchup;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +34,7 @@ public final class PeerHeadSurvey {
   private static final Logger LOG = LoggerFactory.getLogger(PeerHeadSurvey.class);
 
   /** Bounds the verification that a peer can cause with invalid answers. */
-  private static final long PENALTY_MS = 10_000;
+  static final long PENALTY_MS = 10_000;
 
   private static final long RETRY_DELAY_MS = 400;
   private static final long REPEAT_INTERVAL_MS = 30_000;
@@ -40,6 +42,7 @@ public final class PeerHeadSurvey {
   private final OrdererEnvironment environment;
   private final BlockStore store;
   private final PeerLedgerClient client;
+  private final Supplier<NetworkConfiguration> latestConfiguration;
   private final Consumer<NetworkConfiguration> onConfiguration;
   private final NavigableMap<Integer, Long> heightsByPeer = new TreeMap<>();
   private final Set<Integer> answeredIds = new HashSet<>();
@@ -48,13 +51,19 @@ public final class PeerHeadSurvey {
   private long highestHeadEpoch;
   private long lastUpdateHeight;
   private long repeatTimeMs = Long.MAX_VALUE;
+  private long startTimeMs;
 
-  /** {@code onConfiguration} gets each configuration that a peer's head shows to be in force. */
+  /**
+   * {@code latestConfiguration} can be ahead of the store. {@code onConfiguration} gets each
+   * configuration that a peer's head shows to be in force.
+   */
   public PeerHeadSurvey(
       OrdererEnvironment environment,
       BlockStore store,
       PeerLedgerClient client,
+      Supplier<NetworkConfiguration> latestConfiguration,
       Consumer<NetworkConfiguration> onConfiguration) {
+    this.latestConfiguration = latestConfiguration;
     this.onConfiguration = onConfiguration;
     this.environment = environment;
     this.store = store;
@@ -62,11 +71,26 @@ public final class PeerHeadSurvey {
     highestHead = store.getTip();
   }
 
-  /** Asks those peers of {@code configuration} whose answers are missing. */
-  public void sendQuestions(NetworkConfiguration configuration) {
-    for (NodeDefinition peer : configuration.getPeers()) {
-      int peerId = peer.getId();
-      if (!answeredIds.contains(peerId) && askedIds.add(peerId)) {
+  /** Must be called once the orderer accepts announcements. */
+  public void start() {
+    startTimeMs = environment.scheduler().getMonotonicTimeMs();
+  }
+
+  /** Returns for how long a peer that this orderer does not know could announce its update. */
+  public long getRunTimeMs() {
+    return environment.scheduler().getMonotonicTimeMs() - startTimeMs;
+  }
+
+  /** Returns whether an update was ordered whose block the store lacks. */
+  public boolean hasMissedUpdate() {
+    return latestConfiguration.get().getNumber()
+        > store.getConfigurations().getCurrent().getNumber();
+  }
+
+  /** Asks the peers whose answers are missing. */
+  public void sendQuestions() {
+    for (int peerId : listSilentPeerIds()) {
+      if (askedIds.add(peerId)) {
         client.fetchHead(peerId, response -> acceptResponse(peerId, response));
       }
     }
@@ -109,10 +133,14 @@ public final class PeerHeadSurvey {
     return highestHead;
   }
 
+  /** Includes the peers that a missed update has added, which can be the only ones with blocks. */
   public List<Integer> listSilentPeerIds() {
-    return store.getConfigurations().getCurrent().getPeers().stream()
+    return Stream.concat(
+            store.getConfigurations().getCurrent().getPeers().stream(),
+            hasMissedUpdate() ? latestConfiguration.get().getPeers().stream() : Stream.empty())
         .map(NodeDefinition::getId)
         .filter(id -> !answeredIds.contains(id))
+        .distinct()
         .toList();
   }
 
@@ -166,10 +194,7 @@ public final class PeerHeadSurvey {
         fetchUpdates(peerId, head, configuration);
       } else {
         environment.signer().verifyFinalHeader(configuration, head);
-        if (header.height() > highestHead.height()) {
-          highestHead = ChainTip.ofHeader(head.getHeader());
-          highestHeadEpoch = header.configurationNumber();
-        }
+        raiseHighestHead(head);
         // Also for a lower head: the highest can be a forged one of an earlier configuration.
         onConfiguration.accept(configuration);
         if (header.kind() == BlockHeader.Kind.CONFIGURATION) {
@@ -180,6 +205,15 @@ public final class PeerHeadSurvey {
     } catch (MalformedDataException | ConfigurationException | UnsupportedVersionException e) {
       LOG.warn("Cannot verify the head of peer {}: {}", peerId, e.getMessage());
       askAgainAfter(peerId, PENALTY_MS);
+    }
+  }
+
+  /** {@code head} must be final. */
+  void raiseHighestHead(SignedHeader head) {
+    BlockHeader header = BlockHeader.decode(head.getHeader());
+    if (header.height() > highestHead.height()) {
+      highestHead = ChainTip.ofHeader(head.getHeader());
+      highestHeadEpoch = header.configurationNumber();
     }
   }
 

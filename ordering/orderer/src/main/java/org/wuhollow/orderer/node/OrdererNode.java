@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.node;
 
+import org.wuhollow.orderer.rpc.AnnouncementEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -183,6 +184,7 @@ public final class OrdererNode implements AutoCloseable {
                   new ReplicationEndpoint(
                       context.getNodeId(), orderer, loop, context::getConfiguration),
                   new UpdateEndpoint(orderer.getBlockSource()),
+                  new AnnouncementEndpoint(orderer, loop),
                   delivery));
       orderer.start();
       diskProbe = new DiskProbe(context.getFileSystem(), context.getDataDirectory(), loop);

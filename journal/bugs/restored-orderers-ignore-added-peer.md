@@ -1,0 +1,29 @@
+# Restored orderers replaced the blocks of a peer that was added after their backup
+
+**Found by** a tester, which is a model, on real processes.
+
+**Symptom.** All founding nodes are backed up, an update adds a peer, and height 8 is confirmed. The founders are restored, without their markers.
+The next transaction committed at height 3. That happened with the added peer down and listed in `updates.bin`, and also with it running, if
+`updates.bin` was restored too.
+
+**Cause.** "All peers have answered" meant the peers of the stored chain. And questions went only from orderers to peers, so a peer that the
+orderer did not know had no way to speak.
+
+**Fix.**
+
+- The survey covers the latest known configuration. An orderer that lacks the block of a known update votes only if markers or its operator
+  vouch for its disk (`update_block`). Waiting for the added peer alone was not enough: it can be empty too, while an added orderer has the blocks.
+- A peer whose definition differs from the genesis asks each orderer every second for its configuration number, and sends what is missing
+  (`UpdateAnnouncer`). The orderer takes that peer for a client of its member, so the call is open to members, and only signatures count.
+  A current orderer accepts only the header of the update's own block, because the orderers named by an approved update that was never ordered could sign a later one.
+- An announcement alone loses the race, since the known peers answer within milliseconds. `restored-nodes.pml` shows that as `NO_ANNOUNCEMENT_WAIT`.
+
+**Rejected, by reading.** Announcing in the peers' head checks: an idle peer asks one orderer every few seconds, and most peers of a large member ask none.
+
+**Cost.** An orderer that the others cannot confirm votes no earlier than 2 s after its start. That includes a new network and a single orderer; a restart
+of a quorum took 1.5 s before. With blocks and without confirming markers it is 5 s. An added peer keeps a connection to each orderer, with one request per second.
+
+**What stays.** The added peer must be reachable, or some `updates.bin` of the orderers must list it. A member that joined after the backup is unknown to the restored
+nodes, which refuse its TLS handshake. Nothing authenticates it, so trusting it would let anyone stop the orderers.
+
+**Tests.** `AddedPeerRestoreScenarioTest`, `RestoredNetworkTest`, and `restored-nodes.pml` with `ADDED_PEER`.

@@ -1,0 +1,144 @@
+package org.wuhollow.peer;
+
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.commit.ChainHead;
+import org.wuhollow.peer.commit.Ledger;
+import org.wuhollow.peer.concurrent.Threads;
+import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.protocol.replication.AnnouncementResponse;
+import org.wuhollow.protocol.replication.AnnouncementServiceGrpc;
+import org.wuhollow.protocol.replication.UpdateAnnouncement;
+
+/**
+ * Sends configuration updates to the orderers that lack them. An orderer that is restored from
+ * before this peer was added or moved cannot ask it for its head, and would replace its blocks.
+ */
+final class UpdateAnnouncer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(UpdateAnnouncer.class);
+
+  /** Below the time for which a starting orderer waits for announcements. */
+  private static final long MIN_INTERVAL_MS = 1_000;
+
+  /** Limits the requests of all peers at one orderer to one per millisecond. */
+  private static final long INTERVAL_PER_PEER_MS = 1;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final NodeContext context;
+  private final Ledger ledger;
+  private final ScheduledThreadPoolExecutor executor =
+      new ScheduledThreadPoolExecutor(
+          1, Threads.createFactory("announcer"), new ThreadPoolExecutor.DiscardPolicy());
+
+  /** Belongs to the executor. */
+  private final Set<Integer> calledOrdererIds = new HashSet<>();
+
+  UpdateAnnouncer(NodeContext context, Ledger ledger) {
+    this.context = context;
+    this.ledger = ledger;
+    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+  }
+
+  void start() {
+    executor.execute(this::askOrderers);
+  }
+
+  private void askOrderers() {
+    NetworkConfiguration configuration = ledger.getConfiguration();
+    NodeDefinition self = configuration.findPeer(context.getNodeId());
+    // Every orderer can ask a peer that is as the genesis defines it.
+    if (self != null && !self.equals(context.getGenesisConfiguration().findPeer(self.getId()))) {
+      for (NodeDefinition orderer : configuration.getOrderers()) {
+        if (calledOrdererIds.add(orderer.getId())) {
+          runStep(orderer.getId(), () -> callOrderer(orderer.getId(), UpdateAnnouncement.getDefaultInstance()));
+        }
+      }
+    }
+    long intervalMs =
+        Math.max(MIN_INTERVAL_MS, INTERVAL_PER_PEER_MS * configuration.getPeers().size());
+    var _ = executor.schedule(this::askOrderers, intervalMs, MILLISECONDS);
+  }
+
+  /** A removed orderer or an unreadable update must not end the later calls. */
+  private void runStep(int ordererId, Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      LOG.debug("Cannot announce the updates to orderer {}", ordererId, e);
+      calledOrdererIds.remove(ordererId);
+    }
+  }
+
+  private void callOrderer(int ordererId, UpdateAnnouncement request) {
+    var observer =
+        new StreamObserver<AnnouncementResponse>() {
+          private long knownNumber = Long.MAX_VALUE;
+
+          @Override
+          public void onNext(AnnouncementResponse response) {
+            knownNumber = response.getKnownConfigurationNumber();
+          }
+
+          @Override
+          public void onError(Throwable cause) {
+            onCompleted();
+          }
+
+          @Override
+          public void onCompleted() {
+            executor.execute(() -> runStep(ordererId, () -> finishCall(ordererId, request, knownNumber)));
+          }
+        };
+      // The call waits for the connection, so that it reaches an orderer as soon as that starts.
+      AnnouncementServiceGrpc.newStub(context.getTransport().getChannel(ordererId))
+          .withWaitForReady()
+          .withDeadlineAfter(TIMEOUT)
+          .announceUpdates(request, observer);
+  }
+
+  private void finishCall(int ordererId, UpdateAnnouncement request, long knownNumber) {
+    ChainHead head = ledger.getHead();
+    // An orderer that refuses an announcement gets it again only after the interval.
+    long minNumber = request.getUpdatesCount() == 0 ? 0 : request.getBaseConfigurationNumber() + 1;
+    if (knownNumber >= minNumber && knownNumber < head.configuration().getNumber()) {
+      callOrderer(ordererId, createAnnouncement(head, Math.toIntExact(knownNumber)));
+    } else {
+      calledOrdererIds.remove(ordererId);
+    }
+  }
+
+  /** After a snapshot this peer can lack an update's block. A later header then proves it. */
+  private UpdateAnnouncement createAnnouncement(ChainHead head, int knownNumber) {
+    var announcement = UpdateAnnouncement.newBuilder().setBaseConfigurationNumber(knownNumber);
+    for (int number = knownNumber; number < head.configuration().getNumber(); number++) {
+      announcement.addAllUpdates(ledger.getConfigurationUpdates(number, 1));
+      Optional<SignedHeader> header = ledger.findConfigurationHeader(number + 1);
+      if (header.isPresent()) {
+        return announcement.setHeader(header.get()).build();
+      }
+    }
+    return announcement.setHeader(head.signedHeader()).build();
+  }
+
+  /** Waits for the running task, since an interrupt would close the block log's file. */
+  @Override
+  public void close() {
+    executor.close();
+  }
+}

@@ -1,0 +1,135 @@
+package org.wuhollow.consensus.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.orderer.OrdererWait.Reason;
+import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.protocol.replication.UpdateAnnouncement;
+
+/** All founding nodes are restored to before the update that added a peer. */
+class AddedPeerRestoreScenarioTest extends ScriptedScenario {
+  private static final long UPDATE_HEIGHT = 2;
+  private static final int ADDING_ORGANIZATION_ID = 3;
+
+  private NetworkConfiguration updatedConfiguration;
+  private int addedPeerId;
+
+  @BeforeEach
+  void restoreFounders() {
+    startNetwork(Topology.createWithAddedPeers(List.of(ADDING_ORGANIZATION_ID)));
+    updatedConfiguration = topology.configurations().getLast();
+    addedPeerId = updatedConfiguration.getPeers().getLast().getId();
+    machines.forEach(Machine::takeBackup);
+    orderUpdate();
+    orderBlocks(3);
+    stopOrderers(machines);
+    events.runFor(1_000);
+    machines.forEach(Machine::restoreBackup);
+    for (int peerId : listPeerIds()) {
+      peers.setMaxHeight(peerId, UPDATE_HEIGHT - 1);
+      peers.eraseMarker(peerId);
+    }
+  }
+
+  @Test
+  void orderersThatKnowTheUpdateWaitForItsPeer() {
+    machines.forEach(machine -> machine.recordConfiguration(updatedConfiguration));
+    peers.stopPeer(addedPeerId, FOREVER_MS);
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.MARKER_PEERS, List.of(addedPeerId));
+    peers.startAllPeers();
+    assertChainIsContinued();
+  }
+
+  @Test
+  void orderersThatKnowTheUpdateWaitForItsBlockAlthoughAllPeersAnswer() {
+    machines.forEach(machine -> machine.recordConfiguration(updatedConfiguration));
+    peers.setMaxHeight(addedPeerId, 0);
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.UPDATE_BLOCK, List.of());
+  }
+
+  /** The header is that of the update's block, or a later one of a peer that lacks that block. */
+  @ParameterizedTest
+  @ValueSource(longs = {UPDATE_HEIGHT, UPDATE_HEIGHT + 3})
+  void orderersWaitForTheAnnouncementOfAnUnknownPeer(long headerHeight) {
+    machines.forEach(Machine::start);
+    events.runFor(4_500);
+    assertThat(machines).noneMatch(Machine::isCurrent);
+
+    announceUpdate(ADDING_ORGANIZATION_ID, getHeader(headerHeight));
+
+    assertChainIsContinued();
+  }
+
+  @Test
+  void announcementWithoutAFinalHeaderStopsNoOrderer() {
+    machines.forEach(Machine::start);
+
+    announceUpdate(1, getHeader(UPDATE_HEIGHT).toBuilder().clearSignatures().build());
+    announceUpdate(2, getHeader(UPDATE_HEIGHT + 1).toBuilder().clearSignatures().build());
+    announceUpdate(3, getHeader(UPDATE_HEIGHT - 1));
+    announceUpdate(4, SignedHeader.getDefaultInstance());
+
+    waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
+    assertThat(machines).allMatch(machine -> machine.getTransportConfigurationNumber() == 0);
+  }
+
+  @Test
+  void invalidAnnouncementDelaysNoOtherMembersAnnouncement() {
+    machines.forEach(Machine::start);
+    announceUpdate(1, SignedHeader.getDefaultInstance());
+
+    announceUpdate(ADDING_ORGANIZATION_ID, getHeader(UPDATE_HEIGHT));
+
+    assertChainIsContinued();
+  }
+
+  @Test
+  void currentOrdererAcceptsOnlyTheHeaderOfTheUpdatesOwnBlock() {
+    machines.forEach(Machine::start);
+    waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
+
+    announceUpdate(ADDING_ORGANIZATION_ID, getHeader(UPDATE_HEIGHT + 1));
+    assertThat(machines).allMatch(machine -> machine.getTransportConfigurationNumber() == 0);
+
+    announceUpdate(ADDING_ORGANIZATION_ID, getHeader(UPDATE_HEIGHT));
+    assertThat(machines).allMatch(machine -> machine.getTransportConfigurationNumber() == 1);
+  }
+
+  private SignedHeader getHeader(long height) {
+    return peers.getBlock(height).getSignedHeader();
+  }
+
+  private void announceUpdate(int organizationId, SignedHeader header) {
+    UpdateAnnouncement announcement =
+        UpdateAnnouncement.newBuilder()
+            .addUpdates(peers.getBlock(UPDATE_HEIGHT).getPayloads(0))
+            .setHeader(header)
+            .build();
+    machines.forEach(
+        machine ->
+            machine.call(orderer -> orderer.acceptAnnouncement(organizationId, announcement)));
+  }
+
+  /** No orderer has any state of the last epoch, so the operators must decide. */
+  private void assertChainIsContinued() {
+    waitUntil(
+        () ->
+            machines.stream()
+                .allMatch(machine -> machine.getHeight() == workload.getFinalHeight()));
+    events.runFor(1_000);
+    continueFromPeers();
+    orderBlocks(3);
+  }
+}
