@@ -17,7 +17,7 @@ import org.wuhollow.orderer.runtime.EpochContext;
 
 /**
  * Decides, from the peers' blocks and markers, when the plugin may vote although too few
- * established orderers have answered it. ordering/models/restored-orderers.pml is its model.
+ * established orderers have answered it. ordering/models/restored-orderers.pml and restored-nodes.pml are its models.
  */
 final class RejoinGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RejoinGuard.class);
@@ -134,7 +134,7 @@ final class RejoinGuard {
     if (isEstablished) {
       consensus.get().vouchForDisk();
     } else {
-      DiskVerdict verdict = checkDisk();
+      DiskVerdict verdict = markers.checkDisk();
       if (statement == Vouch.FOR_DISK
           && verdict != null
           && !verdict.refutingHolderIds().isEmpty()) {
@@ -150,11 +150,6 @@ final class RejoinGuard {
     return List.of();
   }
 
-  private @Nullable DiskVerdict checkDisk() {
-    boolean isNewNetwork = durableHeight == 0 && survey.getHighestHead().height() == 0;
-    return markers.checkDisk(isNewNetwork);
-  }
-
   private void runTick() {
     if (consensus.get().getStatus().role() != ConsensusStatus.Role.REJOINING) {
       isEstablished = true;
@@ -162,7 +157,7 @@ final class RejoinGuard {
       return;
     }
     context.getScheduler().schedule(TICK_MS, this::runTick);
-    DiskVerdict verdict = checkDisk();
+    DiskVerdict verdict = markers.checkDisk();
     if (verdict != null) {
       applyVerdict(verdict);
     }
@@ -180,8 +175,9 @@ final class RejoinGuard {
         Stream.concat(survey.listSilentPeerIds().stream(), verdict.silentPeerIds().stream())
             .distinct()
             .toList();
+    // A holder without a marker proves nothing: a new network looks like one whose disks are lost.
     acceptTimeMs =
-        (verdict.isUnrefuted() || isVouchedByOperator()) ? Math.min(acceptTimeMs, nowMs) : NEVER;
+        (verdict.isCurrent() || isVouchedByOperator()) ? Math.min(acceptTimeMs, nowMs) : NEVER;
     wait = describeWait(verdict, silentIds);
     boolean areOnlyStragglersSilent =
         verdict.isCurrent()

@@ -148,7 +148,7 @@ class ProvisionalMarkerTest {
 
   private boolean isDiskCurrent(VoteMarker recoveredState) {
     getMarkers().reportRecoveredState(recoveredState);
-    return cluster.events.runUntil(() -> getMarkers().checkDisk(false).isCurrent(), 5_000);
+    return cluster.events.runUntil(() -> getMarkers().checkDisk().isCurrent(), 5_000);
   }
 
   private MarkerProtocol getMarkers() {

@@ -227,7 +227,7 @@ class RestoreAcrossUpdateTest {
   }
 
   private boolean isVoterDiskCurrent() {
-    return cluster.events.runUntil(() -> getMarkers(VOTER_ID).checkDisk(false).isCurrent(), 10_000);
+    return cluster.events.runUntil(() -> getMarkers(VOTER_ID).checkDisk().isCurrent(), 10_000);
   }
 
   private MarkerProtocol getMarkers(int ordererId) {

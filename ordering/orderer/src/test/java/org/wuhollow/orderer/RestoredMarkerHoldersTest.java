@@ -56,7 +56,7 @@ class RestoredMarkerHoldersTest {
 
     isPeerReachable = _ -> true;
     for (int id : VOTER_IDS) {
-      cluster.waitUntil(() -> !getMarkers(id).checkDisk(false).refutingHolderIds().isEmpty());
+      cluster.waitUntil(() -> !getMarkers(id).checkDisk().refutingHolderIds().isEmpty());
     }
   }
 
@@ -94,8 +94,8 @@ class RestoredMarkerHoldersTest {
 
   private boolean isAnyDiskAccepted() {
     List<DiskVerdict> verdicts =
-        VOTER_IDS.stream().map(id -> getMarkers(id).checkDisk(false)).toList();
-    return verdicts.stream().anyMatch(verdict -> verdict.isCurrent() || verdict.isUnrefuted());
+        VOTER_IDS.stream().map(id -> getMarkers(id).checkDisk()).toList();
+    return verdicts.stream().anyMatch(DiskVerdict::isCurrent);
   }
 
   private MarkerProtocol getMarkers(int ordererId) {

@@ -72,6 +72,49 @@ class RestartScenarioTest extends ScriptedScenario {
     orderBlocks(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void emptyNodesStartNoSecondChainWithoutTheLastPeer(int ordererCount) {
+    startNetwork(ordererCount, Topology.Change.NONE);
+    int holderId = topology.getGenesis().getPeers(1).getLast().getId();
+    stopOrderers(machines);
+    events.runFor(1_000);
+    machines.forEach(Machine::eraseDisk);
+    for (int peerId : listPeerIds()) {
+      if (peerId != holderId) {
+        peers.setMaxHeight(peerId, 0);
+        peers.eraseMarker(peerId);
+      }
+    }
+    peers.stopPeer(holderId, FOREVER_MS);
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.MARKER_PEERS, List.of(holderId));
+  }
+
+  /** Only the other orderers had the markers of the forgotten votes. */
+  @Test
+  void orderersWithoutMarkersDoNotReplaceASilentPeer() throws IOException {
+    startNetwork(4, Topology.Change.NONE);
+    int holderId = topology.getGenesis().getPeers(2).getLast().getId();
+    listPeerIds().stream().filter(id -> id != holderId).forEach(id -> peers.setMaxHeight(id, 1));
+    listPeerIds().forEach(id -> peers.stopPeer(id, FOREVER_MS));
+    restoreAllAfterFurtherBlocks();
+    events.runFor(1_000);
+    for (Machine machine : machines) {
+      machine.getDisk().deleteIfExists(Path.of("/data/orderer_markers"));
+    }
+    peers.startAllPeers();
+    peers.stopPeer(holderId, FOREVER_MS);
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.MARKER_PEERS, List.of(holderId));
+    peers.startAllPeers();
+    orderBlocks(3);
+  }
+
   @Test
   void holdersWithoutMarkersDoNotReplaceASilentPeer() {
     startNetwork(4, Topology.Change.NONE);

@@ -28,15 +28,6 @@ record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalM
         && quorums.hasPeerReadQuorum(this::coversMarker);
   }
 
-  /**
-   * Like {@link #isDiskCurrent}, but orderers without a marker count. Such peers count only if
-   * {@code isNewNetwork}, since otherwise they may have been restored together with this disk.
-   */
-  boolean isUnrefuted(boolean isNewNetwork) {
-    return (isNewNetwork ? !isRefutedByOwnPeer() : coversPeerMarkers())
-        && quorums.hasReadQuorum(id -> answers.containsKey(id) && !hasLaterMarker(id));
-  }
-
   List<Integer> listRefutingHolderIds() {
     return quorums.listHolderIds().stream().filter(this::hasLaterMarker).toList();
   }

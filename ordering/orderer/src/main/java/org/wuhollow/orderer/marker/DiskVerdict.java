@@ -6,13 +6,10 @@ import java.util.List;
  * What the markers show so far about the state with which the plugin started.
  *
  * @param isCurrent whether it covers every vote that this orderer has sent
- * @param isUnrefuted whether enough holders have no later marker. Except in a new network, it needs
- *     the markers of enough peers
  * @param refutingHolderIds the holders of a later marker
  * @param silentPeerIds the peers among the holders that have not answered
  */
 public record DiskVerdict(
     boolean isCurrent,
-    boolean isUnrefuted,
     List<Integer> refutingHolderIds,
     List<Integer> silentPeerIds) {}

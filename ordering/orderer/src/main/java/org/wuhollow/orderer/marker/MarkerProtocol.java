@@ -63,15 +63,13 @@ public final class MarkerProtocol implements DiskAttestor {
   }
 
   /** Asks the holders that have not answered. Returns null until the plugin has read its disk. */
-  public @Nullable DiskVerdict checkDisk(boolean isNewNetwork) {
+  public @Nullable DiskVerdict checkDisk() {
     if (recoveredState == null) {
       return null;
     }
     DiskCheck check = exchange.getReader().checkDisk(quorums, recoveredState);
-    boolean hasMissedChange = check.hasMissedChange(ownPeerChange);
     return new DiskVerdict(
-        hasMissedChange || check.isDiskCurrent(),
-        hasMissedChange || check.isUnrefuted(isNewNetwork),
+        check.hasMissedChange(ownPeerChange) || check.isDiskCurrent(),
         exchange.listRefutingHolderIds(check),
         check.listSilentPeerIds());
   }
