@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.wuhollow.core.codec.Checksums;
 import org.wuhollow.core.codec.MalformedDataException;
 
@@ -16,6 +17,10 @@ public final class AtomicFile {
   private static final int MAGIC = 0x57484146; // "WHAF"
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 12;
+
+  private interface ContentWriter {
+    void writeContent(Path path, FileHandle handle) throws IOException;
+  }
 
   private final FileSystem fileSystem;
   private final Path file;
@@ -29,14 +34,37 @@ public final class AtomicFile {
 
   /** Replaces the payload durably, with two fsyncs. Creates missing parent directories. */
   public void write(byte[] payload) {
+    replaceFile((_, handle) -> handle.write(0, encodeContent(payload)));
+  }
+
+  /** Like {@link #write}, for a payload that states the inode and creation time of its own file. */
+  void writeWithMetadata(Function<FileMetadata, byte[]> encoder) {
+    replaceFile(
+        (path, handle) -> {
+          FileMetadata metadata = fileSystem.readMetadata(path);
+          handle.write(0, encodeContent(encoder.apply(metadata)));
+          // On a file system without creation times, the write has changed the reported one.
+          fileSystem.setModificationTime(path, metadata.creationTime());
+        });
+  }
+
+  private static ByteBuffer encodeContent(byte[] payload) {
     ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + payload.length);
-    content.putInt(MAGIC).putInt(VERSION).putInt(computeChecksum(payload)).put(payload).flip();
+    return content
+        .putInt(MAGIC)
+        .putInt(VERSION)
+        .putInt(computeChecksum(payload))
+        .put(payload)
+        .flip();
+  }
+
+  private void replaceFile(ContentWriter writer) {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     try {
       fileSystem.createDirectories(directory);
       try (FileHandle handle = fileSystem.openForWriting(temporaryFile)) {
         handle.truncate(0);
-        handle.write(0, content);
+        writer.writeContent(temporaryFile, handle);
         handle.sync();
       }
       fileSystem.rename(temporaryFile, file);

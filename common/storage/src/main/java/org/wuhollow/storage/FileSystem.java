@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -58,6 +62,20 @@ public interface FileSystem {
    * Like {@link #evictFromCache(Path)}, for the first {@code sizeBytes}, which must be positive.
    */
   default void evictFromCache(Path file, long sizeBytes) {}
+
+  /** The default reads the local file system. */
+  default FileMetadata readMetadata(Path file) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+    return new FileMetadata(
+        (long) Files.getAttribute(file, "unix:ino"),
+        attributes.creationTime().toInstant(),
+        attributes.lastModifiedTime().toInstant());
+  }
+
+  /** The default changes the local file system. */
+  default void setModificationTime(Path file, Instant time) throws IOException {
+    Files.setLastModifiedTime(file, FileTime.from(time));
+  }
 
   /** Returns the free space for new files, which is unlimited if {@code directory} is absent. */
   default long getUsableBytes(Path directory) {

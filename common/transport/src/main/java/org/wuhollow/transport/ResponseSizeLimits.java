@@ -1,6 +1,5 @@
 package org.wuhollow.transport;
 
-import org.wuhollow.protocol.replication.AnnouncementResponse;
 import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import java.util.Map;
@@ -8,6 +7,7 @@ import org.wuhollow.protocol.BlockSummaryList;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDescription;
+import org.wuhollow.protocol.replication.AnnouncementResponse;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.ReplicateResponse;
 

@@ -1,25 +1,22 @@
 package org.wuhollow.peer;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.peer.commit.ChainHead;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.AnnouncementResponse;
 import org.wuhollow.protocol.replication.AnnouncementServiceGrpc;
@@ -66,7 +63,9 @@ final class UpdateAnnouncer implements AutoCloseable {
     if (self != null && !self.equals(context.getGenesisConfiguration().findPeer(self.getId()))) {
       for (NodeDefinition orderer : configuration.getOrderers()) {
         if (calledOrdererIds.add(orderer.getId())) {
-          runStep(orderer.getId(), () -> callOrderer(orderer.getId(), UpdateAnnouncement.getDefaultInstance()));
+          runStep(
+              orderer.getId(),
+              () -> callOrderer(orderer.getId(), UpdateAnnouncement.getDefaultInstance()));
         }
       }
     }
@@ -102,14 +101,15 @@ final class UpdateAnnouncer implements AutoCloseable {
 
           @Override
           public void onCompleted() {
-            executor.execute(() -> runStep(ordererId, () -> finishCall(ordererId, request, knownNumber)));
+            executor.execute(
+                () -> runStep(ordererId, () -> finishCall(ordererId, request, knownNumber)));
           }
         };
-      // The call waits for the connection, so that it reaches an orderer as soon as that starts.
-      AnnouncementServiceGrpc.newStub(context.getTransport().getChannel(ordererId))
-          .withWaitForReady()
-          .withDeadlineAfter(TIMEOUT)
-          .announceUpdates(request, observer);
+    // The call waits for the connection, so that it reaches an orderer as soon as that starts.
+    AnnouncementServiceGrpc.newStub(context.getTransport().getChannel(ordererId))
+        .withWaitForReady()
+        .withDeadlineAfter(TIMEOUT)
+        .announceUpdates(request, observer);
   }
 
   private void finishCall(int ordererId, UpdateAnnouncement request, long knownNumber) {

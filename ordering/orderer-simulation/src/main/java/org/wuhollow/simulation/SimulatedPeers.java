@@ -1,12 +1,13 @@
 package org.wuhollow.simulation;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ public final class SimulatedPeers {
   private final Map<Integer, SignedHeader> falseHeadsByPeer = new HashMap<>();
   private boolean withholdsBlocks;
   private long blockRequestCount;
+  private long continuousSinceMs = -TimeUnit.DAYS.toMillis(1);
 
   public SimulatedPeers(EventQueue events) {
     this.events = events;
@@ -53,6 +55,11 @@ public final class SimulatedPeers {
 
   public void startAllPeers() {
     restartTimesMsByPeer.clear();
+  }
+
+  /** Makes all peers report that a long outage has just ended. */
+  public void recordLongOutage() {
+    continuousSinceMs = events.getTimeMs();
   }
 
   public void eraseMarker(int peerId) {
@@ -162,7 +169,9 @@ public final class SimulatedPeers {
     OptionalMarker stored = markers.getOrDefault(ordererId, OptionalMarker.getDefaultInstance());
     OptionalMarker raised = VoteMarkers.applyRequest(stored, request);
     markers.put(ordererId, raised);
-    return falseMarkersByPeer.getOrDefault(peerId, raised);
+    return falseMarkersByPeer.getOrDefault(peerId, raised).toBuilder()
+        .setContinuousMs(events.getTimeMs() - continuousSinceMs)
+        .build();
   }
 
   private NavigableMap<Long, Block> getLedger(int peerId) {

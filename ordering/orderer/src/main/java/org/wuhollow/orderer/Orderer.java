@@ -1,7 +1,5 @@
 package org.wuhollow.orderer;
 
-import org.wuhollow.protocol.replication.UpdateAnnouncement;
-import org.wuhollow.orderer.catchup.AnnouncementVerifier;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +14,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.orderer.RejoinGuard.Vouch;
 import org.wuhollow.orderer.admission.Admission;
+import org.wuhollow.orderer.catchup.AnnouncementVerifier;
 import org.wuhollow.orderer.catchup.BlockFetcher;
 import org.wuhollow.orderer.catchup.BlockServer;
 import org.wuhollow.orderer.catchup.PeerBlockFetcher;
@@ -42,6 +41,7 @@ import org.wuhollow.protocol.PayloadWaste;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SubmitResponse;
 import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.protocol.replication.UpdateAnnouncement;
 import org.wuhollow.protocol.replication.VouchRequest;
 
 /**
@@ -128,7 +128,13 @@ public final class Orderer implements AutoCloseable {
     updateSubmissions = new UpdateSubmissions(environment.scheduler(), store.getConfigurations());
     equivocations = new EquivocationArchive(environment);
     markers = new MarkerExchange(environment, store.getConfigurations(), markerClient);
-    survey = new PeerHeadSurvey(environment, store, ledgerClient, () -> latestKnownConfiguration, this::learnConfiguration);
+    survey =
+        new PeerHeadSurvey(
+            environment,
+            store,
+            ledgerClient,
+            () -> latestKnownConfiguration,
+            this::learnConfiguration);
     announcements = new AnnouncementVerifier(environment, store, survey);
     peerFetcher =
         new PeerBlockFetcher(

@@ -22,6 +22,11 @@ public record OrdererWait(Reason reason, List<Integer> peerIds) {
         "The other orderers cannot confirm this disk, and too few nodes with its vote markers have"
             + " answered. Start the nodes in waiting_for and waiting_for_peers. If that is"
             + " impossible and the disk was neither restored nor replaced, run 'wuhollow vouch'."),
+    SILENT_PEERS(
+        "This disk is a copy, or it and the nodes with its vote markers were down for over 10"
+            + " minutes, as restored snapshots appear to be. Start the peers in waiting_for_peers,"
+            + " which may hold later blocks. After an outage, the wait ends once it has lasted as"
+            + " long. If no disk was restored or replaced, 'wuhollow vouch' ends it now."),
     OLD_DISK(
         "The vote markers show that this disk is older than the orderer's last run. Put the current"
             + " disk back, or start the nodes in waiting_for and waiting_for_peers. If their data"

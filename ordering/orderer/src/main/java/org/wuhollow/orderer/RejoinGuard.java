@@ -17,7 +17,8 @@ import org.wuhollow.orderer.runtime.EpochContext;
 
 /**
  * Decides, from the peers' blocks and markers, when the plugin may vote although too few
- * established orderers have answered it. ordering/models/restored-orderers.pml and restored-nodes.pml are its models.
+ * established orderers have answered it. ordering/models/restored-orderers.pml and
+ * restored-nodes.pml are its models.
  */
 final class RejoinGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RejoinGuard.class);
@@ -179,14 +180,8 @@ final class RejoinGuard {
     acceptTimeMs =
         (verdict.isCurrent() || isVouchedByOperator()) ? Math.min(acceptTimeMs, nowMs) : NEVER;
     wait = describeWait(verdict, silentIds);
-    boolean areOnlyStragglersSilent =
-        verdict.isCurrent()
-            && !isVouchedByOperator()
-            && nowMs - startTimeMs >= SURVEY_TIMEOUT_MS
-            && survey.hasHalfOfEachOrganizationAnswered();
-    long timeoutMs = areOnlyStragglersSilent ? STRAGGLER_TIMEOUT_MS : SURVEY_TIMEOUT_MS;
     boolean isSurveyComplete =
-        (silentIds.isEmpty() || acceptTimeMs <= nowMs - timeoutMs)
+        (silentIds.isEmpty() || hasSurveyTimedOut(verdict))
             && survey.getRunTimeMs() >= getAnnouncementTimeoutMs(verdict);
     if (isSurveyComplete
         && !lacksOrderedUpdate(verdict)
@@ -195,8 +190,32 @@ final class RejoinGuard {
     }
   }
 
+  private boolean hasSurveyTimedOut(DiskVerdict verdict) {
+    return acceptTimeMs != NEVER
+        && context.getTimeMs() - acceptTimeMs >= getSurveyTimeoutMs(verdict);
+  }
+
+  /**
+   * Snapshots of this disk and its holders look like an outage that began when they were taken. A
+   * wait of that length gives the peer with the later blocks time to return, and at most doubles a
+   * real outage.
+   */
+  private long getSurveyTimeoutMs(DiskVerdict verdict) {
+    if (isVouchedByOperator()) {
+      return SURVEY_TIMEOUT_MS;
+    }
+    if (verdict.snapshotAgeMs() > 0) {
+      return verdict.snapshotAgeMs();
+    }
+    boolean areOnlyStragglersSilent =
+        context.getTimeMs() - startTimeMs >= SURVEY_TIMEOUT_MS
+            && survey.hasHalfOfEachOrganizationAnswered();
+    return areOnlyStragglersSilent ? STRAGGLER_TIMEOUT_MS : SURVEY_TIMEOUT_MS;
+  }
+
   private long getAnnouncementTimeoutMs(DiskVerdict verdict) {
-    return verdict.isCurrent() || survey.getHighestHead().height() == 0
+    return (verdict.isCurrent() && verdict.snapshotAgeMs() == 0)
+            || survey.getHighestHead().height() == 0
         ? ANNOUNCEMENT_TIMEOUT_MS
         : SURVEY_TIMEOUT_MS;
   }
@@ -216,7 +235,10 @@ final class RejoinGuard {
       LOG.info("The peers' markers show that this disk is current");
       isSelfVouched = true;
     }
-    consensus.get().onPeersChecked(hasPeerBlocks() && !survey.hasMissedUpdate() && survey.listSilentPeerIds().isEmpty());
+    consensus
+        .get()
+        .onPeersChecked(
+            hasPeerBlocks() && !survey.hasMissedUpdate() && survey.listSilentPeerIds().isEmpty());
     if (isSelfVouched || isVouchedByOperator()) {
       consensus.get().vouchForDisk();
     }
@@ -236,6 +258,11 @@ final class RejoinGuard {
     }
     if (!isDiskAccepted() && !silentIds.isEmpty()) {
       return new OrdererWait(Reason.MARKER_PEERS, silentIds);
+    }
+    if (!silentIds.isEmpty()
+        && getSurveyTimeoutMs(verdict) > SURVEY_TIMEOUT_MS
+        && !hasSurveyTimedOut(verdict)) {
+      return new OrdererWait(Reason.SILENT_PEERS, silentIds);
     }
     if (isDiskAccepted() && !hasPeerBlocks()) {
       return new OrdererWait(Reason.PEER_BLOCKS, survey.listPeerIdsAhead());

@@ -93,8 +93,7 @@ class RestoredMarkerHoldersTest {
   }
 
   private boolean isAnyDiskAccepted() {
-    List<DiskVerdict> verdicts =
-        VOTER_IDS.stream().map(id -> getMarkers(id).checkDisk()).toList();
+    List<DiskVerdict> verdicts = VOTER_IDS.stream().map(id -> getMarkers(id).checkDisk()).toList();
     return verdicts.stream().anyMatch(DiskVerdict::isCurrent);
   }
 

@@ -95,7 +95,7 @@ class SuspensionRecordTest {
   }
 
   private OptionalMarker readMarker() {
-    return exchangeMessage(READ, 0).getResponse();
+    return exchangeMessage(READ, 0).getResponse().toBuilder().clearContinuousMs().build();
   }
 
   private void writeMarker(long view) {

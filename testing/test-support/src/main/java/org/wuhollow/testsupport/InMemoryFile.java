@@ -1,9 +1,11 @@
 package org.wuhollow.testsupport;
 
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
+import org.wuhollow.storage.FileMetadata;
 
 /** The cached and the durable content of one file. Guarded by its file system's lock. */
 final class InMemoryFile {
@@ -21,6 +23,19 @@ final class InMemoryFile {
   private final BitSet skippedOffsets = new BitSet();
 
   private boolean isUnreadable;
+  private FileMetadata metadata;
+
+  InMemoryFile(long inode) {
+    metadata = new FileMetadata(inode, Instant.EPOCH, Instant.EPOCH);
+  }
+
+  FileMetadata getMetadata() {
+    return metadata;
+  }
+
+  void setMetadata(long inode, Instant modificationTime) {
+    metadata = new FileMetadata(inode, metadata.creationTime(), modificationTime);
+  }
 
   void failReads() {
     isUnreadable = true;
@@ -106,7 +121,8 @@ final class InMemoryFile {
   }
 
   InMemoryFile copyDurableContent() {
-    InMemoryFile copy = new InMemoryFile();
+    InMemoryFile copy = new InMemoryFile(metadata.inode());
+    copy.metadata = metadata;
     copy.setContent(Arrays.copyOf(durable, durableSize));
     return copy;
   }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.wuhollow.storage.FileHandle;
+import org.wuhollow.storage.FileMetadata;
 import org.wuhollow.storage.FileSystem;
 
 /**
@@ -30,6 +32,7 @@ public final class InMemoryFileSystem implements FileSystem {
   private long syncCount;
   private long readOpenCount;
   private long readCount;
+  private long lastInode;
 
   /** Rises at each crash, which invalidates the open handles. */
   private int generation;
@@ -66,9 +69,21 @@ public final class InMemoryFileSystem implements FileSystem {
     restart();
   }
 
-  /** Returns an independent disk with the content that {@link #crash()} would leave. */
+  /** Like {@link #copy}, but each file has another inode, as after {@code cp -a}. */
+  public synchronized InMemoryFileSystem copyFiles() {
+    InMemoryFileSystem copy = copy();
+    for (Directory directory : copy.directories.values()) {
+      for (InMemoryFile file : directory.cached.values()) {
+        file.setMetadata(++copy.lastInode, file.getMetadata().modificationTime());
+      }
+    }
+    return copy;
+  }
+
+  /** Returns a snapshot: an independent disk with the files that {@link #crash()} would leave. */
   public synchronized InMemoryFileSystem copy() {
     InMemoryFileSystem copy = new InMemoryFileSystem();
+    copy.lastInode = lastInode;
     directories.forEach(
         (path, directory) -> {
           Directory target = new Directory();
@@ -142,7 +157,7 @@ public final class InMemoryFileSystem implements FileSystem {
     return new Handle(
         getDirectory(getParent(file))
             .cached
-            .computeIfAbsent(getName(file), _ -> new InMemoryFile()),
+            .computeIfAbsent(getName(file), _ -> new InMemoryFile(++lastInode)),
         true);
   }
 
@@ -198,6 +213,17 @@ public final class InMemoryFileSystem implements FileSystem {
     countOperation();
     getDirectory(directory).sync();
     syncCount++;
+  }
+
+  @Override
+  public synchronized FileMetadata readMetadata(Path file) throws IOException {
+    return getFile(file).getMetadata();
+  }
+
+  @Override
+  public synchronized void setModificationTime(Path file, Instant time) throws IOException {
+    countOperation();
+    getFile(file).setMetadata(readMetadata(file).inode(), time);
   }
 
   private void restart() {

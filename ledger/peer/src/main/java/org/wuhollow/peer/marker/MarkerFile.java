@@ -15,6 +15,8 @@ import org.wuhollow.storage.FileSystem;
  * leaves no marker. That is safe, whereas falling back to the previous one would not be.
  */
 final class MarkerFile implements AutoCloseable {
+  static final String NAME_PREFIX = "orderer-";
+
   private static final int FILE_BYTES = 5 * Long.BYTES + Integer.BYTES;
 
   /** Release 0.2.0 stored no authentication tag. */
@@ -28,7 +30,7 @@ final class MarkerFile implements AutoCloseable {
 
   MarkerFile(FileSystem fileSystem, Path directory, int ordererId) throws IOException {
     fileSystem.createDirectories(directory);
-    handle = fileSystem.openForWriting(directory.resolve("orderer-" + ordererId));
+    handle = fileSystem.openForWriting(directory.resolve(NAME_PREFIX + ordererId));
     // An earlier process may have stopped between a write and its fsync.
     handle.sync();
     fileSystem.syncDirectory(directory);

@@ -21,7 +21,6 @@ import org.wuhollow.node.NodeContext;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.replication.MarkerServiceGrpc;
 import org.wuhollow.protocol.replication.OptionalMarker;
-import org.wuhollow.storage.FileSystem;
 import org.wuhollow.transport.CallerIdentity;
 
 /** Stores and returns vote markers, also while the peer is not ready. */
@@ -35,16 +34,16 @@ public final class MarkerService extends MarkerServiceGrpc.MarkerServiceImplBase
   /** Bounds the fsyncs that another member's faulty orderer can cause. */
   private static final long FOREIGN_REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private final FileSystem fileSystem;
   private final Path directory;
+  private final MarkerDirectory markers;
   private final int organizationId;
   private final Supplier<NetworkConfiguration> configurationSupplier;
   private final Map<Integer, OrdererQueue> queuesByOrderer = new HashMap<>();
   private boolean isClosed;
 
   public MarkerService(NodeContext context, int organizationId) {
-    this.fileSystem = context.getFileSystem();
     this.directory = context.getDataDirectory().resolve(DIRECTORY_NAME);
+    this.markers = new MarkerDirectory(context.getFileSystem(), directory, context.getClock());
     this.organizationId = organizationId;
     this.configurationSupplier = context::getConfiguration;
   }
@@ -86,7 +85,7 @@ public final class MarkerService extends MarkerServiceGrpc.MarkerServiceImplBase
       isClosed = true;
       queues = List.copyOf(queuesByOrderer.values());
     }
-    try {
+    try (markers) {
       for (OrdererQueue queue : queues) {
         queue.close();
       }
@@ -116,9 +115,12 @@ public final class MarkerService extends MarkerServiceGrpc.MarkerServiceImplBase
       long startNanos = System.nanoTime();
       try {
         if (file == null) {
-          file = new MarkerFile(fileSystem, directory, orderer.getId());
+          file = markers.openFile(orderer.getId());
         }
-        responses.onNext(file.exchangeMarker(request));
+        responses.onNext(
+            file.exchangeMarker(request).toBuilder()
+                .setContinuousMs(markers.getContinuousMs())
+                .build());
         responses.onCompleted();
       } catch (IOException e) {
         responses.onError(

@@ -231,8 +231,13 @@ final class Machine implements OrdererListener {
     backup = disk.copy();
   }
 
+  /** Restores the backup as a snapshot, which nothing on the disk shows. */
   void restoreBackup() {
     replaceDisk(backup.copy());
+  }
+
+  void restoreBackupFiles() {
+    replaceDisk(backup.copyFiles());
   }
 
   void eraseDisk() {

@@ -1,7 +1,5 @@
 package org.wuhollow.orderer.catchup;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +8,9 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

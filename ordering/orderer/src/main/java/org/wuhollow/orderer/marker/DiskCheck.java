@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.marker;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import org.wuhollow.core.block.VoteMarkers;
@@ -20,6 +21,14 @@ record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalM
   /** Returns whether this orderer has sent no vote since {@code change}, and so forgot none. */
   boolean hasMissedChange(OwnPeerChange change) {
     return !isRefutedByOwnPeer() && change.isMissed(this::getAnswer);
+  }
+
+  /** Omits the holders that may have been restored from a snapshot within {@code durationMs}. */
+  DiskCheck restrictToContinuousHolders(long durationMs) {
+    return new DiskCheck(
+        quorums,
+        state,
+        Maps.filterValues(answers, answer -> answer.getContinuousMs() >= durationMs));
   }
 
   boolean coversPeerMarkers() {

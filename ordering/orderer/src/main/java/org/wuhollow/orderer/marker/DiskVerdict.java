@@ -6,10 +6,14 @@ import java.util.List;
  * What the markers show so far about the state with which the plugin started.
  *
  * @param isCurrent whether it covers every vote that this orderer has sent
+ * @param snapshotAgeMs how old the disk could be if it and the holders that confirm it were
+ *     restored together; 0 after a short outage, and {@link Long#MAX_VALUE} for a copy or a new
+ *     disk
  * @param refutingHolderIds the holders of a later marker
  * @param silentPeerIds the peers among the holders that have not answered
  */
 public record DiskVerdict(
     boolean isCurrent,
+    long snapshotAgeMs,
     List<Integer> refutingHolderIds,
     List<Integer> silentPeerIds) {}

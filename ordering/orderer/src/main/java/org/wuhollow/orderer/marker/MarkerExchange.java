@@ -22,6 +22,7 @@ public final class MarkerExchange {
   private final OrdererMarkerClient ordererClient;
   private final MarkerAuthenticator authenticator;
   private final MarkerReader reader;
+  private final DiskAge diskAge;
   private final MarkerRegistry registry;
 
   /** The state of the first plugin of this process. */
@@ -35,7 +36,9 @@ public final class MarkerExchange {
     selfId = environment.selfId();
     this.configurations = configurations;
     ordererClient = new OrdererMarkerClient(environment);
-    registry = new MarkerRegistry(environment);
+    diskAge = new DiskAge(environment);
+    registry = new MarkerRegistry(environment, diskAge);
+    diskAge.startWriting();
     authenticator = new MarkerAuthenticator(environment.signer());
     reader =
         new MarkerReader(
@@ -57,6 +60,7 @@ public final class MarkerExchange {
   /** Records that the orderer holds the blocks of all decisions from before this process. */
   public void recordCatchUp() {
     catchUpEpoch = Math.min(catchUpEpoch, configurations.getCurrent().getNumber());
+    diskAge.recordCatchUp();
   }
 
   public void acceptRequest(int senderId, SuspensionRequest request) {
@@ -122,6 +126,10 @@ public final class MarkerExchange {
 
   OwnPeerChange findOwnPeerChange(MarkerQuorums quorums) {
     return OwnPeerChange.findLastChange(configurations, selfId, quorums);
+  }
+
+  DiskAge getDiskAge() {
+    return diskAge;
   }
 
   MarkerReader getReader() {

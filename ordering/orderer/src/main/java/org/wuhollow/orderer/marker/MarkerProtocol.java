@@ -6,6 +6,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.protocol.replication.VoteMarker;
+import org.wuhollow.storage.DirectoryStamp;
 
 /** This orderer's own markers during one epoch. */
 public final class MarkerProtocol implements DiskAttestor {
@@ -41,7 +42,10 @@ public final class MarkerProtocol implements DiskAttestor {
   }
 
   public MarkerState getState() {
-    return gate.getMarkerState();
+    MarkerState state = gate.getMarkerState();
+    return state == MarkerState.ACTIVE && !exchange.getDiskAge().isVerifiedDurably()
+        ? MarkerState.SUSPENDED
+        : state;
   }
 
   public static List<Integer> listHolderPeerIds(NetworkConfiguration configuration, int ordererId) {
@@ -69,9 +73,23 @@ public final class MarkerProtocol implements DiskAttestor {
     }
     DiskCheck check = exchange.getReader().checkDisk(quorums, recoveredState);
     return new DiskVerdict(
-        check.hasMissedChange(ownPeerChange) || check.isDiskCurrent(),
+        isDiskCurrent(check),
+        computeSnapshotAgeMs(check),
         exchange.listRefutingHolderIds(check),
         check.listSilentPeerIds());
+  }
+
+  private boolean isDiskCurrent(DiskCheck check) {
+    return check.hasMissedChange(ownPeerChange) || check.isDiskCurrent();
+  }
+
+  private long computeSnapshotAgeMs(DiskCheck check) {
+    long outageMs = exchange.getDiskAge().getOutageMs();
+    boolean isRecent =
+        outageMs <= DirectoryStamp.LONG_OUTAGE_MS
+            || (outageMs != DiskAge.UNKNOWN_OUTAGE_MS
+                && isDiskCurrent(check.restrictToContinuousHolders(outageMs)));
+    return isRecent ? 0 : outageMs;
   }
 
   @Override

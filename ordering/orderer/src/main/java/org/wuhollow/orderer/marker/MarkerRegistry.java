@@ -34,6 +34,7 @@ final class MarkerRegistry {
   private record WaitingRequest(int ordererId, long nonce, VoteMarker marker) {}
 
   private final OrdererEnvironment environment;
+  private final DiskAge diskAge;
   private final MarkerRegistryFile file;
   private final CoalescingTimer writeTimer;
   private final Map<Integer, Entry> entries = new TreeMap<>();
@@ -51,13 +52,14 @@ final class MarkerRegistry {
   private boolean hasUnwrittenChange;
   private long nextWriteTimeMs;
 
-  MarkerRegistry(OrdererEnvironment environment) {
+  MarkerRegistry(OrdererEnvironment environment, DiskAge diskAge) {
+    this.diskAge = diskAge;
     this.environment = environment;
     file = new MarkerRegistryFile(environment.fileSystem(), environment.dataDirectory());
     writeTimer = new CoalescingTimer(environment.scheduler(), this::writeFile);
     token = environment.random().nextLong() | 1;
     nextWriteTimeMs = environment.scheduler().getMonotonicTimeMs();
-    file.readEntries().forEach(entry -> entries.put(entry.ordererId(), entry));
+    file.readEntries(diskAge).forEach(entry -> entries.put(entry.ordererId(), entry));
     entries.keySet().forEach(id -> confirmedEpochCounts.put(id, 0L));
     // An earlier process may have stopped before its last write was durable.
     file.writeEntries(List.copyOf(entries.values()));
@@ -191,7 +193,7 @@ final class MarkerRegistry {
     SuspensionResponse.Builder response =
         SuspensionResponse.newBuilder().setNonce(nonce).setToken(token);
     if (marker != null) {
-      response.setResponse(marker);
+      response.setResponse(marker.toBuilder().setContinuousMs(diskAge.getContinuousMs()));
     }
     environment
         .sender()

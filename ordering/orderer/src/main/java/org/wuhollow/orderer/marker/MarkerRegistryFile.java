@@ -30,6 +30,7 @@ final class MarkerRegistryFile {
   record Entry(int ordererId, VoteMarker marker, @Nullable VoteMarker startState) {}
 
   private final FileSystem fileSystem;
+  private final Path path;
   private final AtomicFile file;
 
   /** Release 0.2.0 listed there the orderers whose votes depended on no marker at this one. */
@@ -37,11 +38,16 @@ final class MarkerRegistryFile {
 
   MarkerRegistryFile(FileSystem fileSystem, Path directory) {
     this.fileSystem = fileSystem;
-    file = new AtomicFile(fileSystem, directory.resolve("orderer_markers"));
+    path = directory.resolve("orderer_markers");
+    file = new AtomicFile(fileSystem, path);
     legacyPath = directory.resolve("marking_orderers");
   }
 
-  List<Entry> readEntries() {
+  /** A copy yields no marker either, since this orderer may have stored later ones. */
+  List<Entry> readEntries(DiskAge diskAge) {
+    if (diskAge.isCopy(path) || diskAge.isCopy(legacyPath)) {
+      return List.of();
+    }
     try {
       return file.read(bytes -> new ByteReader(bytes).readList(MarkerRegistryFile::decodeEntry))
           .orElseGet(this::readLegacyEntries);

@@ -1,6 +1,5 @@
 package org.wuhollow.orderer.node;
 
-import org.wuhollow.orderer.rpc.AnnouncementEndpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -26,6 +25,7 @@ import org.wuhollow.orderer.OrdererStatus;
 import org.wuhollow.orderer.OrdererWait;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
+import org.wuhollow.orderer.rpc.AnnouncementEndpoint;
 import org.wuhollow.orderer.rpc.BundleReceiver;
 import org.wuhollow.orderer.rpc.DeliveryEndpoint;
 import org.wuhollow.orderer.rpc.EventLoop;

@@ -1,0 +1,175 @@
+package org.wuhollow.consensus.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.orderer.Orderer;
+import org.wuhollow.orderer.OrdererWait;
+import org.wuhollow.orderer.OrdererWait.Reason;
+import org.wuhollow.storage.DirectoryStamp;
+import org.wuhollow.testsupport.ExpectedFailure;
+import org.wuhollow.testsupport.InMemoryFileSystem;
+
+/** Orderers that return together with their marker holders, from backups or from an outage. */
+class RestoredMarkersScenarioTest extends ScriptedScenario {
+  private static final long OUTAGE_MS =
+      DirectoryStamp.LONG_OUTAGE_MS + TimeUnit.MINUTES.toMillis(1);
+
+  private int silentPeerId;
+
+  @Test
+  void copiedOrderersDoNotConfirmEachOther() {
+    voteWithoutPeersAfterBackups();
+    machines.forEach(Machine::restoreBackupFiles);
+
+    startOrderers(1, 2, 3);
+    events.runFor(TIMEOUT_MS);
+    assertThat(machines).noneMatch(Machine::isCurrent);
+    stopOrderers(machines);
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.MARKER_PEERS, List.of(silentPeerId));
+    peers.startAllPeers();
+    orderBlocks(3);
+  }
+
+  @Test
+  void copiedOrderersDoNotConfirmASnapshot() {
+    voteWithoutPeersAfterBackups();
+    machines.forEach(Machine::restoreBackupFiles);
+    machines.getFirst().restoreBackup();
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.MARKER_PEERS, List.of(silentPeerId));
+  }
+
+  @Test
+  void copyWaitsForAllPeersAlthoughSnapshotsConfirmIt() {
+    voteWithoutPeersAfterBackups();
+    machines.forEach(Machine::restoreBackup);
+    machines.getFirst().restoreBackupFiles();
+
+    startOrderers(1, 2, 3);
+
+    assertWaiting(Reason.SILENT_PEERS, List.of(silentPeerId));
+  }
+
+  @Test
+  void oldSnapshotsWaitForThePeerWithTheirBlocksAlsoAfterARestart() {
+    voteWithoutPeersAfterBackups();
+    machines.forEach(Machine::restoreBackup);
+    events.runFor(OUTAGE_MS);
+
+    machines.forEach(Machine::start);
+    assertWaiting(Reason.SILENT_PEERS, List.of(silentPeerId));
+    stopOrderers(machines);
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.SILENT_PEERS, List.of(silentPeerId));
+    peers.startAllPeers();
+    orderBlocks(3);
+  }
+
+  /** restored-nodes.pml shows that a rule that waits here also waits after a power loss. */
+  @Test
+  @ExpectedFailure("recent snapshots of orderers and their marker holders look like a power loss")
+  void recentSnapshotsWaitForThePeerWithTheirBlocks() {
+    voteWithoutPeersAfterBackups();
+    machines.forEach(Machine::restoreBackup);
+
+    machines.forEach(Machine::start);
+
+    assertThat(events.runUntil(machines.getFirst()::isCurrent, TIMEOUT_MS)).isFalse();
+  }
+
+  @Test
+  void quorumResumesAfterAShortPowerLossWithoutTwoOrderersAndTheirPeers() {
+    startNetwork(7, Topology.Change.NONE);
+    stopOrderers(machines);
+    stopOwnPeers(7);
+    events.runFor(DirectoryStamp.LONG_OUTAGE_MS - TimeUnit.MINUTES.toMillis(1));
+
+    startOrderers(1, 2, 3, 4, 5);
+
+    orderBlocks(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quorumResumesAfterALongPowerLossOnceItHasWaitedAsLongOrIsVouchedFor(boolean isVouched) {
+    startNetwork(4, Topology.Change.NONE);
+    stopOrderers(machines);
+    stopOwnPeers(4);
+    events.runFor(OUTAGE_MS);
+    peers.recordLongOutage();
+    startOrderers(1, 2, 3);
+    assertWaiting(Reason.SILENT_PEERS, listOwnPeerIds(4));
+
+    if (isVouched) {
+      machines.forEach(machine -> machine.call(Orderer::vouchForDisk));
+    } else {
+      events.runFor(OUTAGE_MS - 2 * TIMEOUT_MS);
+      assertThat(machines.getFirst().getStatus().currentWait())
+          .isEqualTo(new OrdererWait(Reason.SILENT_PEERS, listOwnPeerIds(4)));
+      events.runFor(2 * TIMEOUT_MS);
+    }
+
+    orderBlocks(3);
+  }
+
+  @Test
+  void ordererResumesAtOnceAfterItsOwnLongOutageIfItsHoldersKeptRunning() {
+    startNetwork(4, Topology.Change.NONE);
+    events.runFor(TimeUnit.MINUTES.toMillis(1));
+    stopOrderers(selectMachines(1));
+    events.runFor(OUTAGE_MS);
+    stopOrderers(selectMachines(4));
+    stopOwnPeers(4);
+
+    startOrderers(1);
+
+    orderBlocks(3);
+  }
+
+  @Test
+  void quorumResumesOnTheDisksOfAReleaseWithoutStamps() throws IOException {
+    startNetwork(4, Topology.Change.NONE);
+    stopOrderers(machines);
+    stopOwnPeers(4);
+    Path probeFile = Path.of("/data/disk_probe");
+    for (Machine machine : machines) {
+      InMemoryFileSystem disk = machine.getDisk();
+      disk.deleteIfExists(Path.of("/data", DirectoryStamp.FILE_NAME));
+      disk.openForWriting(probeFile).close();
+      disk.setModificationTime(probeFile, Instant.ofEpochMilli(Machine.WALL_CLOCK_ORIGIN_MS));
+    }
+
+    startOrderers(1, 2, 3);
+
+    orderBlocks(3);
+  }
+
+  /** Only the orderers get markers of the later votes, and only the silent peer their blocks. */
+  private void voteWithoutPeersAfterBackups() {
+    startNetwork(4, Topology.Change.NONE);
+    silentPeerId = listOwnPeerIds(2).getLast();
+    for (int peerId : listPeerIds()) {
+      peers.setMaxHeight(peerId, peerId == silentPeerId ? Long.MAX_VALUE : 1);
+      peers.stopPeer(peerId, FOREVER_MS);
+    }
+    machines.forEach(Machine::takeBackup);
+    orderBlocks(5);
+    stopOrderers(machines);
+    events.runFor(1_000);
+    peers.startAllPeers();
+    peers.stopPeer(silentPeerId, FOREVER_MS);
+  }
+}

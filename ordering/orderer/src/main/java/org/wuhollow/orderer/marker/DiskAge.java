@@ -1,0 +1,135 @@
+package org.wuhollow.orderer.marker;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.wuhollow.orderer.consensus.Scheduler;
+import org.wuhollow.orderer.runtime.CoalescingTimer;
+import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.storage.DirectoryStamp;
+import org.wuhollow.storage.FileSystem;
+
+/** Keeps the {@link DirectoryStamp} of this disk, and tells how old a backup the disk could be. */
+final class DiskAge {
+  /** The outage of a copy or a new disk, until this orderer has caught up on it. */
+  static final long UNKNOWN_OUTAGE_MS = Long.MAX_VALUE;
+
+  private static final Logger LOG = LoggerFactory.getLogger(DiskAge.class);
+
+  /** Release 0.4.0 has no stamp, but overwrites this file every 5 s. */
+  private static final String PROBE_FILE_NAME = "disk_probe";
+
+  private final FileSystem fileSystem;
+  private final Scheduler scheduler;
+  private final DirectoryStamp stamp;
+  private final CoalescingTimer writeTimer;
+  private final long startTimeMs;
+
+  /** The wall time until which an earlier process had this disk after its catch-up, or 0. */
+  private final long verifiedTimeMs;
+
+  private boolean hasCaughtUp;
+  private boolean isVerifiedDurably;
+  private boolean isWriting;
+
+  DiskAge(OrdererEnvironment environment) {
+    fileSystem = environment.fileSystem();
+    scheduler = environment.scheduler();
+    writeTimer = new CoalescingTimer(scheduler, this::writeStamp);
+    startTimeMs = scheduler.getMonotonicTimeMs();
+    Path directory = environment.dataDirectory();
+    try {
+      stamp = DirectoryStamp.open(fileSystem, directory, scheduler.getWallTimeMs());
+      verifiedTimeMs = readVerifiedTimeMs(directory.resolve(PROBE_FILE_NAME));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + directory + ": " + e.getMessage(), e);
+    }
+    if (stamp.getOrigin() == DirectoryStamp.Origin.COPY) {
+      LOG.warn("{} is a copy, so it confirms no orderer's disk until it is current", directory);
+    }
+  }
+
+  private long readVerifiedTimeMs(Path probeFile) throws IOException {
+    return stamp.getOrigin() == DirectoryStamp.Origin.UNSTAMPED
+            && fileSystem.exists(probeFile)
+            && !stamp.isCopy(probeFile)
+        ? fileSystem.readMetadata(probeFile).modificationTime().toEpochMilli()
+        : stamp.getVerifiedTimeMs();
+  }
+
+  /** Returns false if {@code file} is absent. */
+  boolean isCopy(Path file) {
+    try {
+      return fileSystem.exists(file) && stamp.isCopy(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Erases the evidence of a copy, so the copied markers must be gone before. */
+  void startWriting() {
+    stamp.write(scheduler.getWallTimeMs(), verifiedTimeMs);
+    isVerifiedDurably = verifiedTimeMs != 0;
+    writeTimer.scheduleWithin(DirectoryStamp.WRITE_INTERVAL_MS);
+  }
+
+  void recordCatchUp() {
+    if (!hasCaughtUp) {
+      hasCaughtUp = true;
+      writeTimer.scheduleWithin(0);
+    }
+  }
+
+  /** Returns whether the next start would know its outage. */
+  boolean isVerifiedDurably() {
+    return isVerifiedDurably;
+  }
+
+  /** Returns the time from the disk's last verified use to this start. */
+  long getOutageMs() {
+    if (hasCaughtUp) {
+      return 0;
+    }
+    // Computed anew, since the wall clock can be set only after the start.
+    long runTimeMs = scheduler.getMonotonicTimeMs() - startTimeMs;
+    return verifiedTimeMs == 0
+        ? UNKNOWN_OUTAGE_MS
+        : Math.max(0, scheduler.getWallTimeMs() - runTimeMs - verifiedTimeMs);
+  }
+
+  long getContinuousMs() {
+    return stamp.getContinuousMs(scheduler.getWallTimeMs());
+  }
+
+  private void writeStamp() {
+    if (isWriting) {
+      return;
+    }
+    isWriting = true;
+    boolean isVerified = hasCaughtUp;
+    long nowMs = scheduler.getWallTimeMs();
+    var isWritten = new AtomicBoolean();
+    scheduler.executeBlocking(
+        () -> isWritten.set(tryWrite(nowMs, isVerified ? nowMs : verifiedTimeMs)),
+        () -> {
+          isWriting = false;
+          isVerifiedDurably |= isVerified && isWritten.get();
+          writeTimer.scheduleWithin(
+              isVerified == hasCaughtUp ? DirectoryStamp.WRITE_INTERVAL_MS : 0);
+        });
+  }
+
+  /** A lack of file descriptors must not stop the orderer, and an older stamp is safe. */
+  private boolean tryWrite(long nowMs, long writtenVerifiedTimeMs) {
+    try {
+      stamp.write(nowMs, writtenVerifiedTimeMs);
+      return true;
+    } catch (UncheckedIOException e) {
+      LOG.warn("{}", e.getMessage());
+      return false;
+    }
+  }
+}
