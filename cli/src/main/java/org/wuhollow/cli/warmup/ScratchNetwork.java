@@ -104,7 +104,7 @@ final class ScratchNetwork {
         resources.push(
             context.getSettings().role() == NodeRole.PEER
                 ? PeerNode.start(context)
-                : OrdererNode.start(context));
+                : OrdererNode.start(context, OrdererNode.Wiring.SCRATCH));
       }
       Map<String, ScratchGateway> gateways = new HashMap<>();
       if (plan.hasGateways()) {

@@ -38,13 +38,6 @@ final class RejoinGuard {
   private static final long STRAGGLER_TIMEOUT_MS = 1_000;
 
   /**
-   * The wait, from the start of the process, for the announcement of a peer that this disk does not
-   * know. It covers that peer's delay between two reconnections. If the orderer or a peer has a
-   * block that no marker confirms, a restore is likely, and {@link #SURVEY_TIMEOUT_MS} applies.
-   */
-  private static final long ANNOUNCEMENT_TIMEOUT_MS = 2_000;
-
-  /**
    * The wait for a block whose header a peer has shown. After it, intact disks rebuild the block
    * from its decision, so that one member cannot halt ordering by withholding it.
    */
@@ -213,10 +206,14 @@ final class RejoinGuard {
     return areOnlyStragglersSilent ? STRAGGLER_TIMEOUT_MS : SURVEY_TIMEOUT_MS;
   }
 
+  /**
+   * The known peers answer within milliseconds, before a peer that was added after a backup can
+   * announce its update. That peer gets longer if blocks exist and a restore is likely.
+   */
   private long getAnnouncementTimeoutMs(DiskVerdict verdict) {
     return (verdict.isCurrent() && verdict.snapshotAgeMs() == 0)
             || survey.getHighestHead().height() == 0
-        ? ANNOUNCEMENT_TIMEOUT_MS
+        ? context.getEnvironment().settings().announcementTimeoutMs()
         : SURVEY_TIMEOUT_MS;
   }
 

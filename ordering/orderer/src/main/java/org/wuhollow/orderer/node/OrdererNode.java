@@ -69,6 +69,17 @@ public final class OrdererNode implements AutoCloseable {
             UnaryOperator.identity(),
             UnaryOperator.identity(),
             UnaryOperator.identity());
+
+    /**
+     * For a network that the caller has just generated, and that no earlier run can have changed.
+     */
+    public static final Wiring SCRATCH =
+        new Wiring(
+            environment ->
+                environment.withSettings(environment.settings().withAnnouncementTimeoutMs(0)),
+            UnaryOperator.identity(),
+            UnaryOperator.identity(),
+            UnaryOperator.identity());
   }
 
   private static final long STOP_PREPARATION_TIMEOUT_MS = 1_000;

@@ -25,4 +25,19 @@ public record OrdererEnvironment(
     FileSystem fileSystem,
     Path dataDirectory,
     RandomGenerator random,
-    OrdererMetrics metrics) {}
+    OrdererMetrics metrics) {
+  public OrdererEnvironment withSettings(OrdererSettings newSettings) {
+    return new OrdererEnvironment(
+        selfId,
+        genesisConfiguration,
+        newSettings,
+        consensusFactories,
+        signer,
+        scheduler,
+        sender,
+        fileSystem,
+        dataDirectory,
+        random,
+        metrics);
+  }
+}
