@@ -39,13 +39,13 @@ an [added peer](bugs/restored-orderers-ignore-added-peer.md) that is down. It en
 
 ## The waits that these fixes add
 
-Each applies only to an orderer that too few established orderers can confirm. `wuhollow vouch` ends all but the first.
+Each applies only to an orderer that too few established orderers can confirm. `wuhollow vouch` ends all but the first; a copy needs `--continue-from-peers`.
 
 | Situation | Before | Now |
 |---|---|---|
 | Any such start, also of a new network or a single orderer | 0 to 1.5 s | 2 s; 5 s if its disk may have been restored |
 | A new network's first block, with a peer down | 5 s | Until that peer runs |
-| `updates.bin` has an update whose block nobody supplies, and markers do not confirm the disk | None | Until a node supplies it |
+| A running node's `updates.bin` has an update whose block nobody supplies | None | As for a peer that is down |
 | All orderers run, a peer is down, and too few other orderers have confirmed markers | 5 s | Until that peer runs |
 | The orderer's disk is a copy, and a peer is down | 1 to 5 s | Until that peer runs |
 | Its marker nodes are copies | None | Until all orderers and peers run |

@@ -11,7 +11,7 @@ Those peers had been down, so they covered an old disk too.
 **Fix.** An orderer drops the others' markers if its [stamp](../directory-stamp.md) shows a copy, before it writes a new stamp. A copy also waits for every peer
 until it has caught up once. [Orderers without a marker](empty-nodes-start-second-chain.md) no longer count; otherwise three copies would still have forked.
 
-**Cost.** After an orderer's directory is moved to another disk, its first start needs the other orderers' confirmation, all peers, or a vouch.
+**Cost.** After an orderer's directory is moved to another disk, its first start needs the other orderers' confirmation, all peers, or `vouch --continue-from-peers`.
 
 **What stays.** The same steps with snapshots in place of copies; see the stamp's entry.
 

@@ -13,6 +13,8 @@ orderer did not know had no way to speak.
 
 - The survey covers the latest known configuration. An orderer that lacks the block of a known update votes only if markers or its operator
   vouch for its disk (`update_block`). Waiting for the added peer alone was not enough: it can be empty too, while an added orderer has the blocks.
+- My first version looked only at the orderer's own `updates.bin`, so with backups of mixed ages the uninformed orderers still formed a quorum. Peers and orderers now report
+  their latest configuration number. `updates.bin` has no headers to prove it, so a claim counts only like that node's silence.
 - A peer whose definition differs from the genesis asks each orderer every second for its configuration number, and sends what is missing
   (`UpdateAnnouncer`). The orderer takes that peer for a client of its member, so the call is open to members, and only signatures count.
   A current orderer accepts only the header of the update's own block, because the orderers named by an approved update that was never ordered could sign a later one.
@@ -23,7 +25,7 @@ orderer did not know had no way to speak.
 **Cost.** An orderer that the others cannot confirm votes no earlier than 2 s after its start. That includes a new network and a single orderer; a restart
 of a quorum took 1.5 s before. With blocks and without confirming markers it is 5 s. An added peer keeps a connection to each orderer, with one request per second.
 
-**What stays.** The added peer must be reachable, or some `updates.bin` of the orderers must list it. A member that joined after the backup is unknown to the restored
+**What stays.** The added peer must be reachable, or some running node's `updates.bin` must list it. A member that joined after the backup is unknown to the restored
 nodes, which refuse its TLS handshake. Nothing authenticates it, so trusting it would let anyone stop the orderers.
 
 **Tests.** `AddedPeerRestoreScenarioTest`, `RestoredNetworkTest`, and `restored-nodes.pml` with `ADDED_PEER`.

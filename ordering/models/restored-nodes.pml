@@ -8,20 +8,20 @@
  * nothing tells it from an outage that began when it was taken. restored-orderers.pml checks that
  * orderers continue from the blocks of the peers that answer.
  *
- * With ADDED_PEER, an update after the backups added the last peer, and the updates.bin of each
- * orderer may list it. With FIRST_BLOCK, the backups are of a network without blocks or markers.
+ * With ADDED_PEER, an update after the backups added the last peer, and the updates.bin of any
+ * node may list it. With FIRST_BLOCK, the backups are of a network without blocks or markers.
  *
  * The model asserts that a second block needs one of two cases, and that intact disks resume without
  * one orderer and one peer, however long the outage was:
  *
  * SNAPSHOT_CASE: an orderer and a holder of its marker return from snapshots, and the peer with the
  * block stays down for the orderer's whole wait. After a long outage that is as long as the outage.
- * UNKNOWN_PEER_CASE: the peer with the block is down, and a running orderer does not know its update.
+ * UNKNOWN_PEER_CASE: the peer with the block is down, and no running node knows its update.
  *
  * Parameters: PEERS, WRITES; optionally ADDED_PEER or FIRST_BLOCK.
- * Mutations: IGNORE_KNOWN_UPDATE, NO_ANNOUNCEMENT, NO_ANNOUNCEMENT_WAIT, NEW_NETWORK_SKIPS_PEERS,
- * ORDERERS_WITHOUT_MARKERS_COUNT, COPIED_PEER_CONFIRMS, COPIED_ORDERER_CONFIRMS, COPY_SKIPS_PEERS,
- * NO_OUTAGE_WAIT.
+ * Mutations: IGNORE_KNOWN_UPDATE, IGNORE_REPORTED_UPDATE, NO_ANNOUNCEMENT, NO_ANNOUNCEMENT_WAIT,
+ * NEW_NETWORK_SKIPS_PEERS, ORDERERS_WITHOUT_MARKERS_COUNT, COPIED_PEER_CONFIRMS,
+ * COPIED_ORDERER_CONFIRMS, COPY_SKIPS_PEERS, NO_OUTAGE_WAIT.
  * NO_SNAPSHOT_CASE and NO_UNKNOWN_PEER_CASE show that each case occurs. UNBOUNDED_OUTAGE_WAIT removes
  * the first for old snapshots, and then intact disks do not resume.
  */
@@ -69,7 +69,7 @@
 
 byte disk[NODES];
 byte markerHolders[N]; /* the nodes that store the marker of the orderer's vote for the block */
-byte informedOrderers; /* those whose updates.bin has the update */
+byte informedNodes; /* the running founders whose updates.bin has the update */
 byte peerConfirmedOrderers; /* those whose disks cover the markers of enough peers */
 byte forkingOrderers, resumingOrderers;
 bool isLongOutage, isPowerLoss;
@@ -107,8 +107,16 @@ inline choose_scenario() {
   :: disk[BLOCK_HOLDER] = DOWN; isLongOutage = true; doesHolderReturn = true
   fi;
 #ifdef ADDED_PEER
-  if :: informedOrderers = BIT(N) - 1 :: skip fi;
-  for (i : 0 .. N - 1) { informedOrderers = informedOrderers | (disk[i] == INTACT -> BIT(i) : 0) }
+  if
+  :: informedNodes = BIT(BLOCK_HOLDER) - 1
+  :: informedNodes = BIT(N - 1)
+  :: informedNodes = BIT(N)
+  :: skip
+  fi;
+  for (i : 0 .. BLOCK_HOLDER - 1) {
+    informedNodes = informedNodes | (i < VOTERS && disk[i] == INTACT -> BIT(i) : 0);
+    informedNodes = informedNodes & ~(disk[i] == DOWN -> BIT(i) : 0)
+  }
 #endif
 }
 
@@ -144,12 +152,14 @@ inline apply_rule() {
   knowsBlock = disk[BLOCK_HOLDER] != DOWN;
 #ifdef ADDED_PEER
 #ifdef NO_ANNOUNCEMENT
-  knowsBlock = knowsBlock && HAS(informedOrderers, i);
+  knowsBlock = knowsBlock && HAS(informedNodes, i);
 #elif defined(NO_ANNOUNCEMENT_WAIT)
-  knowsBlock = knowsBlock && (HAS(informedOrderers, i) || !haveAllPeersAnswered);
+  knowsBlock = knowsBlock && (HAS(informedNodes, i) || !haveAllPeersAnswered);
 #endif
-#ifndef IGNORE_KNOWN_UPDATE
-  haveAllPeersAnswered = haveAllPeersAnswered && (!HAS(informedOrderers, i) || knowsBlock);
+#ifdef IGNORE_REPORTED_UPDATE
+  haveAllPeersAnswered = haveAllPeersAnswered && (!HAS(informedNodes, i) || knowsBlock);
+#elif !defined(IGNORE_KNOWN_UPDATE)
+  haveAllPeersAnswered = haveAllPeersAnswered && (informedNodes == 0 || knowsBlock);
 #endif
   knowsBlock = knowsBlock || (doesHolderReturn && waitsForOutage && !haveAllPeersAnswered);
 #else
@@ -191,7 +201,7 @@ active proctype system() {
     }
     isSnapshotCase = isSnapshotCase && disk[BLOCK_HOLDER] == DOWN && !doesHolderReturn;
 #ifdef ADDED_PEER
-    isUnknownPeerCase = disk[BLOCK_HOLDER] == DOWN && (forkingOrderers & ~informedOrderers) != 0;
+    isUnknownPeerCase = disk[BLOCK_HOLDER] == DOWN && informedNodes == 0;
 #endif
 #ifdef NO_SNAPSHOT_CASE
     isSnapshotCase = false;

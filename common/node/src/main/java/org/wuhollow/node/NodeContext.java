@@ -280,7 +280,9 @@ public final class NodeContext implements AutoCloseable {
   }
 
   private List<BindableService> addReadiness(List<? extends BindableService> services) {
-    var readiness = new ReadinessInterceptor(this::isServing, () -> isWarmingUp);
+    var readiness =
+        new ReadinessInterceptor(
+            this::isServing, () -> isWarmingUp, () -> getConfiguration().getNumber());
     return services.stream().map(readiness::interceptService).toList();
   }
 

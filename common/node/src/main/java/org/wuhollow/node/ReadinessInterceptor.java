@@ -8,13 +8,16 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.HeadResponse;
 
 /**
- * Adds a node's readiness to its answers to {@code GetHead}, so that they agree with its status.
+ * Adds a node's readiness and configuration number to its answers to {@code GetHead}, so that they
+ * agree with its status.
  */
-record ReadinessInterceptor(BooleanSupplier isServing, BooleanSupplier isWarmingUp)
+record ReadinessInterceptor(
+    BooleanSupplier isServing, BooleanSupplier isWarmingUp, LongSupplier configurationNumber)
     implements ServerInterceptor {
   BindableService interceptService(BindableService service) {
     return () -> ServerInterceptors.intercept(service, this);
@@ -35,6 +38,7 @@ record ReadinessInterceptor(BooleanSupplier isServing, BooleanSupplier isWarming
             HeadResponse.Builder head = ((HeadResponse) message).toBuilder();
             head.setIsRecovering(!isServing.getAsBoolean());
             head.setIsWarmingUp(isWarmingUp.getAsBoolean());
+            head.setKnownConfigurationNumber(configurationNumber.getAsLong());
             super.sendMessage((R) head.build());
           }
         },

@@ -107,7 +107,8 @@ public final class DirectoryStamp {
    * Makes the directory an original. The caller must first have dropped, durably, what a copy must
    * not supply.
    *
-   * @param verifiedTimeMs when the caller last knew that the directory's data is no old copy, or 0
+   * @param verifiedTimeMs when the caller last knew that the directory's data is no old copy; not
+   *     positive if never
    */
   public void write(long nowMs, long verifiedTimeMs) {
     Times written = times.advanceTo(nowMs, verifiedTimeMs);

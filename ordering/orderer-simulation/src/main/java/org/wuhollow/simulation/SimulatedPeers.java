@@ -41,6 +41,7 @@ public final class SimulatedPeers {
   private final NavigableMap<Long, Block> blocks = new TreeMap<>();
   private final Map<Integer, Long> maxHeightsByPeer = new HashMap<>();
   private final Map<Integer, SignedHeader> falseHeadsByPeer = new HashMap<>();
+  private final Map<Integer, Long> configurationNumbersByPeer = new HashMap<>();
   private boolean withholdsBlocks;
   private long blockRequestCount;
   private long continuousSinceMs = -TimeUnit.DAYS.toMillis(1);
@@ -105,6 +106,10 @@ public final class SimulatedPeers {
     maxHeightsByPeer.put(peerId, height);
   }
 
+  public void setKnownConfigurationNumber(int peerId, long number) {
+    configurationNumbersByPeer.put(peerId, number);
+  }
+
   public void setFalseHead(int peerId, SignedHeader head) {
     falseHeadsByPeer.put(peerId, head);
   }
@@ -127,7 +132,15 @@ public final class SimulatedPeers {
     return new PeerLedgerClient() {
       @Override
       public void fetchHead(int peerId, Consumer<@Nullable HeadResponse> callback) {
-        callPeer(peerId, scheduler, () -> getHead(peerId), callback);
+        callPeer(
+            peerId,
+            scheduler,
+            () ->
+                getHead(peerId).toBuilder()
+                    .setKnownConfigurationNumber(
+                        configurationNumbersByPeer.getOrDefault(peerId, 0L))
+                    .build(),
+            callback);
       }
 
       @Override

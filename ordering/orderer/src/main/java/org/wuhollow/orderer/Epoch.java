@@ -106,7 +106,7 @@ final class Epoch implements ConsensusApplication {
     this.context = context;
     this.markers = markers;
     this.survey = survey;
-    guard = new RejoinGuard(context, markers, survey, this::getConsensus);
+    guard = new RejoinGuard(context, markers, survey, statusExchange, this::getConsensus);
     leaderLatency = new LeaderLatency(context.getConfiguration());
     this.store = store;
     this.statusExchange = statusExchange;

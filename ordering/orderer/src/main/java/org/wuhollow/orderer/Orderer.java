@@ -115,7 +115,13 @@ public final class Orderer implements AutoCloseable {
     admission = new Admission(environment.selfId(), environment.metrics());
 
     clock = new NetworkClock(environment.selfId(), environment.scheduler());
-    statusExchange = new StatusExchange(environment, store, admission.getLedgerQuota(), clock);
+    statusExchange =
+        new StatusExchange(
+            environment,
+            store,
+            admission.getLedgerQuota(),
+            clock,
+            () -> getLatestConfiguration().getNumber());
     lostBatch = new LostBatchAgreement(environment.scheduler(), store, statusExchange);
     fetcher =
         new BlockFetcher(
@@ -303,6 +309,8 @@ public final class Orderer implements AutoCloseable {
     }
     if (request.getContinuesFromPeers() && !epoch.getGuard().isEstablished()) {
       survey.discardHeads();
+    } else if (!epoch.getGuard().isEstablished() && markers.isUnverifiedCopy()) {
+      return new VouchOutcome.CopiedDisk();
     }
     List<Integer> refutingHolderIds =
         epoch

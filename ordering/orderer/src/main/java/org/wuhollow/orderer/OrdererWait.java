@@ -36,9 +36,9 @@ public record OrdererWait(Reason reason, List<Integer> peerIds) {
             + " running. The orderer fetches the blocks once a quorum of orderers can vote."
             + " If they are lost, see 'wuhollow vouch --continue-from-peers' in docs/reference/rejoin.md."),
     UPDATE_BLOCK(
-        "updates.bin has a configuration update whose block no running node supplies. Start the"
-            + " nodes that have it. If they are lost, see 'wuhollow vouch --continue-from-peers' in"
-            + " docs/reference/rejoin.md."),
+        "The updates.bin of an orderer, or of the peers in waiting_for_peers, has a configuration"
+            + " update whose block no running node supplies. Start the nodes that have the block. If"
+            + " they are lost, see 'wuhollow vouch --continue-from-peers' in docs/reference/rejoin.md."),
     BATCH(
         "No running orderer or peer supplies a batch of the next decided block. Start the stopped"
             + " orderers and the peers in waiting_for_peers. If every disk with the batch is lost,"

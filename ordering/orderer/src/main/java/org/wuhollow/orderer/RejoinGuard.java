@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.orderer.OrdererWait.Reason;
 import org.wuhollow.orderer.catchup.PeerHeadSurvey;
+import org.wuhollow.orderer.catchup.StatusExchange;
 import org.wuhollow.orderer.consensus.Consensus;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.marker.DiskVerdict;
@@ -55,6 +56,7 @@ final class RejoinGuard {
   private final EpochContext context;
   private final MarkerProtocol markers;
   private final PeerHeadSurvey survey;
+  private final StatusExchange statusExchange;
   private final Supplier<Consensus> consensus;
   private final long startTimeMs;
   private Vouch vouch = Vouch.NONE;
@@ -72,7 +74,9 @@ final class RejoinGuard {
       EpochContext context,
       MarkerProtocol markers,
       PeerHeadSurvey survey,
+      StatusExchange statusExchange,
       Supplier<Consensus> consensus) {
+    this.statusExchange = statusExchange;
     this.context = context;
     this.markers = markers;
     this.survey = survey;
@@ -174,11 +178,9 @@ final class RejoinGuard {
         (verdict.isCurrent() || isVouchedByOperator()) ? Math.min(acceptTimeMs, nowMs) : NEVER;
     wait = describeWait(verdict, silentIds);
     boolean isSurveyComplete =
-        (silentIds.isEmpty() || hasSurveyTimedOut(verdict))
+        (haveAllAnswered(silentIds) || hasSurveyTimedOut(verdict))
             && survey.getRunTimeMs() >= getAnnouncementTimeoutMs(verdict);
-    if (isSurveyComplete
-        && !lacksOrderedUpdate(verdict)
-        && (hasPeerBlocks() || (verdict.isCurrent() && areBlocksOverdue()))) {
+    if (isSurveyComplete && (hasPeerBlocks() || (verdict.isCurrent() && areBlocksOverdue()))) {
       permitVoting(verdict);
     }
   }
@@ -218,11 +220,20 @@ final class RejoinGuard {
   }
 
   /**
-   * A vote in an ended epoch could replace the update's block. An intact disk votes nevertheless,
-   * since a power loss can leave only the decision of that block.
+   * A vote in an ended epoch could replace the update's block, which an unknown node may hold. An
+   * accepted disk votes after the timeout, since a power loss can leave only that block's decision.
    */
-  private boolean lacksOrderedUpdate(DiskVerdict verdict) {
-    return survey.hasMissedUpdate() && !verdict.isCurrent() && !isVouchedByOperator();
+  private boolean isUpdateBlockMissing() {
+    return survey.hasMissedUpdate()
+        || !survey.listPeerIdsWithLaterUpdate().isEmpty()
+        || statusExchange.isLaterUpdateReported();
+  }
+
+  /** Without markers or a vouch the plugin needs all orderers, and any may know a later update. */
+  private boolean haveAllAnswered(List<Integer> silentIds) {
+    return silentIds.isEmpty()
+        && !isUpdateBlockMissing()
+        && (isDiskAccepted() || statusExchange.haveAllReported());
   }
 
   private void permitVoting(DiskVerdict verdict) {
@@ -235,7 +246,7 @@ final class RejoinGuard {
     consensus
         .get()
         .onPeersChecked(
-            hasPeerBlocks() && !survey.hasMissedUpdate() && survey.listSilentPeerIds().isEmpty());
+            hasPeerBlocks() && !isUpdateBlockMissing() && survey.listSilentPeerIds().isEmpty());
     if (isSelfVouched || isVouchedByOperator()) {
       consensus.get().vouchForDisk();
     }
@@ -264,8 +275,8 @@ final class RejoinGuard {
     if (isDiskAccepted() && !hasPeerBlocks()) {
       return new OrdererWait(Reason.PEER_BLOCKS, survey.listPeerIdsAhead());
     }
-    if (hasPeerBlocks() && lacksOrderedUpdate(verdict)) {
-      return new OrdererWait(Reason.UPDATE_BLOCK, silentIds);
+    if (hasPeerBlocks() && isUpdateBlockMissing() && !hasSurveyTimedOut(verdict)) {
+      return new OrdererWait(Reason.UPDATE_BLOCK, survey.listPeerIdsWithLaterUpdate());
     }
     return verdict.isCurrent() || isVouchedByOperator()
         ? new OrdererWait(Reason.QUORUM, List.of())

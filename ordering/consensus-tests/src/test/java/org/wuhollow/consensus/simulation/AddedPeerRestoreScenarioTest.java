@@ -59,6 +59,31 @@ class AddedPeerRestoreScenarioTest extends ScriptedScenario {
     assertWaiting(Reason.UPDATE_BLOCK, List.of());
   }
 
+  @Test
+  void orderersWaitIfOnlyOnePeerKnowsTheUpdate() {
+    int informedId = listPeerIds().getFirst();
+    peers.setKnownConfigurationNumber(informedId, 1);
+    peers.stopPeer(addedPeerId, FOREVER_MS);
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.UPDATE_BLOCK, List.of(informedId));
+  }
+
+  @Test
+  void orderersWaitIfOnlyTheLastOneToStartKnowsTheUpdate() {
+    machines.getLast().recordConfiguration(updatedConfiguration);
+    peers.stopPeer(addedPeerId, FOREVER_MS);
+    startOrderers(1, 2, 3, 4, 5, 6);
+    events.runFor(10_000);
+
+    machines.getLast().start();
+
+    assertWaiting(Reason.UPDATE_BLOCK, List.of());
+    peers.startAllPeers();
+    assertChainIsContinued();
+  }
+
   /** The header is that of the update's block, or a later one of a peer that lacks that block. */
   @ParameterizedTest
   @ValueSource(longs = {UPDATE_HEIGHT, UPDATE_HEIGHT + 3})

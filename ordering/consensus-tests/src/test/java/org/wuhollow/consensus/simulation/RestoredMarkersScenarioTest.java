@@ -63,6 +63,38 @@ class RestoredMarkersScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void copyRefusesAVouchAtEveryStartUntilItHasCaughtUp() {
+    voteWithoutPeersAfterBackups();
+    machines.forEach(Machine::restoreBackupFiles);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      stopOrderers(machines);
+      machines.forEach(Machine::start);
+      events.runFor(6_000);
+      machines.forEach(
+          machine -> machine.call(orderer -> assertThat(orderer.vouchForDisk()).isFalse()));
+    }
+    assertWaiting(Reason.MARKER_PEERS, List.of(silentPeerId));
+    peers.startAllPeers();
+    orderBlocks(3);
+
+    stopOrderers(machines);
+    startOrderers(1);
+
+    machines.getFirst().call(orderer -> assertThat(orderer.vouchForDisk()).isTrue());
+  }
+
+  @Test
+  void peerThatInventsAnUpdateDoesNotKeepIntactDisksWaiting() {
+    startNetwork(4, Topology.Change.NONE);
+    stopOrderers(machines);
+    peers.setKnownConfigurationNumber(listPeerIds().getLast(), Long.MAX_VALUE);
+
+    startOrderers(1, 2, 3);
+
+    orderBlocks(3);
+  }
+
+  @Test
   void oldSnapshotsWaitForThePeerWithTheirBlocksAlsoAfterARestart() {
     voteWithoutPeersAfterBackups();
     machines.forEach(Machine::restoreBackup);

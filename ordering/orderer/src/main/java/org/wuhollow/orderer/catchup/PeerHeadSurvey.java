@@ -45,6 +45,7 @@ public final class PeerHeadSurvey {
   private final Supplier<NetworkConfiguration> latestConfiguration;
   private final Consumer<NetworkConfiguration> onConfiguration;
   private final NavigableMap<Integer, Long> heightsByPeer = new TreeMap<>();
+  private final NavigableMap<Integer, Long> configurationNumbersByPeer = new TreeMap<>();
   private final Set<Integer> answeredIds = new HashSet<>();
   private final Set<Integer> askedIds = new HashSet<>();
   private ChainTip highestHead;
@@ -144,6 +145,20 @@ public final class PeerHeadSurvey {
         .toList();
   }
 
+  /**
+   * Returns the peers that claim to know an update whose block the store lacks. The claim has no
+   * proof, so it may only cause a wait that the peer's silence would cause too.
+   */
+  public List<Integer> listPeerIdsWithLaterUpdate() {
+    NetworkConfiguration current = store.getConfigurations().getCurrent();
+    return configurationNumbersByPeer.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue() > current.getNumber() && current.findPeer(entry.getKey()) != null)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   public boolean hasHalfOfEachOrganizationAnswered() {
     return store.getConfigurations().getCurrent().getPeers().stream()
         .collect(
@@ -170,7 +185,10 @@ public final class PeerHeadSurvey {
   private void acceptResponse(int peerId, @Nullable HeadResponse response) {
     if (response == null) {
       askAgainAfter(peerId, RETRY_DELAY_MS);
-    } else if (response.hasHead()) {
+      return;
+    }
+    configurationNumbersByPeer.put(peerId, response.getKnownConfigurationNumber());
+    if (response.hasHead()) {
       verifyHead(peerId, response.getHead(), store.getConfigurations().getCurrent(), List.of());
     } else {
       recordAnswer(peerId, 0);

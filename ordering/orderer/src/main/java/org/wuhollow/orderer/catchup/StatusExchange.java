@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.wuhollow.orderer.admission.LedgerQuota;
 import org.wuhollow.orderer.runtime.NetworkClock;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
@@ -41,6 +42,7 @@ public final class StatusExchange {
     long height;
     int lostBatchPhaseNumber;
     long clockStampMs;
+    long knownConfigurationNumber;
 
     /** The lowest height that it reported in answer to this start's nonce. */
     long answeredHeight = Long.MAX_VALUE;
@@ -50,6 +52,7 @@ public final class StatusExchange {
   private final BlockStore store;
   private final LedgerQuota quota;
   private final NetworkClock clock;
+  private final LongSupplier knownConfigurationNumber;
   private final long nonce;
   private final Map<Integer, Remote> remotes = new TreeMap<>();
   private long sentHeight = -1;
@@ -61,7 +64,12 @@ public final class StatusExchange {
   private LostBatchPhase lostBatchPhase = LostBatchPhase.NONE;
 
   public StatusExchange(
-      OrdererEnvironment environment, BlockStore store, LedgerQuota quota, NetworkClock clock) {
+      OrdererEnvironment environment,
+      BlockStore store,
+      LedgerQuota quota,
+      NetworkClock clock,
+      LongSupplier knownConfigurationNumber) {
+    this.knownConfigurationNumber = knownConfigurationNumber;
     this.clock = clock;
     this.quota = quota;
     this.environment = environment;
@@ -80,6 +88,7 @@ public final class StatusExchange {
     remote.clockStampMs = status.getClockStampMs();
     remote.isDiskAccepted = status.getIsDiskAccepted();
     remote.height = status.getHeight();
+    remote.knownConfigurationNumber = status.getKnownConfigurationNumber();
     remote.lostBatchPhaseNumber = status.getLostBatchPhaseValue();
     receiveTimeMs = environment.scheduler().getMonotonicTimeMs();
     remote.statusTimeMs = receiveTimeMs;
@@ -154,6 +163,21 @@ public final class StatusExchange {
             remote ->
                 remote.height == store.getHeight()
                     && remote.lostBatchPhaseNumber >= phase.getNumber());
+  }
+
+  /** Returns whether every other orderer has sent a status since this start. */
+  public boolean haveAllReported() {
+    return remotes.keySet().containsAll(listOtherIds());
+  }
+
+  /** Returns whether a running orderer claims to know an update whose block the store lacks. */
+  public boolean isLaterUpdateReported() {
+    long number = store.getConfigurations().getCurrent().getNumber();
+    return listOtherIds().stream()
+        .map(remotes::get)
+        .anyMatch(
+            remote ->
+                remote != null && !isSilent(remote) && remote.knownConfigurationNumber > number);
   }
 
   /** Returns whether all other orderers have been silent for {@link #ISOLATION_TIMEOUT_MS}. */
@@ -239,6 +263,7 @@ public final class StatusExchange {
             .setFirstHeight(store.getFirstHeight())
             .setIsDiskAccepted(isDiskAccepted)
             .setLostBatchPhase(lostBatchPhase)
+            .setKnownConfigurationNumber(knownConfigurationNumber.getAsLong())
             .addAllAdmissionRates(quota.listRates(nowMs))
             .setClockStampMs(clock.readStampMs())
             .setEchoedClockStampMs(

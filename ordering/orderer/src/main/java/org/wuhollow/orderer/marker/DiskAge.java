@@ -22,13 +22,16 @@ final class DiskAge {
   /** Release 0.4.0 has no stamp, but overwrites this file every 5 s. */
   private static final String PROBE_FILE_NAME = "disk_probe";
 
+  /** The verified time of a copy. A new disk has 0. */
+  private static final long COPY_TIME_MS = -1;
+
   private final FileSystem fileSystem;
   private final Scheduler scheduler;
   private final DirectoryStamp stamp;
   private final CoalescingTimer writeTimer;
   private final long startTimeMs;
 
-  /** The wall time until which an earlier process had this disk after its catch-up, or 0. */
+  /** The wall time until which an earlier process had this disk after its catch-up, if positive. */
   private final long verifiedTimeMs;
 
   private boolean hasCaughtUp;
@@ -53,11 +56,22 @@ final class DiskAge {
   }
 
   private long readVerifiedTimeMs(Path probeFile) throws IOException {
-    return stamp.getOrigin() == DirectoryStamp.Origin.UNSTAMPED
-            && fileSystem.exists(probeFile)
-            && !stamp.isCopy(probeFile)
-        ? fileSystem.readMetadata(probeFile).modificationTime().toEpochMilli()
-        : stamp.getVerifiedTimeMs();
+    return switch (stamp.getOrigin()) {
+      case ORIGINAL -> stamp.getVerifiedTimeMs();
+      case COPY -> COPY_TIME_MS;
+      case UNSTAMPED -> {
+        if (!fileSystem.exists(probeFile)) {
+          yield 0;
+        }
+        yield stamp.isCopy(probeFile)
+            ? COPY_TIME_MS
+            : fileSystem.readMetadata(probeFile).modificationTime().toEpochMilli();
+      }
+    };
+  }
+
+  boolean isUnverifiedCopy() {
+    return verifiedTimeMs == COPY_TIME_MS && !hasCaughtUp;
   }
 
   /** Returns false if {@code file} is absent. */
@@ -72,7 +86,7 @@ final class DiskAge {
   /** Erases the evidence of a copy, so the copied markers must be gone before. */
   void startWriting() {
     stamp.write(scheduler.getWallTimeMs(), verifiedTimeMs);
-    isVerifiedDurably = verifiedTimeMs != 0;
+    isVerifiedDurably = verifiedTimeMs > 0;
     writeTimer.scheduleWithin(DirectoryStamp.WRITE_INTERVAL_MS);
   }
 
@@ -95,7 +109,7 @@ final class DiskAge {
     }
     // Computed anew, since the wall clock can be set only after the start.
     long runTimeMs = scheduler.getMonotonicTimeMs() - startTimeMs;
-    return verifiedTimeMs == 0
+    return verifiedTimeMs <= 0
         ? UNKNOWN_OUTAGE_MS
         : Math.max(0, scheduler.getWallTimeMs() - runTimeMs - verifiedTimeMs);
   }

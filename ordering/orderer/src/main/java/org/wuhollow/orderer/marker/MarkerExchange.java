@@ -63,6 +63,11 @@ public final class MarkerExchange {
     diskAge.recordCatchUp();
   }
 
+  /** Returns whether the disk is a copy, on which this orderer has never caught up. */
+  public boolean isUnverifiedCopy() {
+    return diskAge.isUnverifiedCopy();
+  }
+
   public void acceptRequest(int senderId, SuspensionRequest request) {
     registry.acceptRequest(senderId, request);
   }

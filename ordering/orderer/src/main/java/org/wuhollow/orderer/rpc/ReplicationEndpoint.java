@@ -119,6 +119,13 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
                 writer.fail(
                     Status.FAILED_PRECONDITION.withDescription(
                         "This orderer is between two epochs. Repeat the command."));
+            case VouchOutcome.CopiedDisk _ ->
+                writer.fail(
+                    Status.FAILED_PRECONDITION.withDescription(
+                        "This orderer's data/ is a copy, which can be older than the orderer's last"
+                            + " run. Start the nodes in waiting_for and waiting_for_peers. If their"
+                            + " data is lost, see 'wuhollow vouch --continue-from-peers' in"
+                            + " docs/reference/rejoin.md."));
             case VouchOutcome.OldDisk(List<String> holderNames) ->
                 writer.fail(
                     Status.FAILED_PRECONDITION.withDescription(
