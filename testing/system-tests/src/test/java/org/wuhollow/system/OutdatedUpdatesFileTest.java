@@ -48,6 +48,10 @@ class OutdatedUpdatesFileTest {
       moveNodes(consortium, "elm-orderer1", "cedar-peer1");
       Path currentFile = consortium.getPrivatePath("alder").resolve(UpdatesFile.FILE_NAME);
 
+      // A moved peer would announce the updates to the orderer.
+      for (String name : List.of("alder", "birch")) {
+        consortium.getMember(name).runCommand("cluster stop " + name + "-peer1").assertSuccess();
+      }
       Path orderer = cedar.getDirectory().getNode("cedar-orderer1").path();
       cedar.getProcesses().startNodes(List.of("cedar-orderer1"), List.of());
       try (LedgerClient client = LedgerClient.open(clientDirectory)) {
