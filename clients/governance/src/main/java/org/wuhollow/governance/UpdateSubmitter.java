@@ -101,6 +101,7 @@ public final class UpdateSubmitter {
               .formatted(member.getName()));
     }
     checkRunningOrderers(current, updated, PROBE_TIMEOUT);
+    new MarkerHolderCheck(current, updated).checkRunningNodes(member, PROBE_TIMEOUT);
     EncryptionKeyProbe.checkPeers(member, current, updated);
     checkActivation(current, UpdateRules.parseUpdate(update.getUpdate()));
   }

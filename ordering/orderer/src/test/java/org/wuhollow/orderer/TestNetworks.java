@@ -64,7 +64,7 @@ public final class TestNetworks {
         Genesis.newBuilder().setFormatVersion(1).setConfiguration(builder).build().toByteString());
   }
 
-  static SignedConfigurationUpdate createUpdate(
+  public static SignedConfigurationUpdate createUpdate(
       NetworkConfiguration current, UnaryOperator<Configuration.Builder> change) {
     ByteString update =
         UpdateRules.createUpdate(current, change.apply(current.getMessage().toBuilder()).build())

@@ -9,6 +9,9 @@ public enum RulesFeature {
   /** The leader proposes the block time, instead of the acknowledgements stating it. */
   PROPOSED_BLOCK_TIME(2),
 
+  /** An added peer does not replace a peer that holds another member's vote markers. */
+  STABLE_MARKER_PEERS(5),
+
   CERTIFICATE_REVOCATION(3),
 
   /** A change of the members invalidates the transactions in flight that depend on them. */

@@ -3,6 +3,7 @@ package org.wuhollow.orderer.marker;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
+import org.wuhollow.core.block.MarkerQuorums;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VoteMarker;

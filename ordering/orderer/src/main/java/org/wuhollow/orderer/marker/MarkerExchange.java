@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.block.MarkerQuorums;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;

@@ -1,6 +1,7 @@
 package org.wuhollow.orderer.marker;
 
 import java.util.Objects;
+import org.wuhollow.core.block.MarkerQuorums;
 import org.wuhollow.core.config.NetworkConfiguration;
 
 /** Relates the holders of an orderer's markers to the sites of a configuration. */

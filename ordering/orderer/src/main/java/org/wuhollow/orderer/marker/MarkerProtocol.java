@@ -2,6 +2,7 @@ package org.wuhollow.orderer.marker;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.block.MarkerQuorums;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.runtime.EpochContext;

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.block.MarkerQuorums;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VoteMarker;

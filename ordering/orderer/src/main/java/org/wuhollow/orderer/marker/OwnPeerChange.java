@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import org.wuhollow.core.block.MarkerQuorums;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.store.ConfigurationChain;

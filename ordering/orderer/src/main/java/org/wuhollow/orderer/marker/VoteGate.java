@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.core.block.MarkerQuorums;
 import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.protocol.replication.VoteMarker;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.block.MarkerQuorums;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.protocol.replication.OptionalMarker;

@@ -8,6 +8,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.block.HolderGroup;
+import org.wuhollow.core.block.MarkerQuorums;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.generator.OrganizationSpecification;
 import org.wuhollow.orderer.TestNetworks;
@@ -16,6 +18,23 @@ import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.NodeDefinition;
 
 class MarkerQuorumsTest {
+  /** Release 0.4.0 selects the holders of the earlier versions too. */
+  @ParameterizedTest
+  @CsvSource({"4, 200", "5, 102"})
+  void addedPeerReplacesNoForeignHolderFromRulesVersion5(int rulesVersion, int expectedHolderId) {
+    NetworkConfiguration genesis =
+        TestNetworks.createGenesis("raft", 3, rulesVersion, limits -> limits);
+    NetworkConfiguration updated =
+        genesis.applyUpdate(
+            TestNetworks.createUpdate(
+                genesis,
+                next -> next.addPeers(TestNetworks.createNode(200, 2)).setNextNodeId(201)));
+
+    assertThat(MarkerQuorums.of(genesis, 1).foreignPeers().peerIds().getFirst()).isEqualTo(102);
+    assertThat(MarkerQuorums.of(updated, 1).foreignPeers().peerIds().getFirst())
+        .isEqualTo(expectedHolderId);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "bft, 7, 6, 5, 4, 2, 3",

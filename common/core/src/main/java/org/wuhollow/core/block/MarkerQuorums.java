@@ -1,4 +1,4 @@
-package org.wuhollow.orderer.marker;
+package org.wuhollow.core.block;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.protocol.NodeDefinition;
 
 /**
@@ -21,14 +22,14 @@ import org.wuhollow.protocol.NodeDefinition;
  * @param recorderCount other orderers whose markers release a vote during a suspension
  * @param readerCount other orderers whose markers the disk covers before it vouches for itself
  */
-record MarkerQuorums(
+public record MarkerQuorums(
     HolderGroup ownPeers,
     HolderGroup foreignPeers,
     boolean requiresForeignMarkers,
     List<Integer> otherOrdererIds,
     int recorderCount,
     int readerCount) {
-  static final MarkerQuorums NONE =
+  public static final MarkerQuorums NONE =
       new MarkerQuorums(HolderGroup.EMPTY, HolderGroup.EMPTY, false, List.of(), 0, 0);
 
   private static final int MAX_PEERS_PER_ORGANIZATION = 4;
@@ -39,7 +40,7 @@ record MarkerQuorums(
    */
   private static final int TOLERATED_SINGLE_PEER_FAILURES = 3;
 
-  static MarkerQuorums of(NetworkConfiguration configuration, int selfId) {
+  public static MarkerQuorums of(NetworkConfiguration configuration, int selfId) {
     NodeDefinition self = configuration.findOrderer(selfId);
     List<Integer> otherIds =
         configuration.getOrderers().stream()
@@ -182,7 +183,9 @@ record MarkerQuorums(
       return peersByOrganization.getFirst();
     }
     List<NodeDefinition> candidates =
-        peersByOrganization.stream().map(peers -> selectPeer(peers, orderer)).toList();
+        peersByOrganization.stream()
+            .map(peers -> selectPeer(configuration, peers, orderer))
+            .toList();
     return sortBySite(candidates, orderer);
   }
 
@@ -194,16 +197,24 @@ record MarkerQuorums(
     for (NodeDefinition peer : peers) {
       int rank =
           isInSameSite(peer, orderer) ? 0 : countsBySite.merge(peer.getSite(), 1, Integer::sum);
-      peersByRank.computeIfAbsent(rank, _ -> new ArrayList<>()).add(peer);
+      peersByRank.computeIfAbsent(rank, unused -> new ArrayList<>()).add(peer);
     }
     return peersByRank.values().stream().flatMap(List::stream).toList();
   }
 
-  private static NodeDefinition selectPeer(List<NodeDefinition> peers, NodeDefinition orderer) {
+  private static NodeDefinition selectPeer(
+      NetworkConfiguration configuration, List<NodeDefinition> peers, NodeDefinition orderer) {
     List<NodeDefinition> sameSitePeers =
         peers.stream().filter(peer -> isInSameSite(peer, orderer)).toList();
     List<NodeDefinition> preferred = sameSitePeers.isEmpty() ? peers : sameSitePeers;
-    return preferred.get(orderer.getId() % preferred.size());
+    if (!configuration.hasFeature(RulesFeature.STABLE_MARKER_PEERS)) {
+      return preferred.get(orderer.getId() % preferred.size());
+    }
+    // An added peer does not run yet, so it must not replace one that does. IDs only rise.
+    int firstLaterId =
+        Math.max(orderer.getId(), configuration.getGenesis().getConfiguration().getNextNodeId());
+    long earlierCount = preferred.stream().filter(peer -> peer.getId() < firstLaterId).count();
+    return preferred.get(orderer.getId() % Math.max(1, (int) earlierCount));
   }
 
   private static boolean isInSameSite(NodeDefinition peer, NodeDefinition orderer) {
@@ -218,42 +229,56 @@ record MarkerQuorums(
         .toList();
   }
 
-  boolean hasHolders() {
+  public boolean hasHolders() {
     return !ownPeers.peerIds().isEmpty() || !foreignPeers.peerIds().isEmpty();
   }
 
-  HolderGroup getOtherOrderers() {
+  public HolderGroup getOtherOrderers() {
     return otherOrdererIds.isEmpty()
         ? HolderGroup.EMPTY
         : new HolderGroup(otherOrdererIds, recorderCount, readerCount);
   }
 
-  List<Integer> listPeerIds() {
+  public List<Integer> listPeerIds() {
     return Stream.concat(ownPeers.peerIds().stream(), foreignPeers.peerIds().stream()).toList();
   }
 
-  List<Integer> listHolderIds() {
+  public List<Integer> listHolderIds() {
     return Stream.concat(listPeerIds().stream(), otherOrdererIds.stream()).toList();
   }
 
   /** Returns whether the given holders include one of every set that can release a vote. */
-  boolean hasReadQuorum(Predicate<Integer> containsHolderId) {
+  public boolean hasReadQuorum(Predicate<Integer> containsHolderId) {
     return hasPeerReadQuorum(containsHolderId)
         && getOtherOrderers().hasReadQuorum(containsHolderId);
   }
 
-  boolean hasPeerReadQuorum(Predicate<Integer> containsPeerId) {
+  public boolean hasPeerReadQuorum(Predicate<Integer> containsPeerId) {
     return ownPeers.hasReadQuorum(containsPeerId) && foreignPeers.hasReadQuorum(containsPeerId);
   }
 
+  /**
+   * Returns whether the given holders release the first vote of an epoch. With other own peers than
+   * in the previous epoch, the holders of other members must first learn of that change.
+   */
+  public boolean canReleaseFirstVote(Predicate<Integer> containsHolderId, MarkerQuorums previous) {
+    boolean isOwnPeerChangeRecorded =
+        ownPeers.equals(previous.ownPeers)
+            || foreignPeers.peerIds().isEmpty()
+            || foreignPeers.minimizeWriteCount().hasWriteQuorum(containsHolderId);
+    return !hasHolders()
+        || (hasWriteQuorum(containsHolderId) && isOwnPeerChangeRecorded)
+        || hasFallbackWriteQuorum(containsHolderId);
+  }
+
   /** Returns whether the given holders release a vote during a suspension. */
-  boolean hasFallbackWriteQuorum(Predicate<Integer> containsHolderId) {
+  public boolean hasFallbackWriteQuorum(Predicate<Integer> containsHolderId) {
     return foreignPeers.hasWriteQuorum(containsHolderId)
         || getOtherOrderers().hasWriteQuorum(containsHolderId);
   }
 
   /** Returns whether the given peers release a vote while no suspension is requested. */
-  boolean hasWriteQuorum(Predicate<Integer> containsPeerId) {
+  public boolean hasWriteQuorum(Predicate<Integer> containsPeerId) {
     return ownPeers.hasWriteQuorum(containsPeerId)
         && (!requiresForeignMarkers || foreignPeers.hasWriteQuorum(containsPeerId));
   }

@@ -1,4 +1,4 @@
-package org.wuhollow.orderer.marker;
+package org.wuhollow.core.block;
 
 import java.util.List;
 import java.util.function.Predicate;
@@ -7,15 +7,15 @@ import java.util.function.Predicate;
  * Peers that hold one orderer's markers. Any {@code readCount} of them include a correct one of any
  * {@code writeCount}.
  */
-record HolderGroup(List<Integer> peerIds, int writeCount, int readCount) {
+public record HolderGroup(List<Integer> peerIds, int writeCount, int readCount) {
   /** Records no marker, and needs no answer. */
-  static final HolderGroup EMPTY = new HolderGroup(List.of(), 1, 0);
+  public static final HolderGroup EMPTY = new HolderGroup(List.of(), 1, 0);
 
   /** Neither a vote nor a start waits for it. */
-  static final HolderGroup UNUSED = new HolderGroup(List.of(), 0, 0);
+  public static final HolderGroup UNUSED = new HolderGroup(List.of(), 0, 0);
 
   /** A read tolerates {@code absentCount} peers without an answer, and {@code liarCount} liars. */
-  static HolderGroup create(List<Integer> peerIds, int absentCount, int liarCount) {
+  public static HolderGroup create(List<Integer> peerIds, int absentCount, int liarCount) {
     int writeCount = absentCount + liarCount + 1;
     return writeCount > peerIds.size()
         ? EMPTY
@@ -23,17 +23,17 @@ record HolderGroup(List<Integer> peerIds, int writeCount, int readCount) {
   }
 
   /** Exchanges the counts if a write then needs fewer peers. The quorums intersect as before. */
-  HolderGroup minimizeWriteCount() {
+  public HolderGroup minimizeWriteCount() {
     return peerIds.isEmpty() || writeCount <= readCount
         ? this
         : new HolderGroup(peerIds, /* writeCount= */ readCount, /* readCount= */ writeCount);
   }
 
-  boolean hasWriteQuorum(Predicate<Integer> containsPeerId) {
+  public boolean hasWriteQuorum(Predicate<Integer> containsPeerId) {
     return peerIds.stream().filter(containsPeerId).count() >= writeCount;
   }
 
-  boolean hasReadQuorum(Predicate<Integer> containsPeerId) {
+  public boolean hasReadQuorum(Predicate<Integer> containsPeerId) {
     return peerIds.stream().filter(containsPeerId).count() >= readCount;
   }
 }
