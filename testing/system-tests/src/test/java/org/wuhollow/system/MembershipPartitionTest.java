@@ -49,6 +49,7 @@ import org.wuhollow.node.generator.FreePorts;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.orderer.OrdererWait;
+import org.wuhollow.orderer.marker.MarkerState;
 import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockSource;
@@ -114,8 +115,10 @@ class MembershipPartitionTest {
     ClusterDirectory cluster = generateNetwork(root, plugin, ordererCount);
     NetworkConfiguration genesis = cluster.loadGenesisConfiguration();
     NetworkConfiguration next = prepareReplacement(cluster, genesis);
-    arePeersSilent = startsWithSilentPeers;
     startFounders(cluster, genesis, oldSide);
+    if (startsWithSilentPeers) {
+      restartFoundersBesideSilentPeers(cluster, genesis, oldSide);
+    }
     startNode(cluster.getNode("replacement"), oldSide);
     Transport oldClient = openClient(cluster, genesis);
     Transport newClient = openClient(cluster, next);
@@ -224,10 +227,31 @@ class MembershipPartitionTest {
     for (NodeDefinition peer : genesis.getPeers()) {
       startMarkerService(cluster.getNode(peer.getName()), peer.getOrganizationId());
     }
+    startFoundingOrderers(cluster, genesis, oldSide);
+  }
+
+  private void startFoundingOrderers(
+      ClusterDirectory cluster, NetworkConfiguration genesis, Set<Integer> oldSide)
+      throws IOException, InterruptedException {
     for (NodeDefinition orderer : genesis.getOrderers()) {
       startNode(cluster.getNode(orderer.getName()), oldSide);
     }
     waitUntil(() -> nodes.values().stream().allMatch(node -> node.getStatus().isCurrent()));
+  }
+
+  /** A network's first start waits for all peers, so they can be silent only at a later one. */
+  private void restartFoundersBesideSilentPeers(
+      ClusterDirectory cluster, NetworkConfiguration genesis, Set<Integer> oldSide)
+      throws Exception {
+    waitUntil(
+        () ->
+            nodes.values().stream()
+                .allMatch(node -> node.getStatus().markerState() == MarkerState.ACTIVE));
+    for (NodeDefinition orderer : genesis.getOrderers()) {
+      stopNode(orderer.getId());
+    }
+    arePeersSilent = true;
+    startFoundingOrderers(cluster, genesis, oldSide);
   }
 
   private void stopNode(int nodeId) throws Exception {
