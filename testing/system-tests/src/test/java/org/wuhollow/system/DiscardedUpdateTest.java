@@ -27,7 +27,9 @@ class DiscardedUpdateTest {
         LocalFileSystem.INSTANCE.deleteRecursively(
             cluster.getDirectory().getNode(name).getDataDirectory());
       }
-      cluster.startCluster().assertSuccess();
+      processes.startNodes(nodeNames);
+      cluster.continueFromPeers("update_block");
+      processes.waitUntilReady(nodeNames, TestCluster.TIMEOUT, _ -> {});
 
       submitUpdate(cluster, root.resolve("refused"), 32)
           .assertFailure("the update is stale", "updates.bin", "docs/reference/rejoin.md");

@@ -95,7 +95,9 @@ class ForkedPeerTest {
     for (String name : restoredNodes) {
       restoreDisk(name);
     }
-    startNodes(restoredNodes);
+    processes.startNodes(restoredNodes);
+    cluster.continueFromPeers("marker_peers");
+    processes.waitUntilReady(restoredNodes, TestCluster.TIMEOUT, _ -> {});
   }
 
   private void assertForkedPeerHalts() throws Exception {

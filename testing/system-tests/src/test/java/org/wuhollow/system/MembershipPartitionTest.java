@@ -71,6 +71,7 @@ class MembershipPartitionTest {
 
   private final Map<Integer, OrdererNode> nodes = new TreeMap<>();
   private final Map<Integer, List<AutoCloseable>> resourcesByNodeId = new LinkedHashMap<>();
+  private final Map<Integer, NodeContext> peerContexts = new TreeMap<>();
   private final List<Transport> clients = new ArrayList<>();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private volatile boolean isPartitioned;
@@ -114,11 +115,11 @@ class MembershipPartitionTest {
         Stream.of(oldSideText.split(" ", -1)).map(Integer::valueOf).collect(Collectors.toSet());
     ClusterDirectory cluster = generateNetwork(root, plugin, ordererCount);
     NetworkConfiguration genesis = cluster.loadGenesisConfiguration();
-    NetworkConfiguration next = prepareReplacement(cluster, genesis);
     startFounders(cluster, genesis, oldSide);
     if (startsWithSilentPeers) {
       restartFoundersBesideSilentPeers(cluster, genesis, oldSide);
     }
+    NetworkConfiguration next = prepareReplacement(cluster, genesis);
     startNode(cluster.getNode("replacement"), oldSide);
     Transport oldClient = openClient(cluster, genesis);
     Transport newClient = openClient(cluster, next);
@@ -163,8 +164,8 @@ class MembershipPartitionTest {
       String plugin, int ordererCount, int stoppedPeerIndex, @TempDir Path root) throws Exception {
     ClusterDirectory cluster = generateNetwork(root, plugin, ordererCount);
     NetworkConfiguration genesis = cluster.loadGenesisConfiguration();
-    NetworkConfiguration next = prepareReplacement(cluster, genesis);
     startFounders(cluster, genesis, Set.of());
+    NetworkConfiguration next = prepareReplacement(cluster, genesis);
     Transport oldClient = openClient(cluster, genesis);
     submitBundle(oldClient, 1, 0);
     waitUntil(() -> nodes.values().stream().allMatch(MembershipPartitionTest::hasOrderedBundle));
@@ -285,7 +286,8 @@ class MembershipPartitionTest {
     waitUntil(() -> members.stream().allMatch(node -> node.getBlockSource().getHeight() > height));
   }
 
-  private static NetworkConfiguration prepareReplacement(
+  /** The replacement's own peer learns the update at once, since these peers receive no block. */
+  private NetworkConfiguration prepareReplacement(
       ClusterDirectory cluster, NetworkConfiguration genesis) throws IOException {
     var member =
         new Member(
@@ -307,6 +309,9 @@ class MembershipPartitionTest {
     }
     NetworkConfiguration next = genesis.applyUpdate(proposal.toSignedUpdate());
     var _ = new NetworkInstaller(member).installConfiguration(next);
+    for (NodeDefinition peer : genesis.getPeers(ORGANIZATION_COUNT)) {
+      Objects.requireNonNull(peerContexts.get(peer.getId())).setConfiguration(next);
+    }
     return next;
   }
 
@@ -317,6 +322,7 @@ class MembershipPartitionTest {
   private void startMarkerService(NodeDirectory directory, int organizationId) throws IOException {
     NodeContext context = NodeContext.open(directory, Clock.systemUTC(), fatalErrors::add);
     addResource(context, context);
+    peerContexts.put(context.getNodeId(), context);
     var service = new MarkerService(context, organizationId);
     addResource(context, service);
     var emptyLedger =

@@ -15,6 +15,7 @@ import org.wuhollow.cli.cluster.LocalCluster;
 import org.wuhollow.cli.cluster.NodeReport;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeRole;
+import org.wuhollow.protocol.NodeDefinition;
 
 /** A cluster of real processes, driven through the commands. Closing it kills every node. */
 public final class TestCluster implements AutoCloseable {
@@ -81,6 +82,25 @@ public final class TestCluster implements AutoCloseable {
       Thread.sleep(200);
     }
     throw new AssertionError("no orderer is the leader: " + getProcesses().fetchStatus());
+  }
+
+  /** Once each orderer waits for {@code waitReason}, gives up the blocks of the absent nodes. */
+  void continueFromPeers(String waitReason) throws Exception {
+    List<String> orderers =
+        directory.loadGenesisConfiguration().getOrderers().stream()
+            .map(NodeDefinition::getName)
+            .toList();
+    CatchUpTest.waitUntil(
+        "all orderers wait with " + waitReason,
+        () ->
+            getProcesses().fetchStatus(orderers).stream()
+                .allMatch(
+                    report -> report.details().path("wait_reason").asText().equals(waitReason)));
+    for (String name : orderers) {
+      String path = directory.getNode(name).path().toString();
+      CommandResult.runCommand(List.of("vouch", "--continue-from-peers", "--dir", path))
+          .assertSuccess();
+    }
   }
 
   /** Sends a signal such as STOP or CONT to a node. */
