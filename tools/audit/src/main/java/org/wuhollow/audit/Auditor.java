@@ -245,6 +245,9 @@ public final class Auditor {
             peer.name(), file + " lacks entries, which a peer rebuilds from the segment");
       }
     }
+    if (amounts != null) {
+      amounts.syncLines();
+    }
     if (checkpoint != null && findings.getFailures().isEmpty() && end.height() > startHeight) {
       options.progress().accept("writing the checkpoint");
       checkpoint.saveReplay(replay);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,30 @@ class ConfidentialBalanceTest extends AuditTestBase {
             "\"organization\":\"buyer\",\"contract\":\"grain\",\"function\":\"withdraw_cash\"",
             "\"amount\":\"120.05\"",
             "{\"account\":\"account/4/3/USD/main\",\"units\":\"-12005\",\"balance_units\":\"37995\"}");
+  }
+
+  @Test
+  void writesTheAmountsBeforeTheCheckpointPassesThem() throws IOException {
+    storePeer("only");
+    Path backup = cluster.resolve("key-backup");
+    network.secrets.storePrivateKey(backup, BUYER);
+    Path file = cluster.resolve("amounts.jsonl");
+    List<Long> sizesAtCheckpoint = new ArrayList<>();
+
+    Auditor.audit(
+        AuditOptions.of(cluster)
+            .withKeyDirectories(List.of(backup))
+            .withAmountsFile(file)
+            .withCheckpointDirectory(cluster.resolve("checkpoint"))
+            .withProgress(
+                step -> {
+                  if (step.equals("writing the checkpoint")) {
+                    sizesAtCheckpoint.add(file.toFile().length());
+                  }
+                }));
+
+    assertThat(file).isNotEmptyFile();
+    assertThat(sizesAtCheckpoint).containsExactly(Files.size(file));
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -51,10 +52,12 @@ public final class AmountsFile implements Closeable {
     }
   }
 
+  private final Path file;
   private final Writer writer;
 
   /** Creates {@code file}, which only its owner can read. */
   public AmountsFile(Path file) throws IOException {
+    this.file = file;
     writer = Files.newBufferedWriter(Files.createFile(file, PRIVATE_MODE));
   }
 
@@ -105,6 +108,16 @@ public final class AmountsFile implements Closeable {
       }
       writeLine(line);
     };
+  }
+
+  /** Blocks until the lines are durable. No audit lists their amounts again after a checkpoint. */
+  public void syncLines() throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      writer.flush();
+      channel.force(/* metaData= */ true);
+    } catch (IOException e) {
+      throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
+    }
   }
 
   @Override
