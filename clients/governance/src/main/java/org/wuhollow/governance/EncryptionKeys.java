@@ -7,7 +7,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.secret.EncryptionKey;
 import org.wuhollow.node.NodeDirectory;
@@ -29,10 +33,15 @@ public final class EncryptionKeys {
 
   /** Adds all keys to {@code backup}, and returns a line for each effect. */
   public List<String> backUpKeys(Path backup) throws IOException {
+    requireOtherDirectory(backup);
+    NetworkConfiguration configuration = findConfiguration();
+    if (configuration != null) {
+      // No member could restore a backup with the keys of two.
+      requireOwnKeys(backup, configuration);
+    }
     List<String> effects =
         describeFiles(EncryptionKeyFiles.copyKeys(requireKeys(member.getPath()), backup));
-    if (member.hasJoined()) {
-      NetworkConfiguration configuration = UpdatesFile.readConfiguration(member.getPath());
+    if (configuration != null) {
       Optional<String> warning = describeMissingKeys(backup, configuration);
       if (warning.isPresent()) {
         throw new IOException("the backup is incomplete: " + warning.get());
@@ -45,18 +54,46 @@ public final class EncryptionKeys {
    * Adds the keys of {@code backup} here and to the peers here, and returns a line for each effect.
    */
   public List<String> restoreKeys(Path backup) throws IOException {
-    NetworkConfiguration configuration =
-        member.hasJoined() ? UpdatesFile.readConfiguration(member.getPath()) : null;
+    NetworkConfiguration configuration = findConfiguration();
     if (configuration != null) {
       requireOwnKeys(backup, configuration);
     }
-    List<String> effects =
-        new ArrayList<>(
-            describeFiles(EncryptionKeyFiles.copyKeys(requireKeys(backup), member.getPath())));
+    List<String> effects = new ArrayList<>();
+    Map<Path, EncryptionKey> intactKeys = readIntactKeys(requireKeys(backup), effects::add);
+    if (intactKeys.isEmpty()) {
+      throw new IOException(String.join("; ", effects));
+    }
+    effects.addAll(
+        describeFiles(EncryptionKeyFiles.copyKeyFiles(intactKeys.keySet(), member.getPath())));
     if (configuration != null) {
+      describeMissingKeys(member.getPath(), configuration).ifPresent(effects::add);
       effects.addAll(distributeKeys(configuration));
     }
     return effects;
+  }
+
+  private @Nullable NetworkConfiguration findConfiguration() throws IOException {
+    return member.hasJoined() ? UpdatesFile.readConfiguration(member.getPath()) : null;
+  }
+
+  /** One damaged file must not cost the amounts of the other keys. */
+  private static Map<Path, EncryptionKey> readIntactKeys(
+      Path directory, Consumer<String> damageListener) throws IOException {
+    Map<Path, EncryptionKey> keysByFile = new TreeMap<>();
+    for (Path file : EncryptionKeyFiles.listFiles(directory)) {
+      try {
+        keysByFile.put(file, EncryptionKeyFiles.readKey(file));
+      } catch (IOException e) {
+        damageListener.accept("Skipped " + file + ": " + e.getMessage());
+      }
+    }
+    return keysByFile;
+  }
+
+  private void requireOtherDirectory(Path backup) throws IOException {
+    if (Files.exists(backup) && Files.isSameFile(backup, member.getPath())) {
+      throw new IllegalArgumentException("--to must be another directory than --dir");
+    }
   }
 
   /** Writes all keys to {@code file}, encrypted for the newest key of another member. */
@@ -83,9 +120,7 @@ public final class EncryptionKeys {
   /** Adds the keys that {@code file} wraps for this member to the key backup {@code backup}. */
   public List<String> unwrapKeys(Path file, Path backup) throws IOException {
     // The member's peers would load them, and its key backups would then be refused.
-    if (Files.exists(backup) && Files.isSameFile(backup, member.getPath())) {
-      throw new IllegalArgumentException("--to must be another directory than --dir");
-    }
+    requireOtherDirectory(backup);
     return describeFiles(
         EncryptionKeyFiles.addKeys(
             backup, WrappedKeys.unwrapFile(file, EncryptionKeyFiles.readKeys(member.getPath()))));
@@ -132,7 +167,7 @@ public final class EncryptionKeys {
   }
 
   private void requireOwnKeys(Path backup, NetworkConfiguration configuration) throws IOException {
-    for (EncryptionKey key : EncryptionKeyFiles.readKeys(backup)) {
+    for (EncryptionKey key : readIntactKeys(backup, _ -> {}).values()) {
       for (Organization owner : configuration.getOrganizations()) {
         if (!owner.getName().equals(member.getName())
             && owner.getEncryptionKeysList().contains(key.getPublicKey())) {

@@ -101,6 +101,29 @@ final class MemberFilesTest {
   }
 
   @Test
+  void restoreTakesTheIntactKeysOfABackupAndNamesTheMissingOnes() throws IOException {
+    Path backup = directory.resolve("backup");
+    Path listedFile = EncryptionKeyFiles.listFiles(member.getPath()).getFirst();
+    new KeyRotation(member).prepareEncryptionKey();
+    new EncryptionKeys(member).backUpKeys(backup);
+    Files.write(backup.resolve(member.getPath().relativize(listedFile)), new byte[0]);
+    for (Path file : EncryptionKeyFiles.listFiles(member.getPath())) {
+      Files.delete(file);
+    }
+
+    assertThat(new EncryptionKeys(member).restoreKeys(backup))
+        .anyMatch(line -> line.startsWith("Skipped " + backup))
+        .anyMatch(line -> line.startsWith(member.getPath() + " lacks the encryption keys [0]"));
+    assertThat(EncryptionKeyFiles.readKeys(member.getPath())).hasSize(1);
+  }
+
+  @Test
+  void keyBackupRefusesTheMembersOwnDirectory() {
+    assertThatThrownBy(() -> new EncryptionKeys(member).backUpKeys(member.getPath()))
+        .hasMessageContaining("another directory");
+  }
+
+  @Test
   void keyBackupWithoutAListedKeyFails() throws IOException {
     Files.delete(EncryptionKeyFiles.listFiles(member.getPath()).getFirst());
     new KeyRotation(member).prepareEncryptionKey();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -56,8 +57,14 @@ public final class EncryptionKeyFiles {
 
   /** Adds the keys of {@code source} to {@code target}, and returns the new or repaired files. */
   public static List<Path> copyKeys(Path source, Path target) throws IOException {
+    return copyKeyFiles(listFiles(source), target);
+  }
+
+  /** Like {@link #copyKeys}, for some files of a directory. */
+  public static List<Path> copyKeyFiles(Collection<Path> sourceFiles, Path target)
+      throws IOException {
     List<Path> files = new ArrayList<>();
-    for (Path sourceFile : listFiles(source)) {
+    for (Path sourceFile : sourceFiles) {
       Path file = getKeyFile(target, readKey(sourceFile));
       if (Files.notExists(file) || Files.mismatch(sourceFile, file) >= 0) {
         PemFiles.copyFile(sourceFile, file);

@@ -85,6 +85,9 @@ class EncryptionKeyTest {
       cluster
           .runCommand("member restore-keys --as trader1 --from", backup)
           .assertFailure("holds keys of bank1");
+      cluster
+          .runCommand("member backup-keys --as trader1 --to", backup)
+          .assertFailure("holds keys of bank1");
 
       cluster
           .getProcesses()
