@@ -1,5 +1,6 @@
 package org.wuhollow.cli.command;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.LedgerReader;
@@ -41,7 +43,8 @@ import picocli.CommandLine.Parameters;
 final class ImportCommand implements Callable<Integer>, OutcomeCommand {
   /**
    * {@code remainingCount} rows are absent, in error or waiting for approval; {@code unknownCount}
-   * rows may be on the ledger.
+   * rows may be on the ledger. After an error, {@code appliedRows} has the first row of each
+   * transaction that is.
    */
   private record Summary(
       boolean dryRun,
@@ -54,7 +57,8 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
       List<ControlTotal> totals,
       Map<String, String> amounts,
       List<RowResult.AwaitingApproval> approvals,
-      List<RowError> errors) {}
+      List<RowError> errors,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> appliedRows) {}
 
   @Mixin private IdentityOption identityOption = new IdentityOption();
   @Mixin private ClientOptions clientOptions;
@@ -82,6 +86,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
 
   private final List<RowError> errors = new ArrayList<>();
   private final List<RowResult.AwaitingApproval> approvals = new ArrayList<>();
+  private final List<Long> appliedRows = new ArrayList<>();
   private List<ControlTotal> totals = List.of();
   private Map<String, BigDecimal> amountsByCurrency = Map.of();
   private long importedCount;
@@ -168,8 +173,14 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
       int rowCount = rows.get(index).countRows();
       switch (results.get(index)) {
         case RowResult.Absent _ -> absentRows.add(rows.get(index));
-        case RowResult.Present _ -> presentCount += rowCount;
-        case RowResult.Imported _ -> importedCount += rowCount;
+        case RowResult.Present _ -> {
+          presentCount += rowCount;
+          appliedRows.add(rows.get(index).rowNumber());
+        }
+        case RowResult.Imported _ -> {
+          importedCount += rowCount;
+          appliedRows.add(rows.get(index).rowNumber());
+        }
         case RowResult.AwaitingApproval approval -> approvals.add(approval);
         case RowResult.Failed failed -> errors.add(failed.error());
         case RowResult.Unresolved unresolved -> {
@@ -183,15 +194,12 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
   }
 
   private void printSummary(long rowCount, long height) throws IOException {
-    List<RowError> firstErrors =
-        errors.stream()
-            .sorted(Comparator.comparingLong(RowError::row))
-            .limit(RowRunner.MAX_ERROR_COUNT)
-            .toList();
+    errors.sort(Comparator.comparingLong(RowError::row));
+    List<RowError> firstErrors = errors.stream().limit(RowRunner.MAX_ERROR_COUNT).toList();
     firstErrors.forEach(error -> output.printProgress("error: " + error.formatMessage()));
     if (!errors.isEmpty()) {
       output.printProgress(
-          (errors.size() > firstErrors.size() ? "Further errors are not shown. " : "")
+          (errors.size() > firstErrors.size() ? "--json shows the further errors. " : "")
               + "Correct the cause and run the command again; it omits the rows already imported.");
     }
     printApprovals();
@@ -227,7 +235,8 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
             totals,
             amounts,
             approvals,
-            firstErrors),
+            errors,
+            errors.isEmpty() ? null : appliedRows.stream().sorted().toList()),
         totals.isEmpty() ? text : formatTotals(totals) + System.lineSeparator() + text);
   }
 

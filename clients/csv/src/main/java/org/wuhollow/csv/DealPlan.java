@@ -112,6 +112,7 @@ public record DealPlan(List<PlannedDeal> deals, List<RowError> errors) {
       }
     }
     checkReference(Objects.requireNonNull(arguments.remove("reference")));
+    arguments.forEach(SpreadsheetText::checkIdentifier);
     // A repeat must have equal arguments, whichever notation its file has.
     for (String column : NUMBER_COLUMNS) {
       arguments.computeIfPresent(

@@ -30,14 +30,6 @@ public final class ImportPlanner {
   private static final Set<String> PERCENT_COLUMNS = Set.of("moisture", "base_moisture", "shrink");
   private static final Set<String> INTEGER_COLUMNS = Set.of("serial", "crop_year");
   private static final List<String> SUFFIXES = List.of("bu", "lb", "kg", "%");
-  private static final String MONTH = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sept?|Oct|Nov|Dec)";
-  private static final Pattern CONVERTED_TICKET =
-      Pattern.compile(
-          String.join(
-              "|",
-              "\\d{1,2}-" + MONTH + "(-\\d{2,4})?",
-              MONTH + "-(19|20)?\\d{2}",
-              "\\d([.,]\\d+)?E[+-]\\d{2,3}"));
   private static final Pattern REJECTED_ARGUMENT =
       Pattern.compile("argument (\\w+) (.*)", Pattern.DOTALL);
 
@@ -162,11 +154,11 @@ public final class ImportPlanner {
     if (INTEGER_COLUMNS.contains(column)) {
       return numbers.parseNumber(column, cell).toPlainString();
     }
+    SpreadsheetText.checkIdentifier(column, cell);
     return switch (column) {
       case "site" -> findName(column, cell, warehouse.unitsBySite().keySet());
       case "owner", "holder" -> findName(column, cell, warehouse.organizationNames());
       case "unit" -> checkUnit(column, cell.toLowerCase(Locale.ROOT), arguments);
-      case "ticket" -> checkTicket(cell);
       default -> cell;
     };
   }
@@ -176,18 +168,6 @@ public final class ImportPlanner {
     boolean hasSign = percentage.suffix().equals("%");
     BigDecimal value = numbers.parseNumber(column, hasSign ? percentage.number() : cell);
     return value.toPlainString() + (hasSign ? "%" : "");
-  }
-
-  /** The original of such a ticket is lost, so it could not be recognized as a duplicate. */
-  private static String checkTicket(String cell) {
-    if (CONVERTED_TICKET.matcher(cell).matches()) {
-      throw new CellException(
-          "ticket",
-          "'"
-              + cell
-              + "' is how a spreadsheet rewrites a ticket as a date or a number; format the column as text, and enter the ticket again");
-    }
-    return cell;
   }
 
   private String checkUnit(String column, String unit, Map<String, String> arguments) {

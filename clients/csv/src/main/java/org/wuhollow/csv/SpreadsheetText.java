@@ -1,5 +1,6 @@
 package org.wuhollow.csv;
 
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Predicts which texts a spreadsheet with an English locale changes when it opens a CSV file. */
@@ -16,7 +17,40 @@ final class SpreadsheetText {
       Pattern.compile(
           BOOLEAN + "|" + MONTH_PREFIX + "(\\d{1,2}[,./-])?\\d{1,4}", Pattern.CASE_INSENSITIVE);
 
+  /** Month names of English, German, Dutch, French, Spanish, Portuguese and Italian locales. */
+  private static final String SHORT_MONTH =
+      "(janv?|jän|ene|gen|feb|févr|fev|mars?|mär|mrz|mrt|apr|avr|abr|may|mai|mei|mag|jun|juin|giu|jul|juil|lug|aug|août|ago|sept?|set|oct|okt|out|ott|nov|dec|déc|dez|dic)\\.?";
+
+  private static final Pattern CONVERSION_RESULT =
+      Pattern.compile(
+          String.join(
+              "|",
+              "\\d{1,2}(-|\\. ?)" + SHORT_MONTH + "([- ]\\d{2,4})?",
+              SHORT_MONTH + "[- ](19|20)?\\d{2}",
+              "\\d{1,2}([./])\\d{1,2}[./](19|20)\\d{2}",
+              "\\d([.,]\\d+)?E[+-]\\d{2,3}",
+              "#(N/A|NV|#+|[A-Z/0]+[!?])"),
+          Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
+
+  private static final Set<String> IDENTIFIER_COLUMNS =
+      Set.of(
+          "ticket", "grade", "customer", "to_customer", "buyer_customer", "account", "to_account");
+
   private SpreadsheetText() {}
+
+  /**
+   * Throws {@link CellException} if an identifier is what a spreadsheet makes of another text. The
+   * original is lost, so a ticket could be issued twice, or for a customer that does not exist.
+   */
+  static void checkIdentifier(String column, String cell) {
+    if (IDENTIFIER_COLUMNS.contains(column) && CONVERSION_RESULT.matcher(cell).matches()) {
+      throw new CellException(
+          column,
+          "'"
+              + cell
+              + "' is how a spreadsheet rewrites a text as a date, a number or an error; format the column as text, and enter the value again");
+    }
+  }
 
   /** Returns whether {@code text} is certainly kept: a short integer, or most words. */
   static boolean isInert(String text) {

@@ -51,6 +51,18 @@ final class DealPlanTest {
   }
 
   @Test
+  void refusesEveryIdentifierThatASpreadsheetHasRewritten() throws IOException {
+    DealPlan plan =
+        createPlan(
+            ImportKind.DEALS,
+            "reference;function;to_customer;grade;account\nA;f;Oct-42;;\nB;f;;#N/A;\nC;f;;;1-Feb\nD;f;F-42;2;1-2");
+
+    assertThat(plan.errors().stream().map(RowError::column))
+        .containsExactly("to_customer", "grade", "account");
+    assertThat(plan.deals().stream().map(PlannedDeal::reference)).containsExactly("D");
+  }
+
+  @Test
   void refusesMoreRowsThanATransactionHolds() throws IOException {
     String rows = HEADER + "A;f;1;;;\n".repeat(256);
 

@@ -129,6 +129,34 @@ final class CsvTest {
   }
 
   @Test
+  void namesEveryRowOfAFileThatItsAccountCoversInPart() throws Exception {
+    for (String call :
+        List.of(
+            "open_account owner=trader1",
+            "open_account owner=warehouse1",
+            "deposit_cash amount=20 owner=trader1")) {
+      cluster.invokeGrain("bank1", call + " account=partial").assertSuccess();
+    }
+    waitUntilCaughtUp();
+    List<String> lines = new ArrayList<>(List.of("reference,bank,account,to,to_account,amount"));
+    for (int index = 0; index < 150; index++) {
+      lines.add("PART-" + index + ",bank1,partial,warehouse1,partial,1");
+    }
+    String file = Files.write(directory.resolve("partial.csv"), lines).toString();
+
+    JsonNode summary =
+        cluster
+            .runCommand("import payments --json --timeout-s 120 --as trader1", file)
+            .assertFailure("further errors")
+            .parseJson();
+
+    List<String> rows = new ArrayList<>(summary.path("errors").findValuesAsText("row"));
+    summary.path("applied_rows").forEach(row -> rows.add(row.asText()));
+    assertThat(summary.path("applied_rows")).hasSize(20);
+    assertThat(rows).hasSize(150).doesNotHaveDuplicates();
+  }
+
+  @Test
   void importsOpeningReceiptsAndExportsEveryReport() throws Exception {
     Path file =
         Files.writeString(
