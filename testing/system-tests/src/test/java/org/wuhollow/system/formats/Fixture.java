@@ -70,6 +70,10 @@ record Fixture(Path path) {
       // XZ compresses across files, and all nodes hold the same blocks.
       zip.setLevel(Deflater.NO_COMPRESSION);
       for (Path file : listFiles(path)) {
+        // RocksDB's unpacked library and its log are no stored data.
+        if (file.toString().endsWith(".so") || file.endsWith("LOG")) {
+          continue;
+        }
         zip.putNextEntry(new ZipEntry(path.relativize(file).toString()));
         Files.copy(file, zip);
       }

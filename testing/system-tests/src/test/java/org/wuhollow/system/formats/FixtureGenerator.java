@@ -79,7 +79,7 @@ final class FixtureGenerator {
       network.startNodes();
       firstDepositId = commitTransactions(network, fixture.getCluster());
       commitDelegatedTransactions(network, fixture.getCluster());
-      holdings = network.fetchHoldings();
+      holdings = network.fetchHoldingsAt(network.getClient().getHeight());
       try (LedgerReader reader = network.openReader()) {
         Files.write(
             fixture.getProofFile(),

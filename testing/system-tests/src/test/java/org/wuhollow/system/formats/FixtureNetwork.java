@@ -112,10 +112,19 @@ final class FixtureNetwork implements AutoCloseable {
 
   /** Runs a report that uses an index. */
   String fetchHoldings() throws IOException {
+    return fetchHoldings(UnaryOperator.identity());
+  }
+
+  /** A current report carries the system's time, which nodes with another clock refuse. */
+  String fetchHoldingsAt(long height) throws IOException {
+    return fetchHoldings(query -> query.withHeight(height));
+  }
+
+  private String fetchHoldings(UnaryOperator<ReportQuery> options) throws IOException {
     try (LedgerReader reader = openReader()) {
       return reader
           .runReport(
-              ReportQuery.of("grain", "holdings", Map.of("holder", "trader1"))
+              options.apply(ReportQuery.of("grain", "holdings", Map.of("holder", "trader1")))
                   .withRowLimit(3)
                   .withTimeout(TestCluster.TIMEOUT))
           .json();
