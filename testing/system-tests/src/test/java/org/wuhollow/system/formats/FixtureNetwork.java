@@ -124,7 +124,8 @@ final class FixtureNetwork implements AutoCloseable {
     try (LedgerReader reader = openReader()) {
       return reader
           .runReport(
-              options.apply(ReportQuery.of("grain", "holdings", Map.of("holder", "trader1")))
+              options
+                  .apply(ReportQuery.of("grain", "holdings", Map.of("holder", "trader1")))
                   .withRowLimit(3)
                   .withTimeout(TestCluster.TIMEOUT))
           .json();
