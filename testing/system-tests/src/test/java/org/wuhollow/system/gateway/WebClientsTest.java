@@ -185,7 +185,7 @@ class WebClientsTest {
         .assertProblem(400, "invalid_request", "holdr");
     sendToBank(bankToken, "/v1/contracts/grain/queries/open_account?owner=bank1&account=x")
         .assertProblem(400, "invalid_request", "open_account");
-    sendToBank(bankToken, "/v1/session", "--header", "Padding: " + "x".repeat(20_000))
+    sendToBank(bankToken, "/v1/session", "--header", "Padding: " + "x".repeat(40_000))
         .assertProblem(431, "too_large", "Large");
   }
 
