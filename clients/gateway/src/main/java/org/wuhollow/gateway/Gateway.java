@@ -139,7 +139,9 @@ public final class Gateway implements AutoCloseable {
   /** A directory that is read-only, or has a damaged token, must not stop the other tokens. */
   private static void bindOldTokens(OrganizationDirectory organization) {
     try {
-      new TokenStore(organization.getPath(), InstantSource.system()).bindTokensToKeys(organization);
+      var tokens = new TokenStore(organization.getPath(), InstantSource.system());
+      tokens.bindTokensToKeys(organization);
+      tokens.bindTokensToMembership(organization);
     } catch (IOException | IllegalArgumentException e) {
       LOGGER.warn(
           "Cannot bind the tokens of an earlier release to their identities' keys; replace any such token: {}",

@@ -31,8 +31,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.gateway.http.Json;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.PublicFiles;
+import org.wuhollow.transport.UpdatesFile;
 
 /** An organization's tokens, one file each, so that commands and gateways need no lock. */
 public final class TokenStore {
@@ -123,6 +125,31 @@ public final class TokenStore {
                 token.sha256()));
       }
     }
+  }
+
+  /**
+   * Revokes all tokens if the member has left and was admitted again. The ledger keeps revocations
+   * under the member's ID, so those of other directories have ended with its former one.
+   */
+  public void bindTokensToMembership(OrganizationDirectory organization) throws IOException {
+    Organization member =
+        UpdatesFile.readConfiguration(organization.getPath())
+            .findOrganization(organization.getName());
+    if (member != null) {
+      bindTokensToMembership(member.getId());
+    }
+  }
+
+  void bindTokensToMembership(int organizationId) throws IOException {
+    Path file = directory.resolve("organization-id");
+    int boundId = Files.exists(file) ? Integer.parseInt(Files.readString(file).strip()) : 0;
+    if (organizationId <= boundId) {
+      return;
+    }
+    if (boundId != 0) {
+      revokeTokens(listTokens().stream().map(TokenRecord::id).toList());
+    }
+    PublicFiles.writeFile(file, (organizationId + "\n").getBytes(StandardCharsets.US_ASCII));
   }
 
   static String formatPublicKey(ClientIdentity identity) {

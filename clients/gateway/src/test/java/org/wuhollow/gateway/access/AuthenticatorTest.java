@@ -37,6 +37,22 @@ class AuthenticatorTest {
   }
 
   @Test
+  void tokensEndWithTheMembershipInWhichTheyWereCreated() throws IOException {
+    store.bindTokensToMembership(1);
+    store.bindTokensToMembership(1);
+    assertThat(store.listTokens()).hasSize(1);
+
+    store.bindTokensToMembership(5);
+
+    assertThatThrownBy(() -> authenticator.identifyCaller(token.text(), (_, _) -> {}))
+        .isInstanceOf(Problem.class);
+    store.createToken(new ClientIdentity("clerk", key), false, Duration.ofDays(1));
+    store.bindTokensToMembership(1);
+    store.bindTokensToMembership(5);
+    assertThat(store.listTokens()).hasSize(1);
+  }
+
+  @Test
   void absentSigningDeviceMakesItsIdentityUnavailable() throws IOException {
     String token =
         store.createToken(new ClientIdentity("clerk", key), false, Duration.ofDays(1)).text();
