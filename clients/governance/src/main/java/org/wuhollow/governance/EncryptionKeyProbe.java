@@ -15,6 +15,7 @@ import org.wuhollow.protocol.EncryptionKeysResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SecretServiceGrpc;
 import org.wuhollow.transport.EncryptionKeyFiles;
+import org.wuhollow.transport.NodeRelease;
 import org.wuhollow.transport.Transport;
 
 /** Asks peers whether they hold the private encryption keys that an update makes current. */
@@ -24,8 +25,8 @@ final class EncryptionKeyProbe {
   private EncryptionKeyProbe() {}
 
   /**
-   * Throws if a running peer lacks its organization's new key. A peer that is down does not block
-   * the update; after its start it is not ready until it has the key.
+   * Throws if a running peer lacks its organization's new key. A stopped peer does not block the
+   * update; after its start it is not ready until it has the key. A silent one can be running.
    */
   static void checkPeers(Member member, NetworkConfiguration current, NetworkConfiguration next)
       throws IOException, InterruptedException {
@@ -50,7 +51,7 @@ final class EncryptionKeyProbe {
       List<String> names = listPeersWithoutKey(transport, peers, next);
       if (!names.isEmpty()) {
         throw new IOException(
-            "the peers %s lack the private encryption key that this update lists; their owner must first copy %s from its directory to theirs"
+            "the peers %s lack the private encryption key that this update lists; their owner must first copy %s from its directory to theirs, and stop or remove a peer that does not answer"
                 .formatted(names, EncryptionKeyFiles.SUBDIRECTORY));
       }
     }
@@ -79,7 +80,9 @@ final class EncryptionKeyProbe {
           names.add(peer.getName());
         }
       } catch (ExecutionException e) {
-        // The peer is down or unreachable.
+        if (!NodeRelease.isStopped(transport, peer, e, TIMEOUT)) {
+          names.add(peer.getName() + " (no answer)");
+        }
       }
     }
     return names;

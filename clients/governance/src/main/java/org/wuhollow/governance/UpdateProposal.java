@@ -110,13 +110,16 @@ public record UpdateProposal(
           sourceName
               + " has fields that this release does not know, or does not replace the configuration that it holds");
     }
-    if (update.getLeftBehindNodeIdsCount() > 0 && !ActivationCheck.isActivation(base, update)) {
+    if (update.getLeftBehindNodeIdsCount() > 0
+        && !ActivationCheck.isActivation(base, update)
+        && update.getConfiguration().getContractsList().equals(base.getContracts())) {
       throw new IllegalArgumentException(
-          sourceName + " leaves nodes behind, but does not raise rules_version");
+          sourceName + " leaves nodes behind, but activates no rules and no contracts");
     }
     NetworkConfiguration.requireSupportedRules(getNext());
     UpdateRules.checkTransition(base, getNext());
     ValueChecks.checkNewValues(base.getMessage(), getNext());
+    WithdrawnKeys.refuseWithdrawnKeys(base, getNext());
   }
 
   public Configuration getNext() {
@@ -138,7 +141,14 @@ public record UpdateProposal(
     return Stream.concat(
             ConfigurationText.formatDifference(base.getMessage(), getNext()).stream(),
             listLeftBehindNames().stream()
-                .map(name -> "! " + name + " is left behind, and halts until it is upgraded"))
+                .map(
+                    name ->
+                        "! "
+                            + name
+                            + " is left behind, and "
+                            + (getNext().getRulesVersion() > base.getRulesVersion()
+                                ? "halts until it is upgraded"
+                                : "its member's amounts are frozen until it has an encryption key")))
         .toList();
   }
 

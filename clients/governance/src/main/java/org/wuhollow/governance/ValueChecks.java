@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.wuhollow.contract.CommodityDefinition;
 import org.wuhollow.core.config.EncryptionRules;
+import org.wuhollow.core.config.PolicyText;
 import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.peer.contract.OrganizationDirectories;
 import org.wuhollow.protocol.CommodityEntry;
@@ -17,6 +19,7 @@ import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.Policy;
 
 /**
  * Checks the values that validation never reads as strictly as the code that uses them. Proposers
@@ -34,6 +37,7 @@ final class ValueChecks {
     checkIgnoredEncryption(current, next);
     checkIgnoredDisputeFields(current, next);
     checkIgnoredCommodities(current, next);
+    checkNewPolicies(current, next);
     List<NodeDefinition> nodes = new ArrayList<>(next.getOrderersList());
     nodes.addAll(next.getPeersList());
     nodes.removeAll(Set.copyOf(current.getOrderersList()));
@@ -65,6 +69,40 @@ final class ValueChecks {
         checkTlsRoots(member);
       }
     }
+  }
+
+  private static void checkNewPolicies(Configuration current, Configuration next) {
+    List<Policy> policies = listPolicies(next);
+    policies.removeAll(listPolicies(current));
+    policies.forEach(policy -> collectNamedMembers(policy, next));
+  }
+
+  private static List<Policy> listPolicies(Configuration configuration) {
+    List<Policy> policies = new ArrayList<>(List.of(configuration.getGovernancePolicy()));
+    configuration.getContractsList().forEach(contract -> policies.add(contract.getPolicy()));
+    return policies;
+  }
+
+  /** Validators evaluate each term alone, so a member that two terms name would count twice. */
+  private static Set<Integer> collectNamedMembers(Policy policy, Configuration configuration) {
+    if (policy.hasOrganizationId()) {
+      return Set.of(policy.getOrganizationId());
+    }
+    Set<Integer> ids = new HashSet<>();
+    for (Policy term : policy.getThreshold().getPoliciesList()) {
+      for (int id : collectNamedMembers(term, configuration)) {
+        if (!ids.add(id) && policy.getThreshold().getCount() > 1) {
+          List<Organization> members = configuration.getOrganizationsList();
+          throw new IllegalArgumentException(
+              "%s names %s in two terms, so that one signer would count twice; list the permitted combinations with OR and AND instead"
+                  .formatted(
+                      PolicyText.format(policy, members),
+                      PolicyText.format(
+                          Policy.newBuilder().setOrganizationId(id).build(), members)));
+        }
+      }
+    }
+    return ids;
   }
 
   /** Under earlier rules, an argument would be public although its parameter is shown as secret. */

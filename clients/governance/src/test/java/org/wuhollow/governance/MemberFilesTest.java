@@ -41,6 +41,8 @@ import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.transport.CertificateAuthority;
 import org.wuhollow.transport.EncryptionKeyFiles;
 import org.wuhollow.transport.OrganizationDirectory;
@@ -393,6 +395,81 @@ final class MemberFilesTest {
       member.renewCertificates(authority, Duration.ofDays(1));
       submitter.checkRunningOrderers(configuration, next, Duration.ofMinutes(1));
     }
+  }
+
+  @Test
+  void outdatedBundleCannotListAReplacedKeyAgain() throws IOException {
+    Organization original = configuration.findOrganization(1);
+    var rotation = new ConfigurationDraft(configuration.getMessage());
+    rotation
+        .getOrganization("alder")
+        .setRecoveryKey(new KeyRotation(member).prepareRecoveryKey(null));
+    configuration = approveDraft(rotation);
+
+    var reversal = new ConfigurationDraft(configuration.getMessage());
+    reversal.getOrganization("alder").setRecoveryKey(original.getRecoveryKey());
+    assertThatThrownBy(() -> approveDraft(reversal))
+        .hasMessageContaining("an earlier one has replaced");
+  }
+
+  @Test
+  void readmissionCannotListAReplacedEncryptionKeyAgain() throws IOException {
+    Configuration readmission =
+        configuration.getMessage().toBuilder()
+            .setOrganizations(0, member.loadBundle().toOrganization(2))
+            .build();
+    WithdrawnKeys.refuseWithdrawnKeys(configuration, readmission);
+
+    var rotation = new ConfigurationDraft(configuration.getMessage());
+    rotation.addEncryptionKey("alder", new KeyRotation(member).prepareEncryptionKey());
+    NetworkConfiguration rotated = approveDraft(rotation);
+    assertThatThrownBy(() -> WithdrawnKeys.refuseWithdrawnKeys(rotated, readmission))
+        .hasMessageContaining("member init");
+  }
+
+  @Test
+  void newPolicyCannotCountAMemberTwice() {
+    Configuration.Builder next = configuration.getMessage().toBuilder();
+    Organization alder = next.getOrganizations(0);
+    next.addOrganizations(alder.toBuilder().setId(2).setName("birch"))
+        .addOrganizations(alder.toBuilder().setId(3).setName("cedar"));
+    var draft = new ConfigurationDraft(next.build());
+
+    draft.setGovernancePolicy("OR(AND(alder, birch), AND(alder, cedar))");
+    ValueChecks.checkNewValues(configuration.getMessage(), draft.build());
+    draft.setGovernancePolicy("AND(OR(alder, birch), OR(alder, cedar))");
+    assertThatThrownBy(() -> ValueChecks.checkNewValues(configuration.getMessage(), draft.build()))
+        .hasMessageContaining("names alder in two terms");
+    ValueChecks.checkNewValues(draft.build(), draft.build());
+  }
+
+  @Test
+  @ExpectedFailure(
+      "whoever has a member's wrapped keys can unwrap the files that others wrap for it")
+  void auditorOfASuccessorCannotUnwrapTheKeysThatWereLeftForIt() throws IOException {
+    Path auditor = directory.resolve("auditor");
+    Path auditorFile = directory.resolve("for-auditor.json");
+    Path successorFile = directory.resolve("for-successor.json");
+    ByteString auditorKey = EncryptionKeyFiles.generateKey(auditor);
+    var keys = new EncryptionKeys(member);
+    keys.wrapKeysForBundle(
+        configuration,
+        new MemberBundle(
+            2,
+            "auditor",
+            List.of(),
+            "",
+            "",
+            ConfigurationText.formatBytes(auditorKey),
+            "",
+            List.of()),
+        auditorFile);
+    keys.wrapKeysForMember(configuration, "alder", successorFile);
+
+    var auditedKeys = WrappedKeys.unwrapFile(auditorFile, EncryptionKeyFiles.readKeys(auditor));
+
+    assertThatThrownBy(() -> WrappedKeys.unwrapFile(successorFile, auditedKeys))
+        .isInstanceOf(IOException.class);
   }
 
   @Test

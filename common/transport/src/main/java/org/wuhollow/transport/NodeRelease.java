@@ -90,12 +90,18 @@ public record NodeRelease(NodeDefinition node, @Nullable Release release, boolea
           parseRelease(Objects.requireNonNull(Uninterruptibles.getUninterruptibly(response))),
           false);
     } catch (ExecutionException e) {
-      // gRPC tries each address of a host, and reports only the failure at the last one.
-      boolean isLastRefused =
-          Throwables.getCausalChain(e).stream().anyMatch(ConnectException.class::isInstance);
-      return new NodeRelease(
-          node, null, isLastRefused && isPortClosed(transport.resolveAddress(node), timeout));
+      return new NodeRelease(node, null, isStopped(transport, node, e, timeout));
     }
+  }
+
+  /**
+   * Returns whether a call's {@code failure} is that of a stopped node, and not of a silent one.
+   */
+  public static boolean isStopped(
+      Transport transport, NodeDefinition node, Throwable failure, Duration timeout) {
+    // gRPC tries each address of a host, and reports only the failure at the last one.
+    return Throwables.getCausalChain(failure).stream().anyMatch(ConnectException.class::isInstance)
+        && isPortClosed(transport.resolveAddress(node), timeout);
   }
 
   private static boolean isPortClosed(HostAndPort address, Duration timeout) {

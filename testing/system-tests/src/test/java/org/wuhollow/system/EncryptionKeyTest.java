@@ -2,6 +2,7 @@ package org.wuhollow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,15 +37,23 @@ class EncryptionKeyTest {
       cluster.runCommand(submission, proposal).assertFailure("lack the private encryption key");
 
       cluster.signalNode("bank1-peer1", "STOP");
+      try {
+        cluster.runCommand(submission, proposal).assertFailure("bank1-peer1 (no answer)");
+      } finally {
+        cluster.signalNode("bank1-peer1", "CONT");
+      }
+
+      cluster.runCommand("cluster stop bank1-peer1").assertSuccess();
       cluster.signalNode("orderer1", "STOP");
       try {
         cluster.runCommand(submission, proposal).assertUnsettled("the outcome is unknown");
-        cluster.signalNode("bank1-peer1", "CONT");
-        cluster
-            .runCommand(submission, proposal)
-            .assertUnsettled("submitted earlier", "lack the private encryption key");
+        int port = cluster.getDirectory().getNode("bank1-peer1").loadSettings().listenPort();
+        try (var _ = new ServerSocket(port)) {
+          cluster
+              .runCommand(submission, proposal)
+              .assertUnsettled("submitted earlier", "bank1-peer1 (no answer)");
+        }
       } finally {
-        cluster.signalNode("bank1-peer1", "CONT");
         cluster.signalNode("orderer1", "CONT");
       }
     }
