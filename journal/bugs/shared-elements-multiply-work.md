@@ -20,6 +20,7 @@
 | Proofs | record: a search for every secret; leg: decryption | One pass over each record |
 | Balance index, confined identities | leg: guards and hash of the key; payment: decryption | Once per key and value |
 | History and reports | key: all calls, and a copy of the return value; row: the whole transaction | `CallsByKey`; a page decodes a transaction once |
+| History's postings | leg of an own account: a stored copy of a value that does not decrypt | No copy of a value with more readers than members. `FaultyResultsTest` found this: the forger's own peer died. |
 | Endorser | payment and argument: all values; delta: a copy of all deltas | Maps; deltas are appended |
 | Audit | call: all keys, calls, events and values; leg: guards, readers and hash | Indexes per transaction. `--write-amounts` sums a key's legs from the eighth on. |
 
@@ -29,6 +30,6 @@ Orderers pace and throttle a compressed bundle by its plain length. Rules versio
 An installed indexer still gets the return value with each effect.
 
 **Test.** `FaultyShape` generates eight such results from a seed. `FaultyShapeTest` (validator, audit), `FaultyShapeReaderTest` (events, proofs), `FaultyShapeHistoryTest`, `PaymentDecoderTest` and `CustomerSecretsTest`
-bound the allocated bytes per byte of the transaction. `AdmissionTest.pacesCompressedTransactionsByTheirExpandedSize`.
+bound the allocated bytes per byte of the transaction. `FaultyResultsTest` takes them through a cluster, a gateway, events, a report, the replica and the audit. `AdmissionTest.pacesCompressedTransactionsByTheirExpandedSize`.
 
 **Cost.** Two small maps per transaction with own payments in the balance index. An account's unreadable payments are now listed after its readable ones, as one change.

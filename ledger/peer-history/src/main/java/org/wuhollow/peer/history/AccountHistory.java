@@ -182,6 +182,9 @@ public final class AccountHistory {
   }
 
   private BigInteger decryptUnits(byte[] stored) {
+    if (stored.length == 1) {
+      throw describeUnknownBalance();
+    }
     SecretValue secret = SecretValue.decode(ByteString.copyFrom(stored, 1, stored.length - 1));
     long units =
         environment

@@ -45,10 +45,19 @@ final class PostingWriter {
             posting.createKey(StoreKeys.UNDECRYPTED, leg.account()),
             new ByteWriter()
                 .writeByte(leg.isDebit() ? 1 : 0)
-                .writeRaw(secret.encode())
+                .writeRaw(hasPossibleReaders(secret) ? secret.encode() : ByteString.EMPTY)
                 .toByteArray());
       }
     }
+  }
+
+  /**
+   * Each leg stores its own copy of the value. One with more readers than there have been members
+   * is forged, and could multiply 250 KB to gigabytes, so its balance stays unknown instead.
+   */
+  private boolean hasPossibleReaders(SecretValue secret) {
+    return secret.header().readers().size()
+        < environment.ledger().getConfiguration().getMessage().getNextOrganizationId();
   }
 
   private StoredPosting addPosting(
