@@ -47,5 +47,4 @@ An omitted argument of a permit first meant "the contract chooses". But a user w
 
 ## Left open
 
-A contended rejection of an atomic transaction gets turns only if it fails at its first secret check, since other endorsers reproduce a
-rejection by refusing that check. The record is valid without turns.
+A contended rejection of an atomic transaction at first got turns only if it failed at its first secret check; see [the fix](bugs/atomic-rejection-gets-no-turn.md). The record is valid without turns.

@@ -17,3 +17,4 @@ each call that does not conserve cash or quantity. Its changes still count in th
 tell that from a result that colluding guards forged.
 
 **Tests.** `GrainJarAuditTest`, which failed before the fix. `GrainVersionsTest` keeps a new bundled function from going unchecked.
+`passesAKnownFunctionThatAnApprovedJarChanges` is expected to fail.

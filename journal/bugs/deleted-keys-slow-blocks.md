@@ -16,4 +16,7 @@ With 40 million keys, up to 20 million can accumulate. By extrapolation that is 
 **Fix.** From rules version 3, a deletion in the identity contract, which never deletes, is `KEY_UNWRITABLE`. It costs nothing.
 Three colluding members can still do this in the grain contract, and one in an installed contract whose policy it meets alone.
 
+**Considered for that rest, on paper.** The store could remember the intervals in which its immutable runs have no live row. Each flush would discard them, and members who rewrite one key in a few hundred
+would split them again. A merge into the base whenever scans pass many deleted keys would let those members cause unbounded disk writes. Neither was built.
+
 **Test.** `ValidityRulesTest.identityRecordsCannotBeDeletedFromRulesVersion3`, which also compares the audit's flags.

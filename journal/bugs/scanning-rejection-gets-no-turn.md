@@ -21,4 +21,4 @@ Every settled reason held at its height, and the audits passed.
 **Remains.** There is no turn for more than 16 rows, for rows that do not fit in the transaction, or against insertions. Such a call can still
 end as `Refused` with `CONFLICT`, which is true, and is also the outcome of an accepted transaction that scans a hot range.
 
-**Tests.** `RejectionRecordTest.arbiterQueuesARejectionBehindTheDeltaOfAScannedRow`, which failed before, and the two tests that follow it.
+**Tests.** `RejectionRecordTest.arbiterQueuesARejectionBehindTheDeltaOfAScannedRow`, which failed before, and the tests that follow it. `contendedRejectionListsSeventeenScannedRows` is expected to fail.

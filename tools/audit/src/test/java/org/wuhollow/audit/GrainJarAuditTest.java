@@ -6,6 +6,7 @@ import static org.wuhollow.audit.TestNetwork.BANK;
 import static org.wuhollow.audit.TestNetwork.BUYER;
 import static org.wuhollow.audit.TestNetwork.ELEVATOR;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** The members can approve a JAR whose code differs from the bundled grain contract. */
 class GrainJarAuditTest {
@@ -36,6 +38,22 @@ class GrainJarAuditTest {
         .last()
         .asString()
         .contains("block 4: transaction 0", "pay_fee", "cash is not conserved");
+  }
+
+  /** The audit runs no contract, so it cannot tell this from a result that its guards forged. */
+  @Test
+  @ExpectedFailure("The audit fails a good ledger if an approved JAR changes a known function.")
+  void passesAKnownFunctionThatAnApprovedJarChanges(@TempDir Path cluster) throws IOException {
+    var network =
+        new TestNetwork(contract -> contract.setCodeHash(ByteString.copyFrom(new byte[32])));
+    network.commit(BANK, "open_account account=main owner=buyer");
+    TestNetwork.Draft depositWithFee =
+        network.simulate(BANK, "deposit_cash owner=buyer account=main amount=5");
+    depositWithFee.writeValue("account/4/3/USD/main", IntegerValues.encode(499), null);
+    var _ = network.commit(depositWithFee);
+    network.storePeer(cluster, "only", 1, network.blocks);
+
+    assertThat(Auditor.audit(AuditOptions.of(cluster)).failures()).isEmpty();
   }
 
   /** The function debits 100 minor units, and credits {@code creditedUnits}. */

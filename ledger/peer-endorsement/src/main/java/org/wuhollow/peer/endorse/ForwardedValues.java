@@ -20,6 +20,7 @@ final class ForwardedValues implements EncryptionSource {
   private final NetworkConfiguration configuration;
   private final Proposal proposal;
   private final boolean isRejection;
+  private final int passedCallCount;
   private final ByteString requestTag;
 
   /** The envelope of each argument, and the whole encoding of any other value. */
@@ -40,27 +41,38 @@ final class ForwardedValues implements EncryptionSource {
               ? List.of()
               : reader.readList(
                   "value count", TransactionCipher.MAX_VALUE_COUNT, ByteReader::readBytes);
+      passedCallCount = reader.getRemaining() == 0 ? 0 : reader.readInt();
     } catch (MalformedDataException e) {
       throw refuseMalformed(e);
     }
   }
 
+  /** {@code passedCallCount} is 0 unless {@code isRejection}. */
   static ByteString encode(
-      boolean isRejection, ByteString requestTag, List<ResultSecrets.Value> values) {
+      boolean isRejection,
+      int passedCallCount,
+      ByteString requestTag,
+      List<ResultSecrets.Value> values) {
     if (values.isEmpty()) {
       return ByteString.EMPTY;
     }
-    return new ByteWriter()
-        .writeByte(isRejection ? 1 : 0)
-        .writeBytes(requestTag)
-        .writeList(
-            values,
-            (value, writer) ->
-                writer.writeBytes(
-                    value.argumentIndex() == ResultSecrets.Value.NO_ARGUMENT
-                        ? value.secret().encode()
-                        : value.secret().envelope()))
-        .toByteString();
+    ByteWriter writer =
+        new ByteWriter()
+            .writeByte(isRejection ? 1 : 0)
+            .writeBytes(requestTag)
+            .writeList(
+                values,
+                (value, output) ->
+                    output.writeBytes(
+                        value.argumentIndex() == ResultSecrets.Value.NO_ARGUMENT
+                            ? value.secret().encode()
+                            : value.secret().envelope()));
+    return (passedCallCount == 0 ? writer : writer.writeUvarint(passedCallCount)).toByteString();
+  }
+
+  /** Returns how many calls the creator's peer completed before its rejection. */
+  int getPassedCallCount() {
+    return passedCallCount;
   }
 
   /** Returns whether these are the values of a rejection's record, which only its creator reads. */

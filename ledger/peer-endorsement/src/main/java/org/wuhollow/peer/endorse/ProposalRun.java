@@ -4,11 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import org.wuhollow.contract.SecretAmount;
-import org.wuhollow.contract.SecretReader;
 import org.wuhollow.contract.spi.CallSequence;
-import org.wuhollow.contract.spi.SecretStep;
-import org.wuhollow.contract.spi.SecretVault;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -37,33 +33,6 @@ final class ProposalRun {
       ByteString bytes,
       ByteString forwardedValues,
       String rejectionMessage) {}
-
-  /**
-   * Reproduces the reads of another member's rejection, whose reason only that member can see. That
-   * member selects this vault, so its placeholders must never be endorsed as changes.
-   */
-  private static final SecretVault REJECTING_VAULT =
-      new SecretVault() {
-        @Override
-        public SecretReader getReader() {
-          return SecretReader.NONE;
-        }
-
-        @Override
-        public byte[] encodeAmount(SecretAmount amount) {
-          return new SecretAmount.Public(0).encode();
-        }
-
-        @Override
-        public byte[] encryptArgument(int index, List<Integer> readerIds) {
-          return new byte[0];
-        }
-
-        @Override
-        public int verifySteps(List<SecretStep> steps) {
-          return REFUSED;
-        }
-      };
 
   private final FunctionRunner runner;
   private final SignedProposal signed;
@@ -146,7 +115,7 @@ final class ProposalRun {
     try {
       CallSequence.Outcome outcome = runCalls(reads, vaults, controls);
       EncodedResult encoded =
-          requireFit(encodeResult(cipher, () -> convertOutcome(outcome, cipher, vaults)));
+          requireFit(encodeResult(cipher, 0, () -> convertOutcome(outcome, cipher, vaults)));
       if (limits != null) {
         limits.checkResult(encoded.result(), vaults, proposal.listSecretArgumentIndexes());
       }
@@ -162,6 +131,7 @@ final class ProposalRun {
       TransactionCipher recordCipher = createCipher();
       return encodeResult(
           recordCipher,
+          vaults.listCallPayments().size(),
           () ->
               RejectionRecords.createRecord(
                   e,
@@ -201,7 +171,9 @@ final class ProposalRun {
                 creator,
                 id.toByteArray(),
                 reads,
-                reproducesRejection() ? _ -> REJECTING_VAULT : vaults,
+                values instanceof ForwardedValues forwarded && forwarded.isRejection()
+                    ? new RejectingVaults(forwarded.getPassedCallCount())
+                    : vaults,
                 controls)
             .runProposal(false);
     if (reproducesRejection() && !outcome.completions().isEmpty()) {
@@ -238,7 +210,7 @@ final class ProposalRun {
 
   /** An installed contract can bypass the checks in its own process, and send any result. */
   private EncodedResult encodeResult(
-      TransactionCipher cipher, Supplier<TransactionResult> converter) {
+      TransactionCipher cipher, int passedCallCount, Supplier<TransactionResult> converter) {
     ContractDefinition contract = configuration.findContract(proposal.contractId());
     try {
       TransactionResult result = converter.get();
@@ -248,7 +220,9 @@ final class ProposalRun {
         result = TransactionResult.decode(proposal, bytes, configuration.getRulesVersion());
       }
       ByteString forwardedValues =
-          values instanceof ValueWriter ? cipher.encodeForwardedValues(result) : ByteString.EMPTY;
+          values instanceof ValueWriter
+              ? cipher.encodeForwardedValues(result, passedCallCount)
+              : ByteString.EMPTY;
       return new EncodedResult(result, bytes, forwardedValues, cipher.getSealedMessage());
     } catch (IllegalArgumentException | MalformedDataException e) {
       throw new RequestFailure(

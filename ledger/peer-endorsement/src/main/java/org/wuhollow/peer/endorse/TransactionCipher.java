@@ -147,9 +147,12 @@ final class TransactionCipher {
   }
 
   /** Returns what the other endorsers of {@code result} need. */
-  ByteString encodeForwardedValues(TransactionResult result) {
+  ByteString encodeForwardedValues(TransactionResult result, int passedCallCount) {
     return ForwardedValues.encode(
-        result.kind() == ResultKind.REJECTION, result.secrets().requestTag(), newValues);
+        result.kind() == ResultKind.REJECTION,
+        passedCallCount,
+        result.secrets().requestTag(),
+        newValues);
   }
 
   Optional<ResultSecrets.Value> findArgument(int index) {

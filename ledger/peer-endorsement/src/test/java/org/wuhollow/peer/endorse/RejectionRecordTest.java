@@ -37,6 +37,7 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * The endorser's record of a rejection, as the peer's and the audit's validators judge it later.
@@ -423,6 +424,23 @@ class RejectionRecordTest {
         .filteredOn(KeyEntry::isRead)
         .extracting(KeyEntry::stateKey)
         .containsExactly(stateKey);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "A rejection that scans more than 16 hot rows gets no turn, and may never settle.")
+  void contendedRejectionListsSeventeenScannedRows() throws Exception {
+    TestTransaction insertion = createTransaction();
+    for (int index = 0; index < 17; index++) {
+      insertion.addWrite("open/x" + index, 0);
+    }
+    commitValid(insertion);
+
+    ProposalOutcome outcome =
+        executeRejection(createTransaction(), true, context -> context.scan("open/x", "", 17));
+
+    var proposal = new Proposal(1, "admin", 1, 0, List.of(), ByteString.EMPTY, 0, 1);
+    assertThat(TransactionResult.decode(proposal, outcome.getResult()).keys()).hasSize(17);
   }
 
   @Test

@@ -381,6 +381,32 @@ class SecretEndorsementTest {
         .containsExactly(List.of(1), List.of(1));
   }
 
+  @Test
+  void guardsReproduceARejectionAfterPassedSecretChecks() {
+    Request request =
+        joinRequests(
+            createRequest(1, "pay", "1", "23", "cash/3/2", "cash/3/1"), createPayment("16.01"));
+    ProposalRun.EncodedResult own = runAtCreator(request);
+
+    assertThat(own.rejectionMessage()).startsWith("operations[1] (pay): holds 1600, needs 1601");
+    assertAllMembersAgree(request, own);
+  }
+
+  @Test
+  void passedCallCountOfTheCallerNeverYieldsAnExecution() {
+    ByteString allPassed = ByteString.copyFrom(new byte[] {1, 0, 0, 99});
+
+    for (Request request :
+        List.of(createPayment("99"), joinRequests(createPayment("99"), createPayment("99")))) {
+      assertThatThrownBy(() -> runAt(3, request, allPassed, true))
+          .isInstanceOf(RequestFailure.class);
+    }
+    assertRefusal(
+        () -> runAt(3, createRequest(1, "open_and_withdraw", "1", "0", "100"), allPassed, true),
+        Failure.Code.RESULT_MISMATCH,
+        "the calls do not reject at this peer");
+  }
+
   @ParameterizedTest
   @CsvSource({"cash/3/1, cash/3/2,", "cash/3/2, cash/3/1, 1000"})
   void publicMaximumLimitsOnlyTheReservationsOfANonGuard(
