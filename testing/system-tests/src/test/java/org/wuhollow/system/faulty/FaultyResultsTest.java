@@ -78,7 +78,11 @@ class FaultyResultsTest {
                   .assertSuccess()
                   .output())
           .contains("shipper1", "73.19");
-      assertThat(cluster.runCommand("report grain accounts --as bank1 --json").assertSuccess().output())
+      assertThat(
+              cluster
+                  .runCommand("report grain accounts --as bank1 --json")
+                  .assertSuccess()
+                  .output())
           .contains("73.19");
       String url = server.createDatabase("");
       cluster

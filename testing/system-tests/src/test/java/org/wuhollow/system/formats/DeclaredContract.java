@@ -14,7 +14,7 @@ import org.wuhollow.contract.GuardRule;
 
 /**
  * Version 9 of grain, without reports or code of its own. A resource of its JAR has one line for
- * each guard rule and function.
+ * each guard rule and function, in which an asterisk marks a secret parameter.
  */
 public final class DeclaredContract implements Contract {
   static final int VERSION = 9;
@@ -31,13 +31,27 @@ public final class DeclaredContract implements Contract {
         if (words.getFirst().equals("rule")) {
           rules.add(new GuardRule(words.get(1), rest.stream().map(Integer::valueOf).toList()));
         } else {
-          functions.add(
-              new ContractFunction(words.get(1), rest, words.getFirst().equals("query"), _ -> {}));
+          functions.add(parseFunction(words.getFirst(), words.get(1), rest));
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return new ContractDescriptor("grain", VERSION, "AnyOf(1)", rules, functions);
+  }
+
+  private static ContractFunction parseFunction(String kind, String name, List<String> parameters) {
+    ContractFunction function =
+        new ContractFunction(
+                name,
+                parameters.stream().map(each -> each.replace("*", "")).toList(),
+                kind.equals("query"),
+                _ -> {})
+            .withSecretParameters(
+                parameters.stream()
+                    .filter(each -> each.endsWith("*"))
+                    .map(each -> each.replace("*", ""))
+                    .toArray(String[]::new));
+    return kind.equals("suspended") ? function.withSuspendedCallers() : function;
   }
 }

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,7 @@ import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
@@ -293,6 +296,15 @@ final class FormatCompatibilityTest {
     }
   }
 
+  private static String formatParameters(FunctionDefinition function) {
+    return IntStream.range(0, function.getParameterNamesCount())
+        .mapToObj(
+            index ->
+                function.getParameterNames(index)
+                    + (function.getSecretParametersList().contains(index) ? "*" : ""))
+        .collect(Collectors.joining(" "));
+  }
+
   /** Returns the hash of the JAR. */
   private ByteString installDeclaredContract(Fixture fixture, ContractDefinition definition)
       throws IOException {
@@ -313,9 +325,11 @@ final class FormatCompatibilityTest {
                 text.append(
                     "%s %s %s\n"
                         .formatted(
-                            function.getIsQuery() ? "query" : "transaction",
+                            function.getIsQuery()
+                                ? "query"
+                                : function.getAllowsSuspended() ? "suspended" : "transaction",
                             function.getName(),
-                            String.join(" ", function.getParameterNamesList()))));
+                            formatParameters(function))));
     Path file = directory.resolve("declared.jar");
     String classEntry = DeclaredContract.class.getName().replace('.', '/') + ".class";
     try (var jar = new JarOutputStream(Files.newOutputStream(file));
