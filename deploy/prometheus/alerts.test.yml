@@ -86,3 +86,30 @@ tests:
         exp_samples:
           - {labels: '{alertname="WuhollowOrderingStalled",instance="orderer"}', value: 1}
           - {labels: '{alertname="WuhollowCommitsStalled",instance="peer"}', value: 1}
+  - name: an orderer that cannot rejoin has no backlog, but one that catches up is not stalled
+    interval: 1m
+    input_series:
+      - {series: 'wuhollow_node_height{job="wuhollow",instance="waiting"}', values: 5x10}
+      - {series: 'wuhollow_node_height{job="wuhollow",instance="fetching"}', values: 5+9x10}
+      - {series: 'wuhollow_node_height{job="wuhollow",instance="peer"}', values: 5x10}
+      - {series: 'wuhollow_node_ready{job="wuhollow",instance="waiting"}', values: 0x10}
+      - {series: 'wuhollow_node_ready{job="wuhollow",instance="fetching"}', values: 0x10}
+      - {series: 'wuhollow_node_ready{job="wuhollow",instance="peer"}', values: 0x10}
+      - {series: 'wuhollow_orderer_backlog{job="wuhollow",instance="waiting",queue="lane_bytes"}', values: 0x10}
+      - {series: 'wuhollow_orderer_backlog{job="wuhollow",instance="fetching",queue="lane_bytes"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="WuhollowOrderingStalled",alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{instance="waiting"}', value: 1}
+  - name: a history that stands still alerts, but not one that catches up
+    interval: 1m
+    input_series:
+      - {series: 'wuhollow_history_lag_blocks{job="wuhollow",instance="stalled"}', values: 100+60x30}
+      - {series: 'wuhollow_history_lag_blocks{job="wuhollow",instance="rebuilding"}', values: 9000-60x30}
+      - {series: 'wuhollow_history_lag_blocks{job="wuhollow",instance="current"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="WuhollowHistoryStalled",instance="stalled"}', value: 1}

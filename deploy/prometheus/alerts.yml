@@ -39,12 +39,14 @@ groups:
           description: "Check its CPU, disk and connections."
       - alert: WuhollowOrderingStalled
         expr: >-
-          max without (queue) (wuhollow_orderer_backlog{job="wuhollow",queue=~"admitted_bytes|lane_bytes|certificates"}) > 0 and on (instance) changes(wuhollow_node_height{job="wuhollow"}[2m]) == 0
+          (max without (queue) (wuhollow_orderer_backlog{job="wuhollow",queue=~"admitted_bytes|lane_bytes|certificates"}) > 0
+          or (wuhollow_node_ready{job="wuhollow"} == 0 and on (instance) wuhollow_orderer_backlog{job="wuhollow"}))
+          and on (instance) changes(wuhollow_node_height{job="wuhollow"}[2m]) == 0
         for: 2m
         labels:
           severity: critical
         annotations:
-          summary: "{{ $labels.instance }} has pending transactions and finalizes no block"
+          summary: "{{ $labels.instance }} has pending transactions or cannot accept any, and finalizes no block"
           description: "Run wuhollow doctor to find the unreachable orderers."
       - alert: WuhollowCommitsStalled
         expr: >-
@@ -112,6 +114,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot repair, backfill or archive blocks"
           description: "recovery_failure in its /status has the cause."
+      - alert: WuhollowHistoryStalled
+        expr: >-
+          wuhollow_history_lag_blocks{job="wuhollow"} > 32 and resets(wuhollow_history_lag_blocks{job="wuhollow"}[5m]) == 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} answers no current report, and its history does not catch up"
+          description: "history in its /status has the cause, such as a missing JAR. Without one, check its CPU."
       - alert: WuhollowEncryptionKeyMissing
         expr: >-
           wuhollow_encryption_missing_keys{job="wuhollow"} > 0

@@ -17,8 +17,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "report",
-    description =
-        "Lists holdings, offers, collateral, a receipt's history or provenance, or a daily position.")
+    description = "Prints a page of a contract's report, now or at an earlier height or time.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class ReportCommand implements Callable<Integer> {
   private static final int MAX_ROW_LIMIT = 1_000;
@@ -35,7 +34,7 @@ final class ReportCommand implements Callable<Integer> {
       index = "1",
       paramLabel = "REPORT",
       description =
-          "For grain: holdings, holding_totals, offers, collateral, receipt, receipt_history, provenance, successors, search, daily_position, accounts, loans, credits, shipments, corrections, reversals or correspondents.")
+          "Such as holdings, accounts or pending_actions. An unknown name lists the contract's reports.")
   private String report;
 
   @Parameters(index = "2..*", paramLabel = "name=value", description = "Its arguments.")

@@ -14,10 +14,13 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.cli.doctor.Finding.Severity;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.node.EncryptionKeyStore;
 import org.wuhollow.node.FailureText;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeSettings;
+import org.wuhollow.peer.contract.ContractStore;
+import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.transport.EncryptionKeyFiles;
 import org.wuhollow.transport.TlsCredential;
@@ -48,6 +51,8 @@ public final class DirectoryDoctor {
                 subject,
                 "encryption",
                 () -> checkEncryptionKeys(directory, configuration, peer.getOrganizationId())));
+        findings.add(
+            runCheck(subject, "contracts", () -> checkContracts(directory, configuration)));
       }
     } catch (IOException e) {
       findings.add(new Finding(Severity.ERROR, subject, "genesis", FailureText.describeFailure(e)));
@@ -75,6 +80,28 @@ public final class DirectoryDoctor {
         ? new Finding(Severity.OK, subject, "encryption", "the peer has all listed keys")
         : new Finding(
             Severity.ERROR, subject, "encryption", EncryptionKeyStore.describeMissingKeys(numbers));
+  }
+
+  static Finding checkContracts(NodeDirectory directory, NetworkConfiguration configuration)
+      throws IOException {
+    String subject = directory.path().toString();
+    List<Hash> installedHashes = new ContractStore(directory).listHashes();
+    List<String> names =
+        configuration.getContracts().stream()
+            .filter(
+                contract ->
+                    !contract.getCodeHash().isEmpty()
+                        && !installedHashes.contains(Hash.fromBytes(contract.getCodeHash())))
+            .map(ContractDefinition::getName)
+            .toList();
+    return names.isEmpty()
+        ? new Finding(Severity.OK, subject, "contracts", "the peer has all approved contracts")
+        : new Finding(
+            Severity.ERROR,
+            subject,
+            "contracts",
+            "the peer lacks the approved JARs of %s, so it serves no call or report of them; run 'wuhollow contract install'"
+                .formatted(names));
   }
 
   public static Finding checkCredential(String subject, Path file) {

@@ -2,6 +2,7 @@ package org.wuhollow.cli.doctor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -17,6 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.cli.doctor.Finding.Severity;
+import org.wuhollow.core.config.ConfigurationDefaults;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
@@ -24,6 +27,7 @@ import org.wuhollow.node.NodeStatus;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
+import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.transport.SigningKeyFiles;
@@ -63,6 +67,29 @@ final class DoctorTest {
           .map(Finding::severity)
           .containsExactly(expected);
     }
+  }
+
+  @Test
+  void missingJarOfAnApprovedContractIsAnError() throws IOException {
+    Genesis.Builder genesis = node.loadGenesisConfiguration().getGenesis().toBuilder();
+    genesis
+        .getConfigurationBuilder()
+        .addContracts(
+            ConfigurationDefaults.IDENTITY_CONTRACT.toBuilder()
+                .setId(9)
+                .setName("notes")
+                .setCodeHash(ByteString.copyFrom(new byte[32])));
+
+    Finding finding =
+        DirectoryDoctor.checkContracts(
+            node, NetworkConfiguration.fromGenesis(genesis.build().toByteString()));
+
+    assertThat(finding.severity()).isEqualTo(Severity.ERROR);
+    assertThat(finding.toString()).contains("notes", "contract install");
+    assertThat(DirectoryDoctor.checkNode(node, 0))
+        .filteredOn(each -> each.check().equals("contracts"))
+        .map(Finding::severity)
+        .containsExactly(Severity.OK);
   }
 
   @ParameterizedTest

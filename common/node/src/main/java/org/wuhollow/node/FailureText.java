@@ -56,6 +56,9 @@ public final class FailureText {
     if (path != null && Files.isSymbolicLink(path) && !Files.exists(path)) {
       return "That path is a link whose target is absent. Mount its disk";
     }
+    if ("Read-only file system".equals(diskError.getReason())) {
+      return "Mount it writable, or pass it as --config-dir beside a writable --dir";
+    }
     return switch (diskError) {
       case AccessDeniedException _ ->
           "Permission is denied. Give the node's user access to that path";

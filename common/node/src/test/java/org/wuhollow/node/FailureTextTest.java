@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.storage.DiskErrors;
 
 final class FailureTextTest {
@@ -54,5 +58,18 @@ final class FailureTextTest {
   void givesNoDiskRemedyForOtherFailures() {
     assertThat(FailureText.describeNodeFailure(new IOException("Address in use")))
         .isEqualTo("Address in use");
+  }
+
+  @Test
+  void namesTheRemedyOfAReadOnlyDirectoryAndOfADanglingLink(@TempDir Path directory)
+      throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolve("archive"), directory.resolve("absent"));
+
+    assertThat(
+            FailureText.describeNodeFailure(
+                new FileSystemException("node.pid", null, "Read-only file system")))
+        .contains("--config-dir");
+    assertThat(FailureText.describeWithRemedy(new FileAlreadyExistsException(link.toString())))
+        .endsWith("target is absent. Mount its disk");
   }
 }
