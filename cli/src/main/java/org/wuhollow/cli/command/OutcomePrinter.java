@@ -35,7 +35,7 @@ final class OutcomePrinter {
     return switch (outcome) {
       case Outcome.Committed(var id, long height, int index, var value, _) ->
           printCommit("Committed", describeCommit("committed", id, height, index), value);
-      case Outcome.AlreadyCommitted(var id, long height, int index, var value, _) ->
+      case Outcome.AlreadyCommitted(var id, long height, int index, var value, _, _) ->
           printCommit(
               "Already committed under this reference:",
               describeCommit("already_committed", id, height, index),

@@ -36,10 +36,26 @@ public sealed interface Outcome {
    * Applied by the transaction of another call, which holds the reference.
    *
    * @param returnValue empty if no reachable own peer has that transaction's block
+   * @param atomicOperationCount 0 without that block, and unless the transaction is atomic
    */
   record AlreadyCommitted(
-      Hash transactionId, long height, int index, ByteString returnValue, int orderedAttemptCount)
-      implements Settled {}
+      Hash transactionId,
+      long height,
+      int index,
+      ByteString returnValue,
+      int orderedAttemptCount,
+      int atomicOperationCount)
+      implements Settled {
+    /** Describes a transaction that is not atomic. */
+    public AlreadyCommitted(
+        Hash transactionId,
+        long height,
+        int index,
+        ByteString returnValue,
+        int orderedAttemptCount) {
+      this(transactionId, height, index, returnValue, orderedAttemptCount, 0);
+    }
+  }
 
   /**
    * Never applied: a rule of the contract or the bound of a delta forbade it at {@code height}, or

@@ -111,7 +111,7 @@ final class MarkerWriter implements AutoCloseable {
       switch (client.submit(operation).join()) {
         case Outcome.Committed(Hash id, long height, int index, _, _) ->
             markers.add(new Marker(id, expiryHeights.getOrDefault(id, 0L), height, index));
-        case Outcome.AlreadyCommitted(Hash id, long height, int index, _, _) -> {
+        case Outcome.AlreadyCommitted(Hash id, long height, int index, _, _, _) -> {
           if (!mayBeApplied) {
             violations.add(operation.reference() + " was applied, but only reported as failed");
           }

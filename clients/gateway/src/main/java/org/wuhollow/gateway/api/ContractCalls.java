@@ -63,6 +63,7 @@ final class ContractCalls {
   private final PreviewDecoder decoder;
   private final Authenticator authenticator;
   private final ResultEncoder resultEncoder = new ResultEncoder();
+  private final PreviewQueue previews = new PreviewQueue();
   private final GatewayMetrics metrics;
 
   ContractCalls(
@@ -228,11 +229,13 @@ final class ContractCalls {
         checkTokenAfter(
             client
                 .simulate(operation)
-                .thenApplyAsync(
-                    simulation -> describePreview(operation, simulation),
-                    Thread::startVirtualThread),
+                .thenCompose(
+                    simulation ->
+                        previews.describeResult(
+                            simulation.result(),
+                            () -> Response.ofJson(describePreview(operation, simulation)))),
             call.caller()),
-        Response::ofJson,
+        Function.identity(),
         consumer);
   }
 

@@ -18,7 +18,7 @@ final class OutcomeResponses {
   private OutcomeResponses() {}
 
   static Response describeOutcome(String key, Outcome outcome) {
-    return describeOutcome(key, outcome, Json::putResult);
+    return describeOutcome(key, outcome, (json, value) -> putReturnValue(json, outcome, value));
   }
 
   static Response describeOutcome(Operation operation, Outcome outcome) {
@@ -39,7 +39,13 @@ final class OutcomeResponses {
           describeSuccess(
               resultWriter.apply(
                   putCommit(json.put("replayed", false), id, height, index), returnValue));
-      case Outcome.AlreadyCommitted(Hash id, long height, int index, ByteString returnValue, _) ->
+      case Outcome.AlreadyCommitted(
+              Hash id,
+              long height,
+              int index,
+              ByteString returnValue,
+              _,
+              _) ->
           describeSuccess(
               resultWriter.apply(
                   putCommit(json.put("replayed", true), id, height, index), returnValue));
@@ -71,10 +77,18 @@ final class OutcomeResponses {
   static Response describeCancellation(String key, Outcome outcome) {
     ObjectNode json = Json.createObject().put("idempotency_key", key);
     return switch (outcome) {
-      case Outcome.AlreadyCommitted(Hash id, long height, int index, ByteString returnValue, _) ->
+      case Outcome.AlreadyCommitted(
+              Hash id,
+              long height,
+              int index,
+              ByteString returnValue,
+              _,
+              _) ->
           describeSuccess(
-              Json.putResult(
-                  putCommit(json.put("outcome", "committed"), id, height, index), returnValue));
+              putReturnValue(
+                  putCommit(json.put("outcome", "committed"), id, height, index),
+                  outcome,
+                  returnValue));
       case Outcome.Rejected(String message, long height, boolean isCancellation, _) ->
           describeSuccess(
               json.put("outcome", isCancellation ? "cancelled" : "rejected")
@@ -85,6 +99,14 @@ final class OutcomeResponses {
               "the cancellation of key " + key + " ended as " + outcome);
       case Outcome.Failed _, Outcome.Unsettled _ -> describeOutcome(key, outcome);
     };
+  }
+
+  /** A look-up or a cancellation has no operation that tells how to split the value. */
+  private static ObjectNode putReturnValue(ObjectNode json, Outcome outcome, ByteString value) {
+    return outcome instanceof Outcome.AlreadyCommitted commit && commit.atomicOperationCount() > 0
+        ? TransactionDocuments.putResults(
+            json, OperationResults.splitReturnValue(value, commit.atomicOperationCount()))
+        : Json.putResult(json, value);
   }
 
   private static Response describeSuccess(ObjectNode json) {

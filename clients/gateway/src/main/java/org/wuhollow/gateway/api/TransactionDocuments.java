@@ -79,13 +79,14 @@ public final class TransactionDocuments {
   /** Adds {@code result}, or for an atomic operation {@code results}, with one object per part. */
   public static ObjectNode putReturnValue(
       ObjectNode json, Operation operation, ByteString returnValue) {
-    if (!operation.isAtomic()) {
-      return Json.putResult(json, returnValue);
-    }
+    return operation.isAtomic()
+        ? putResults(json, operation.splitReturnValue(returnValue))
+        : Json.putResult(json, returnValue);
+  }
+
+  static ObjectNode putResults(ObjectNode json, List<ByteString> returnValues) {
     ArrayNode items = json.putArray("results");
-    operation
-        .splitReturnValue(returnValue)
-        .forEach(value -> Json.putResult(items.addObject(), value));
+    returnValues.forEach(value -> Json.putResult(items.addObject(), value));
     return json;
   }
 

@@ -106,6 +106,16 @@ class AtomicTransactionTest {
     JsonNode replay =
         submitCalls("trader2", settlements, "Idempotency-Key", "deal").assertSuccess();
     assertThat(replay.path("replayed").asBoolean()).isTrue();
+    TestGateway buyer = gateways.get("trader2");
+    assertThat(commit.path("results")).hasSize(RECEIPT_COUNT);
+    assertThat(buyer.readPath("/v1/references?key=deal").path("results"))
+        .isEqualTo(commit.path("results"));
+    assertThat(
+            buyer
+                .postJson("/v1/references/cancel?key=deal", Json.createObject(), buyer.getToken())
+                .assertSuccess()
+                .path("results"))
+        .isEqualTo(commit.path("results"));
     assertThat(replay.path("transaction_id")).isEqualTo(commit.path("transaction_id"));
     assertThat(
             submitCalls("trader2", settlements.subList(0, 2), "Idempotency-Key", "deal")

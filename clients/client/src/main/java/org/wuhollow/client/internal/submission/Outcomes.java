@@ -30,11 +30,10 @@ public final class Outcomes {
   public static Outcome.Settled fromHolder(
       Failure failure, NetworkConfiguration configuration, int orderedAttemptCount) {
     TransactionStatus holder = failure.getReferenceHolder();
+    Proposal proposal =
+        failure.getHolderResult().isEmpty() ? null : Proposal.decode(failure.getHolderProposal());
     TransactionResult result =
-        failure.getHolderResult().isEmpty()
-            ? null
-            : TransactionResult.decode(
-                Proposal.decode(failure.getHolderProposal()), failure.getHolderResult());
+        proposal == null ? null : TransactionResult.decode(proposal, failure.getHolderResult());
     if (holder.getFlag() != ValidityFlag.VALID) {
       return createRejection(
           holder, result, failure.getHolderRejectionMessage(), configuration, orderedAttemptCount);
@@ -44,7 +43,8 @@ public final class Outcomes {
         holder.getHeight(),
         holder.getIndex(),
         result == null ? ByteString.EMPTY : result.returnValue(),
-        orderedAttemptCount);
+        orderedAttemptCount,
+        proposal != null && proposal.isAtomic() ? proposal.listOperations().size() : 0);
   }
 
   /** Returns the message for a {@code failure} whose holder is another request. */
