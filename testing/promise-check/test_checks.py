@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from promise_check.checks import CHECKS
-from promise_check.checks.limits import list_approved_entries, list_voiding_enrollments
+from promise_check.checks.limits import list_approved_entries, list_token_uses
 from promise_check.ledger import Entry, Ledger
 from promise_check.markers import MarkerScanner, compute_marker_readers
 from promise_check.network import BANK, CLERK, CONFINED_IDENTITY, MEMBERS, format_cents, parse_cents
@@ -280,11 +280,27 @@ def forge_approval(run: Run) -> None:
 
 @violates("approvals")
 def approve_void_request(run: Run) -> None:
-    entries = list_approved_entries(run.ledger)
-    key = next(entry.key for entry in entries if list_voiding_enrollments(run.ledger, entry))
-    for approval in run.ledger.list_records("approve"):
-        if approval.key == key:
-            approval.start = run.records[-1].end
+    approval = list_approved_entries(run.ledger)[-1]
+    enrollment = next(
+        entry
+        for entry in run.ledger.valid_entries
+        if entry.content["function"] == "enroll" and entry.content["arguments"]["name"] == CLERK
+        if entry.writes
+    )
+    # A copy of the enrollment takes the approval's index, and the approval moves to the end.
+    transactions = run.ledger.blocks[approval.position[0]]["transactions"]
+    original = run.get_transaction(approval)
+    transactions[original["index"]] = run.get_transaction(enrollment) | {
+        name: original[name] for name in ("height", "index")
+    }
+    transactions.append(original | {"index": len(transactions)})
+
+
+@violates("revocations")
+def use_revoked_token(run: Run) -> None:
+    _, revocation = list_token_uses(run.ledger)[0]
+    token_id = revocation.key.removeprefix("revoked-token:")
+    run.add_record("token_use", name=token_id, key=run.find_entry("VALID", "register_site").key)
 
 
 @violates("outages")

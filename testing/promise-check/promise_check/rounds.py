@@ -16,12 +16,13 @@ from .faults import (
     stop_nodes,
 )
 from .governance import LOAN_PERIODS, sign_proposal, submit_proposal
-from .network import BANK, GRACE_PERIOD_S, MEMBERS, SECOND_TRADER, TRADER, WAREHOUSE
+from .network import BANK, GRACE_PERIOD_S, MEMBERS, OPERATOR, SECOND_TRADER, TRADER, WAREHOUSE
+from .records import Json
 from .writers import Writer, run_concurrently
 
 DEFAULT_ROUNDS = (
     "mixed,bank_failover,collector,quorum,mixed,loan_parties,stale_peer,snapshot,"
-    "key_rotation,member_outage,erased_member,mixed,all_nodes"
+    "stale_authority,key_rotation,member_outage,erased_member,mixed,all_nodes"
 )
 
 
@@ -109,6 +110,42 @@ class Rounds:
                 Fault("partition_from_nodes", peers[:1], 12), Fault("kill", peers[1:], 4, 4)
             )
             self.client.wait_for_nodes(peers)
+
+    def use_token_across_revocation(self, name: str) -> None:
+        """Cancels unused keys with the token `name` at each gateway, until all refuse the token."""
+        token_id = self.client.tokens[TRADER, name].split("_")[1]
+
+        def use_token(node: str) -> None:
+            def is_refused() -> bool:
+                key = self.client.create_call(TRADER).key
+                path = f"/v1/references/cancel?key={key}"
+                fields: Json = {"name": token_id, "identity": name, "key": key}
+                return self.client.send_request("token_use", node, path, {}, **fields).status == 401
+
+            self.client.wait_until(is_refused, lambda: f"{node} accepts the token {token_id}")
+
+        def revoke_token() -> None:
+            # With --foreign, the gateways on this directory learn of it only from the ledger.
+            arguments = "token", "revoke", "--foreign", token_id, "--as", TRADER
+            self.client.wait_until(
+                lambda: self.cluster.try_command(*arguments).status == 0,
+                lambda: f"the token {token_id} is not revoked",
+            )
+
+        gateways = self.cluster.list_gateways(TRADER)
+        run_concurrently(revoke_token, *(partial(use_token, node) for node in gateways))
+
+    def run_stale_authority_round(self) -> None:
+        """Each peer of the trader in turn misses a token's revocation, and the clerk's new limits."""
+        for peer in self.cluster.list_peers(TRADER):
+            name = f"{OPERATOR}-at-{peer}"
+            token = self.cluster.run_command("token", "create", OPERATOR, "--as", TRADER)
+            self.client.tokens[TRADER, name] = token
+            self.inject_faults(
+                Fault("partition_from_nodes", [peer], 15),
+                action=partial(self.use_token_across_revocation, name),
+            )
+            self.client.wait_for_nodes([peer])
 
     def run_snapshot_round(self) -> None:
         """Two erased peers return by a snapshot, and their members then rely on them alone."""

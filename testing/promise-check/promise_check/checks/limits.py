@@ -72,11 +72,7 @@ def list_voiding_enrollments(ledger: Ledger, entry: Entry) -> list[Entry]:
 
 
 def check_approvals(ledger: Ledger) -> Iterator[str]:
-    """The approver sent an approval of a stored request, before that was confirmed to be void.
-
-    An approval that races with the requester's enrollment can commit after it, which is a known
-    issue. count_cases counts those.
-    """
+    """The approver sent an approval of a stored request, whose requester has not changed since."""
     for entry in list_approved_entries(ledger):
         if not (request := find_request(ledger, entry)):
             yield f"{entry.content['identity']} approved no stored request: {entry}"
@@ -84,7 +80,22 @@ def check_approvals(ledger: Ledger) -> Iterator[str]:
         limits = get_limits(ledger, entry.member, entry.writes[0].identity, request.position)
         if not is_permitted(limits, entry.operations):
             yield f"the request exceeds {limits}: {entry}"
-        start = min(approval.start for approval in list_approvals(ledger, entry))
         for enrollment in list_voiding_enrollments(ledger, entry):
-            if any(write.status == 200 and write.end < start for write in enrollment.writes):
-                yield f"approved at time {start:.2f}, after the confirmation of {enrollment}: {entry}"
+            yield f"approved after {enrollment}: {entry}"
+
+
+def list_token_uses(ledger: Ledger) -> list[tuple[Entry, Entry]]:
+    """Returns the settling transaction of each use of a revoked token, and that revocation."""
+    return [
+        (ledger.holders[use.key], revocation)
+        for use in ledger.list_records("token_use")
+        if use.key in ledger.holders
+        and (revocation := ledger.holders.get(f"revoked-token:{use.name}"))
+    ]
+
+
+def check_revocations(ledger: Ledger) -> Iterator[str]:
+    """No transaction of a token takes effect after that token's revocation."""
+    for entry, revocation in list_token_uses(ledger):
+        if entry.position > revocation.position:
+            yield f"settled after {revocation}: {entry}"

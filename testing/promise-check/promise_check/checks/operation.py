@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from ..ledger import OUTCOMES_BY_FLAG, Ledger
-from .limits import list_approved_entries, list_voiding_enrollments
+from .limits import list_approved_entries, list_token_uses
 
 REQUEST_KINDS = ("write", "approve", "decline", "cancel", "reference", "query", "report", "block")
 REQUIRED_COUNTS = (
@@ -17,6 +17,7 @@ REQUIRED_COUNTS = (
     "rejected atomic transaction",
     "rejected withdraw_cash",
     "write 403",
+    "flag IDENTITY_CHANGED",
     "report at a height",
     "markers in readers' files",
 )
@@ -81,9 +82,7 @@ def count_cases(ledger: Ledger) -> Counter[str]:
             outcome = "valid" if entry.flag == "VALID" else OUTCOMES_BY_FLAG[entry.flag]
             counts[f"{outcome} {name}"] += 1
     counts["valid approval"] = len(list_approved_entries(ledger))
-    counts["approval that raced with an enrollment (known issue)"] = sum(
-        bool(list_voiding_enrollments(ledger, entry)) for entry in list_approved_entries(ledger)
-    )
+    counts["use of a token before its revocation"] = len(list_token_uses(ledger))
     counts["valid before the activation"] = sum(
         entry.position[0] <= ledger.activation.height for entry in ledger.valid_entries
     )
