@@ -13,6 +13,7 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.QueryOutcome;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** What one own peer does not know is no answer while another knows it. */
 class LaggingPeerTest extends SimulatedClientTest {
@@ -98,6 +99,21 @@ class LaggingPeerTest extends SimulatedClientTest {
       assertThat(loop.await(first.findOutcome(FakeNetwork.IDENTITY, reference))).isPresent();
       LedgerClient second = network.openClient(TestConfigurations.GENESIS, 1, seed);
       assertThat(loop.await(second.evaluate(query)).getText()).isEqualTo("1");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a peer that has missed a revocation serves its older state to that identity")
+  void revokedIdentityReadsNothingAtACutOffPeer() {
+    network.run(client, createIncrement("a"));
+    network.getPeer(11).maxHeight = ledger.height;
+    network.run(network.openClient(2), createIncrement("b"));
+    network.getPeer(12).enrollmentHeight = Long.MAX_VALUE;
+
+    for (int seed = 0; seed < 8; seed++) {
+      LedgerClient coldClient = network.openClient(TestConfigurations.GENESIS, 1, seed);
+      assertThat(awaitFailure(coldClient.evaluate(createQuery("a"))).getCode())
+          .isEqualTo(ErrorCode.UNAUTHORIZED);
     }
   }
 

@@ -17,6 +17,7 @@ import org.wuhollow.protocol.ArgumentOpening;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class SecretArgumentTest extends SimulatedClientTest {
   private static final String AMOUNT = "7319.46";
@@ -81,6 +82,23 @@ class SecretArgumentTest extends SimulatedClientTest {
     assertThat(runExpecting(Outcome.Committed.class, PAYMENT).orderedAttemptCount()).isEqualTo(1);
 
     assertThat(foreignRequests).anyMatch(request -> hasAmount(request.toByteString()));
+    assertNoAmountIsOrdered();
+  }
+
+  @Test
+  @ExpectedFailure("an amount that is being ordered at the activation of secrets stays readable")
+  void operationThatIsBeingOrderedAtTheActivationLeavesNoText() {
+    ledger.setStalled(true);
+    loop.schedule(
+        200,
+        () -> {
+          makeParameterSecret();
+          var _ = client.refreshConfiguration();
+        });
+    loop.schedule(3_000, () -> ledger.setStalled(false));
+
+    network.run(client, PAYMENT);
+
     assertNoAmountIsOrdered();
   }
 
