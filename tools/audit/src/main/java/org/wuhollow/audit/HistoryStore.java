@@ -16,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
@@ -50,12 +51,15 @@ final class HistoryStore implements AutoCloseable {
   static final byte TOTAL = 's';
   static final byte TERM = 't';
 
+  /** Its only part is the complement of a block's time, in 8 bytes. */
+  static final byte TIME = 'z';
+
   private static final String FORMAT_PREFIX = "[2, ";
   private static final byte OPEN = 'O';
   private static final byte CLOSED = 'C';
   private static final byte SUM_LOG = 'L';
   private static final byte POSTING = 'P';
-  private static final byte TIME = 'z';
+  private static final byte BLOCK_TIME = 'H';
 
   private final Options options;
   private final RocksDB database;
@@ -98,8 +102,8 @@ final class HistoryStore implements AutoCloseable {
   }
 
   /**
-   * Visits the rows, terms and sums. Also verifies all checksums, and requires that each closed
-   * entry is in the window in which a read looks for it.
+   * Visits the rows, terms, sums and times. Also verifies all checksums, and requires that each
+   * closed entry is in the window in which a read looks for it.
    */
   void visitEntries(EntryVisitor visitor) throws RocksDBException {
     scanItems(item -> visitItem(item, visitor));
@@ -129,28 +133,66 @@ final class HistoryStore implements AutoCloseable {
     visitChanges(blocks, checkpointHeight, visitor);
   }
 
-  /** Requires that the running sum of each posting adds up the account's payments so far. */
-  void verifyPostingSums() throws RocksDBException {
-    byte[] lastAccount = {};
-    BigInteger expectedSum = BigInteger.ZERO;
+  /** Passes each block's height and time. */
+  void visitBlockTimes(BiConsumer<Long, Long> visitor) throws RocksDBException {
     try (RocksIterator items = database.newIterator()) {
-      for (items.seek(new byte[] {POSTING}); items.isValid(); items.next()) {
-        var key = new Decoder(items.key());
-        if (key.readByte() != POSTING) {
-          break;
-        }
-        byte[] account = readEscapedKey(key);
-        expectedSum = Arrays.equals(account, lastAccount) ? expectedSum : BigInteger.ZERO;
-        lastAccount = account;
-        var fields = new Decoder(items.value());
-        boolean isPayment = fields.readUvarint() > 0;
-        var units = new BigInteger(fields.readBytes(1, Integer.MAX_VALUE));
-        expectedSum = isPayment ? expectedSum.add(units) : expectedSum;
+      for (items.seek(new byte[] {BLOCK_TIME});
+          items.isValid() && items.key()[0] == BLOCK_TIME;
+          items.next()) {
         require(
-            expectedSum.equals(new BigInteger(fields.readBytes(1, Integer.MAX_VALUE))),
-            "the postings of an account do not add up");
+            items.key().length == 1 + Long.BYTES && items.value().length == Long.BYTES,
+            "a block time is malformed");
+        visitor.accept(
+            ByteBuffer.wrap(items.key()).getLong(1), ByteBuffer.wrap(items.value()).getLong());
       }
       items.status();
+    }
+  }
+
+  /**
+   * Passes each account whose postings all decrypted, with the sum of its payments up to {@code
+   * lastVersion}. Also requires that the running sum of each posting adds up the payments so far.
+   */
+  void visitPaymentSums(long lastVersion, BiConsumer<ByteString, BigInteger> visitor)
+      throws RocksDBException {
+    try (RocksIterator items = database.newIterator()) {
+      items.seek(new byte[] {POSTING});
+      while (items.isValid() && items.key()[0] == POSTING) {
+        visitAccount(items, lastVersion, visitor);
+      }
+      items.status();
+    }
+  }
+
+  /** Moves {@code items} past the postings of one account. */
+  private static void visitAccount(
+      RocksIterator items, long lastVersion, BiConsumer<ByteString, BigInteger> visitor) {
+    byte[] account = null;
+    BigInteger runningSum = BigInteger.ZERO;
+    BigInteger visitedSum = BigInteger.ZERO;
+    boolean hasUndecrypted = false;
+    for (; items.isValid(); items.next()) {
+      var key = new Decoder(items.key());
+      byte[] postingAccount = key.readByte() == POSTING ? readEscapedKey(key) : null;
+      if (account != null && !Arrays.equals(account, postingAccount)) {
+        break;
+      }
+      account = postingAccount;
+      var fields = new Decoder(items.value());
+      boolean isPayment = fields.readUvarint() > 0;
+      var units = new BigInteger(fields.readBytes(1, Integer.MAX_VALUE));
+      runningSum = isPayment ? runningSum.add(units) : runningSum;
+      require(
+          runningSum.equals(new BigInteger(fields.readBytes(1, Integer.MAX_VALUE))),
+          "the postings of an account do not add up");
+      hasUndecrypted |= fields.readByte() == 1;
+      visitedSum =
+          ByteBuffer.wrap(key.readRaw(Long.BYTES)).getLong() <= lastVersion
+              ? runningSum
+              : visitedSum;
+    }
+    if (account != null && !hasUndecrypted) {
+      visitor.accept(ByteString.copyFrom(account), visitedSum);
     }
   }
 
@@ -226,11 +268,8 @@ final class HistoryStore implements AutoCloseable {
     int windowBits = kind == CLOSED ? key.readByte() : 0;
     long window = kind == CLOSED ? key.readUvarint() : 0;
     byte space = (byte) key.readByte();
-    if (space == TIME) {
-      return;
-    }
     require(
-        space == ROW || space == TERM || space == INVARIANT || space == TOTAL,
+        space == TIME || space == ROW || space == TERM || space == INVARIANT || space == TOTAL,
         "an entry has an unknown space");
     List<byte[]> parts = readParts(space, key);
     byte[] value = item.value();
@@ -251,6 +290,9 @@ final class HistoryStore implements AutoCloseable {
   }
 
   private static List<byte[]> readParts(byte space, Decoder key) {
+    if (space == TIME) {
+      return List.of(key.readRaw(Long.BYTES));
+    }
     return space == TERM
         ? List.of(readEscapedKey(key), readEscapedKey(key))
         : List.of(readEscapedKey(key));

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.wuhollow.audit.format.BadDataException.require;
 import static org.wuhollow.audit.state.StateValue.VERSIONS_PER_BLOCK;
 
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +27,7 @@ import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.model.HistoryIndexer;
+import org.wuhollow.audit.state.PaymentSums;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
@@ -40,7 +43,8 @@ import org.wuhollow.protocol.ContractDefinition;
  * store of a known indexer also has its terms and sums compared: see {@link HistoryIndexHashes}.
  */
 final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
-  private static final Pattern STORE_NAME = Pattern.compile("([0-9]{1,3})-(complete|recent)");
+  private static final Pattern STORE_NAME =
+      Pattern.compile("([0-9]{1,3})-(complete|recent(-[0-9]+)?)");
 
   /** A running peer can replace a file between the listing and the opening. */
   private static final int MAX_OPEN_ATTEMPTS = 5;
@@ -51,7 +55,9 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     private final int contractId;
     private final HistoryStore store;
     private final HistoryStore.Head head;
+    private final PostingComparison postings;
     private long firstHeight = -1;
+    private long expectedTimeSum;
     private long expectedSum;
     private long expectedIndexSum;
     private @Nullable IndexKey indexKey;
@@ -64,6 +70,7 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
       this.contractId = contractId;
       this.store = store;
       this.head = head;
+      postings = new PostingComparison(store, contractId);
     }
   }
 
@@ -86,6 +93,7 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
 
   private final Map<Integer, Long> stateSums = new HashMap<>();
   private StateView state = ReplayState.createEmpty();
+  private PaymentSums paymentSums = PaymentSums.UNKNOWN;
   private long height;
 
   HistoryStoreComparison(Findings findings) {
@@ -101,6 +109,11 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
       openStore(peer.name(), parent.resolve(name.group()), Integer.parseInt(name.group(1)));
     }
     startComparisons();
+  }
+
+  @Override
+  public void setPaymentSums(PaymentSums sums) {
+    paymentSums = sums;
   }
 
   @Override
@@ -122,6 +135,9 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     blockIndexSums.replaceAll((_, _) -> 0L);
     stateIndexSums.clear();
     for (Comparison comparison : comparisons) {
+      if (comparison.firstHeight >= 0 && header.height() <= comparison.head.height()) {
+        comparison.expectedTimeSum += hashTime(header.height(), header.timeMs());
+      }
       comparison.isOfOtherChain |=
           header.height() == comparison.head.height()
               && !comparison.head.blockHash().isEmpty()
@@ -154,6 +170,9 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
       if (comparison.firstHeight >= 0 && height <= comparison.head.height()) {
         comparison.expectedSum += blockSums.getOrDefault(comparison.contractId, 0L);
         comparison.expectedIndexSum += blockIndexSums.getOrDefault(comparison.indexKey, 0L);
+        if (height == comparison.head.height()) {
+          comparison.postings.endComparison(paymentSums, height);
+        }
       }
     }
     startComparisons();
@@ -161,6 +180,11 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
 
   @Override
   public void onFinish(long lastHeight) {
+    for (Comparison comparison : comparisons) {
+      if (comparison.firstHeight >= 0 && lastHeight < comparison.head.height()) {
+        comparison.postings.endComparison(paymentSums, lastHeight);
+      }
+    }
     comparisons.parallelStream().forEach(comparison -> finishComparison(comparison, lastHeight));
   }
 
@@ -210,6 +234,7 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
           && height >= comparison.head.baseHeight()
           && height <= comparison.head.height()) {
         comparison.firstHeight = height;
+        comparison.postings.startComparison(paymentSums, height);
         comparison.expectedSum = stateSums.computeIfAbsent(comparison.contractId, this::sumState);
         if (comparison.indexKey != null) {
           comparison.expectedIndexSum =
@@ -271,12 +296,18 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
 
   private static void compareStore(Comparison comparison, long lastHeight) throws RocksDBException {
     var rowSum = new LongAdder();
+    var timeSum = new LongAdder();
     var indexSum = new StoredIndexSum(comparison.firstHeight, lastHeight);
     comparison.store.visitEntries(
         (space, parts, payload, startVersion, endVersion) -> {
           if (space == HistoryStore.ROW) {
             StateValue row = decodeRow(payload, startVersion);
             rowSum.add(hashStoredRow(comparison, lastHeight, parts.getFirst(), row, endVersion));
+          } else if (space == HistoryStore.TIME) {
+            long timeMs = ~ByteBuffer.wrap(parts.getFirst()).getLong();
+            timeSum.add(
+                hashStoredTime(
+                    comparison, lastHeight, (startVersion - 1) / VERSIONS_PER_BLOCK, timeMs));
           } else if (comparison.indexKey != null) {
             indexSum.addEntry(space, parts, payload, startVersion, endVersion);
           }
@@ -286,7 +317,26 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
         comparison.indexKey == null
             || indexSum.finishSum(comparison.store) == comparison.expectedIndexSum,
         "its terms or sums differ from the re-validated blocks");
-    comparison.store.verifyPostingSums();
+    var blockTimeSum = new LongAdder();
+    comparison.store.visitBlockTimes(
+        (blockHeight, timeMs) ->
+            blockTimeSum.add(hashStoredTime(comparison, lastHeight, blockHeight, timeMs)));
+    require(
+        timeSum.sum() == comparison.expectedTimeSum
+            && blockTimeSum.sum() == comparison.expectedTimeSum,
+        "its times differ from those of the blocks");
+    comparison.postings.throwFailure();
+  }
+
+  private static long hashStoredTime(
+      Comparison comparison, long lastHeight, long blockHeight, long timeMs) {
+    return blockHeight > comparison.firstHeight && blockHeight <= lastHeight
+        ? hashTime(blockHeight, timeMs)
+        : 0;
+  }
+
+  private static long hashTime(long blockHeight, long timeMs) {
+    return Hashing.murmur3_128().newHasher().putLong(blockHeight).putLong(timeMs).hash().asLong();
   }
 
   private static StateValue decodeRow(byte[] payload, long startVersion) {

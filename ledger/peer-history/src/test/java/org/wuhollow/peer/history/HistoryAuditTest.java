@@ -124,6 +124,38 @@ class HistoryAuditTest {
   }
 
   @Test
+  void postingWithoutAPaymentFails() throws Exception {
+    writePeer(true);
+    var posting =
+        new StoredPosting(Versions.of(12, 0), 0, 0, BigInteger.TWO, BigInteger.TWO, false);
+    storeValue(
+        posting.createKey(StoreKeys.POSTING, ByteString.copyFromUtf8("a")), posting.encodeValue());
+    // A peer gives that name to a further recent store.
+    Files.move(store, store.resolveSibling(store.getFileName() + "-10"));
+
+    assertThat(runAudit().failures())
+        .singleElement()
+        .asString()
+        .contains("differ from its re-validated payments");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wrongBlockTimeFails(boolean isInTimeIndex) throws Exception {
+    writePeer(false);
+
+    if (isInTimeIndex) {
+      storeValue(
+          StoreKeys.createOpenKey(StoreKeys.createTimeKey(5)),
+          new ByteWriter().writeUvarint(Versions.of(12, 0)).toByteArray());
+    } else {
+      storeValue(StoreKeys.createNumberKey(StoreKeys.BLOCK_TIME, 12), new byte[Long.BYTES]);
+    }
+
+    assertThat(runAudit().failures()).singleElement().asString().contains("its times differ");
+  }
+
+  @Test
   void damagedStoreGetsAWarning() throws Exception {
     writePeer(false);
     try (Stream<Path> files = Files.list(store)) {
