@@ -6,8 +6,7 @@
 
 **Cause.** `LedgerReader.scanState` did not raise the client's height. The [earlier fix](height-falls-after-report.md) predates it.
 
-**Fix.** State pages, verdicts, fetched blocks and proofs raise it too. The same reading found that `exportReportProof` ignored a query's time and
-proved the current height; it now proves the height of that time.
+**Fix.** State pages, verdicts, fetched blocks and proofs raise it too.
 
 **Cost.** None beyond the earlier fix's.
 

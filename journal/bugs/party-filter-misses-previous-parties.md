@@ -14,4 +14,4 @@ which needs only the height of the replaced version. An unknown record matches e
 **Cost.** One call to a peer for each 128 KiB of blocks that a party filter reads, with a look-up for each replaced record, and up to 64 MiB of heap. Such a stream waits while the history is built,
 or lags by more than the cache holds. Not measured at peak load. Grain's writes without a read are not looked up, since each would wait for the history.
 
-**Tests.** `EventFeedTest.filtersSelectTheEndOfAnOffer`, `ScriptedFormatterTest`.
+**Tests.** `EventFeedTest.filtersSelectTheEndOfAnOffer`, `ScriptedFormatterTest`, `ReplacedValueReaderTest`.

@@ -72,14 +72,14 @@ record SchemaUpdater(Database database, String contract) {
     List<String> prefixes = new ArrayList<>();
     for (RecordType old : oldTypes) {
       Optional<RecordType> successor = findSuccessor(old, newTypes);
-      dropObjects(old, successor);
+      dropObjects(old, successor, newTypes);
       if (successor.isEmpty()) {
         prefixes.add(old.keyPrefix());
       }
     }
     for (RecordType type : newTypes) {
       Optional<RecordType> old = findSuccessor(type, oldTypes);
-      updateTable(old, type);
+      updateTable(old, type, oldTypes);
       if (old.isEmpty() || needsReload(old.get(), type)) {
         prefixes.add(type.keyPrefix());
       }
@@ -121,10 +121,11 @@ record SchemaUpdater(Database database, String contract) {
     }
   }
 
-  private void dropObjects(RecordType old, Optional<RecordType> successor) throws SQLException {
+  private void dropObjects(
+      RecordType old, Optional<RecordType> successor, List<RecordType> newTypes)
+      throws SQLException {
     Optional<String> postingTable = findPostingTable(old);
-    if (postingTable.isPresent()
-        && !postingTable.equals(successor.flatMap(this::findPostingTable))) {
+    if (postingTable.isPresent() && findPostingType(postingTable.get(), newTypes).isEmpty()) {
       database.execute("DROP TABLE " + postingTable.get());
     }
     if (successor.isEmpty()) {
@@ -139,7 +140,8 @@ record SchemaUpdater(Database database, String contract) {
     }
   }
 
-  private void updateTable(Optional<RecordType> old, RecordType type) throws SQLException {
+  private void updateTable(Optional<RecordType> old, RecordType type, List<RecordType> oldTypes)
+      throws SQLException {
     String table = getTableName(contract, type.name());
     if (old.isEmpty()) {
       // The free space keeps most new versions of a row on its page.
@@ -153,8 +155,7 @@ record SchemaUpdater(Database database, String contract) {
     if (postingTable == null) {
       return;
     }
-    Optional<RecordType> previous =
-        old.filter(other -> findPostingTable(other).equals(Optional.of(postingTable)));
+    Optional<RecordType> previous = findPostingType(postingTable, oldTypes);
     if (previous.isEmpty()) {
       String name = type.sum().orElseThrow().postingTable();
       database.execute(
@@ -233,6 +234,13 @@ record SchemaUpdater(Database database, String contract) {
 
   private Optional<String> findPostingTable(RecordType type) {
     return new RecordTable(contract, type).findPostingTableName();
+  }
+
+  /** No load restores postings, so their table stays even if its type is renamed. */
+  private Optional<RecordType> findPostingType(String postingTable, List<RecordType> types) {
+    return types.stream()
+        .filter(type -> findPostingTable(type).equals(Optional.of(postingTable)))
+        .findFirst();
   }
 
   private List<Field> listPostingFields(RecordType type) {

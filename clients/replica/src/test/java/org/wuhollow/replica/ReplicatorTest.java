@@ -40,6 +40,7 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.contract.RecordType;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.PostgresServer;
 
 /** Runs against a real PostgreSQL. */
@@ -293,6 +294,33 @@ class ReplicatorTest {
     assertThat(select("key FROM shop._undecoded")).containsExactly("account/1");
     assertThat(select("table_name FROM information_schema.tables WHERE table_schema = 'shop'"))
         .containsExactlyInAnyOrder("items", "_undecoded");
+  }
+
+  @Test
+  void upgradeThatRenamesATypeKeepsItsPostings() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    ledger.addBlock(createAddition("account/1", 3L));
+    replicate(ledger);
+
+    ledger.installVersion(
+        2,
+        List.of(RecordType.of("wallets", "account/").withSum("balance", "postings")),
+        json -> json);
+    ledger.addBlock(createAddition("account/1", 4L));
+    replicate(ledger);
+
+    assertThat(select("delta FROM shop.postings ORDER BY height")).containsExactly("3", "4");
+  }
+
+  @Test
+  @ExpectedFailure("a write of a sum, such as a site's first receipt, makes no posting")
+  void postingsAddUpToASumThatWasWritten() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    ledger.addBlock(createWrite("account/1", "{\"balance\":10}"), createAddition("account/1", 3L));
+
+    replicate(ledger);
+
+    assertThat(select("sum(delta) FROM shop.postings")).containsExactly("13");
   }
 
   @Test

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
 import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** By weight, the three receipts secure 700, 200 and 100. */
 class LoanRepaymentsTest extends LoanTestBase {
@@ -51,6 +52,16 @@ class LoanRepaymentsTest extends LoanTestBase {
     LoanTerms terms = LoanTerms.decode(value);
     assertThat(requested)
         .contains(terms.principal().amount(), terms.interest(), terms.servicing().repaid());
+  }
+
+  @Test
+  @ExpectedFailure("the replica's loans.outstanding is NULL for an open loan")
+  void recordOfAnOpenLoanHasWhatIsOutstanding() {
+    String key = "loan-terms/4/2/L1";
+    byte[] value = harness.findEntry(key).orElseThrow().value();
+
+    assertThat(new GrainRecordFormatter().formatValue(key, value, Integer::toString).orElseThrow())
+        .contains("\"outstanding\"");
   }
 
   @Test

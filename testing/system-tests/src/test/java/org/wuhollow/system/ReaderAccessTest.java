@@ -3,9 +3,11 @@ package org.wuhollow.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +33,18 @@ import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.client.reader.StateQuery;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.Failure;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.QueryRequest;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionServiceGrpc;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.Transport;
 
@@ -169,6 +176,31 @@ class ReaderAccessTest {
             .isLessThanOrEqualTo(coldClient.getHeight());
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure("a report at a time includes the configuration updates before the next block")
+  void reportAtATimeOmitsALaterConfigurationUpdate() throws IOException {
+    long height = openAccount(admin, "idle").height();
+    long timeMs = adminReader.findBlock(height).orElseThrow().summary().timeMs();
+    NetworkConfiguration current = client.refreshConfiguration().join();
+    Configuration.Builder next = current.getMessage().toBuilder();
+    next.getLimitsBuilder().setMaxBundleTransactions(100);
+    ByteString update = UpdateRules.createUpdate(current, next.build()).toByteString();
+    var signed = SignedConfigurationUpdate.newBuilder().setUpdate(update);
+    for (Organization member : current.getOrganizations()) {
+      signed.addApprovals(
+          UpdateRules.createApproval(
+              current.getNetworkId(),
+              update,
+              member.getId(),
+              cluster.getDirectory().loadOrganization(member.getName()).loadAdminKey()));
+    }
+    long updateHeight = client.submitConfigurationUpdate(signed.build()).join();
+
+    ReportQuery query = ReportQuery.of("grain", "accounts", Map.of()).withMinHeight(updateHeight);
+    assertThat(adminReader.runReport(query.withTime(Instant.ofEpochMilli(timeMs))).height())
+        .isEqualTo(height);
   }
 
   @Test

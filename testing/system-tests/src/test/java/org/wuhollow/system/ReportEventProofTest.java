@@ -40,6 +40,8 @@ import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.EventFilter;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.ProofVerifier;
+import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.client.reader.TransactionView;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
@@ -420,6 +422,7 @@ class ReportEventProofTest {
   void verifiesProofsAndRefusesOneChangedByte() throws Exception {
     issueReceipts("proofs", 400, 400);
     long issueHeight = height;
+    long issueTimeMs = reader.findBlock(issueHeight).orElseThrow().summary().timeMs();
     Outcome.Committed transfer =
         commit(TRADER, "transfer_receipt warehouse=warehouse1 serial=400 to=bank1");
     updateConfiguration();
@@ -430,6 +433,13 @@ class ReportEventProofTest {
     JsonNode earlier =
         exportAndVerify("earlier", "--receipt warehouse1/400 --height " + issueHeight);
     assertThat(earlier.at("/report/value/rows/0/holder").asText()).isEqualTo(TRADER);
+    ReportQuery atIssue =
+        ReportQuery.of("grain", "receipt", Map.of("warehouse", WAREHOUSE, "serial", "400"))
+            .withTime(Instant.ofEpochMilli(issueTimeMs));
+    assertThat(
+            ProofVerifier.verifyProof(reader.exportReportProof(atIssue), reader.getGenesisHash())
+                .height())
+        .isEqualTo(reader.runReport(atIssue).height());
     assertThat(earlier.get("configuration_number").asLong()).isEqualTo(1);
     assertThat(
             exportAndVerify("current", "--receipt warehouse1/400")

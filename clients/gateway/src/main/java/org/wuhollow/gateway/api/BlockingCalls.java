@@ -13,7 +13,17 @@ final class BlockingCalls {
   /** Lets a route report its own timeout, whose message names the cause. */
   private static final Duration TIMEOUT_MARGIN = Duration.ofMillis(250);
 
+  private static final ScopedValue<Long> DEADLINE_NANOS = ScopedValue.newInstance();
+
   private BlockingCalls() {}
+
+  /**
+   * Returns what is left of the timeout of the timed call on this thread. A step that took the
+   * whole timeout after earlier ones would end too late to report its cause.
+   */
+  static Duration getRemainingTimeout() {
+    return Duration.ofMillis(Math.max(1, (DEADLINE_NANOS.get() - System.nanoTime()) / 1_000_000));
+  }
 
   static Thread startCall(Consumer<Responder> action, Responder responder) {
     return Thread.startVirtualThread(
@@ -29,7 +39,12 @@ final class BlockingCalls {
   /** {@code timeout} bounds all steps of the action together, up to the start of its response. */
   static void startTimedCall(Consumer<Responder> action, Responder responder, Duration timeout) {
     var replaceable = new ReplacingResponder(responder);
-    Thread call = startCall(action, replaceable);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Thread call =
+        startCall(
+            target ->
+                ScopedValue.where(DEADLINE_NANOS, deadlineNanos).run(() -> action.accept(target)),
+            replaceable);
     Thread.startVirtualThread(
         () -> {
           var callEnd = new CompletableFuture<Void>();

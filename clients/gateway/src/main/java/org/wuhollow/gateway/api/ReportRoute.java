@@ -41,8 +41,7 @@ final class ReportRoute {
                     .findInteger("limit", 1, MAX_REPORT_ROWS)
                     .map(Long::intValue)
                     .orElse(ReportQuery.DEFAULT_ROW_LIMIT))
-            .withCursor(parameters.findText("cursor").orElse(""))
-            .withTimeout(CallOptions.parse(request).getTimeout(LedgerReader.DEFAULT_TIMEOUT));
+            .withCursor(parameters.findText("cursor").orElse(""));
     // The client's height lets a caller read its own writes, as with a query.
     ReportQuery positioned =
         parameters
@@ -54,7 +53,11 @@ final class ReportRoute {
         parameters.findText("at").map(text -> applyTime(positioned, text)).orElse(positioned);
     return reportLimit.callWithPermit(
         () ->
-            Response.ofJson(describePage(reader.withIdentity(caller.identity()).runReport(timed))));
+            Response.ofJson(
+                describePage(
+                    reader
+                        .withIdentity(caller.identity())
+                        .runReport(timed.withTimeout(BlockingCalls.getRemainingTimeout())))));
   }
 
   private static ReportQuery applyTime(ReportQuery query, String text) {

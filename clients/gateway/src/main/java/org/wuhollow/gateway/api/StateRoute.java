@@ -33,8 +33,7 @@ final class StateRoute {
                 parameters
                     .findInteger("limit", 1, StateQuery.MAX_ROW_LIMIT)
                     .map(Long::intValue)
-                    .orElse(StateQuery.DEFAULT_ROW_LIMIT))
-            .withTimeout(CallOptions.parse(request).getTimeout(LedgerReader.DEFAULT_TIMEOUT));
+                    .orElse(StateQuery.DEFAULT_ROW_LIMIT));
     StateQuery positioned =
         parameters
             .findInteger("height", 0, CallOptions.MAX_HEIGHT)
@@ -43,7 +42,10 @@ final class StateRoute {
     return pageLimit.callWithPermit(
         () ->
             Response.ofJson(
-                describePage(reader.withIdentity(caller.identity()).readState(positioned))));
+                describePage(
+                    reader
+                        .withIdentity(caller.identity())
+                        .readState(positioned.withTimeout(BlockingCalls.getRemainingTimeout())))));
   }
 
   private static ObjectNode describePage(StatePage page) {

@@ -2,6 +2,8 @@ package org.wuhollow.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -10,11 +12,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.gateway.http.Endpoint;
 import org.wuhollow.gateway.http.MemoryBudget;
+import org.wuhollow.gateway.http.Responder;
 import org.wuhollow.gateway.http.Router;
 import org.wuhollow.gateway.server.HttpServer;
 import org.wuhollow.gateway.server.ServerLimits;
@@ -52,5 +56,27 @@ class BlockingCallsTest {
         Thread.sleep(10);
       }
     }
+  }
+
+  @Test
+  @Timeout(120)
+  void laterStepGetsOnlyTheRestOfTheTimeout() {
+    var remaining = new CompletableFuture<Duration>();
+    Duration timeout = Duration.ofMinutes(1);
+    Duration firstStep = Duration.ofMillis(20);
+    Responder unused =
+        (Responder)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Responder.class}, (_, _, _) -> null);
+
+    BlockingCalls.startTimedCall(
+        _ -> {
+          Uninterruptibles.sleepUninterruptibly(firstStep);
+          remaining.complete(BlockingCalls.getRemainingTimeout());
+        },
+        unused,
+        timeout);
+
+    assertThat(remaining.join()).isLessThanOrEqualTo(timeout.minus(firstStep));
   }
 }
