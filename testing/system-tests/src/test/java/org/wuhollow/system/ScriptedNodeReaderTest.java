@@ -163,6 +163,25 @@ final class ScriptedNodeReaderTest {
   }
 
   @Test
+  void pausedPeerDelaysTheReadinessCheckByLessThanAnAnswerLasts() throws IOException {
+    var firstTimeoutMs = new CompletableFuture<Long>();
+    startNode(
+        "bank1-peer1",
+        new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+          @Override
+          public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+            firstTimeoutMs.complete(
+                Context.current().getDeadline().timeRemaining(TimeUnit.MILLISECONDS));
+          }
+        });
+    startNode("bank1-peer2", createHeadService(encodeHeader(1)));
+    nodes.getLast().setStatusSupplier(() -> new NodeStatus(true, 1, null, false, Map.of()));
+
+    assertThat(reader.requireServingPeer()).isEqualTo(NodeHead.State.READY);
+    assertThat(firstTimeoutMs.getNow(0L)).isLessThan(3_000);
+  }
+
+  @Test
   void acceptsACursorThatOnlyTheOwnPeerHasNotReached() throws IOException {
     startNode("bank1-peer1", createHeadService(encodeHeader(1)));
     startNode("orderer1", createHeadService(encodeHeader(2)));

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -61,6 +62,9 @@ public final class LedgerReader implements AutoCloseable {
   public static final int MAX_BLOCK_LIMIT = 50;
 
   private static final long HEIGHT_CHECK_TIMEOUT_MS = 1_000;
+
+  /** A gateway is unready after 5 s without an answer, which a paused peer must not use up. */
+  private static final Duration FIRST_HEAD_TIMEOUT = Duration.ofSeconds(2);
 
   private final LedgerClient client;
   private final PeerCaller caller;
@@ -310,11 +314,16 @@ public final class LedgerReader implements AutoCloseable {
    */
   public NodeHead.State requireServingPeer() {
     long minHeight = client.getHeight();
+    Set<Integer> askedPeerIds = new HashSet<>();
     HeadResponse servingHead =
         caller.callOwnPeer(
             DEFAULT_TIMEOUT,
-            (unusedPeer, channel, timeout) -> {
-              HeadResponse head = fetchCurrentHead(channel, timeout, minHeight);
+            (peer, channel, timeout) -> {
+              HeadResponse head =
+                  fetchCurrentHead(
+                      channel,
+                      askedPeerIds.add(peer.getId()) ? FIRST_HEAD_TIMEOUT : timeout,
+                      minHeight);
               if (head.getIsRecovering()) {
                 throw Status.UNAVAILABLE
                     .withDescription("the peer is recovering")
