@@ -27,6 +27,7 @@ import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.history.fixture.RandomLedger;
 import org.wuhollow.peer.history.fixture.TestHistory;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Audits the stores that the peer's own code writes. */
 class HistoryAuditTest {
@@ -153,6 +154,23 @@ class HistoryAuditTest {
     }
 
     assertThat(runAudit().failures()).singleElement().asString().contains("its times differ");
+  }
+
+  @Test
+  @ExpectedFailure("the audit compares only the sum of an account's postings with its payments")
+  void wrongPostingsThatCancelOutFail() throws Exception {
+    writePeer(false);
+    for (StoredPosting posting :
+        List.of(
+            new StoredPosting(Versions.of(12, 0), 0, 0, BigInteger.TWO, BigInteger.TWO, false),
+            new StoredPosting(
+                Versions.of(13, 0), 0, 0, BigInteger.TWO.negate(), BigInteger.ZERO, false))) {
+      storeValue(
+          posting.createKey(StoreKeys.POSTING, ByteString.copyFromUtf8("a")),
+          posting.encodeValue());
+    }
+
+    assertThat(runAudit().failures()).isNotEmpty();
   }
 
   @Test
