@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.FakeNetwork.Completion;
+import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.Failure;
@@ -201,6 +203,44 @@ class CollectorTest extends SimulatedClientTest {
     loop.advanceTime(3_000);
     collector.requestFilter =
         request -> request.getCollect().getDisclosuresCount() > 0 ? null : request;
+    assertAllCommitted(runLoad(1_000, 50), 6_500);
+    assertEachKeyIncrementedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7_000, 20_000})
+  void clientsStayWithTheirCollectorThroughAStall(int stallMs) {
+    loop.schedule(500, () -> ledger.setStalled(true));
+    loop.schedule(500 + stallMs, () -> ledger.setStalled(false));
+
+    List<Completion> completions = runLoad(stallMs + 2_000, 100);
+
+    assertAllCommitted(completions, stallMs + 1_000);
+    assertThat(
+            completions.stream()
+                .filter(item -> ((Outcome.Committed) item.outcome()).orderedAttemptCount() > 1))
+        .hasSizeLessThanOrEqualTo(stallMs / 1_000);
+    // Only an operation that the collector has returned takes the direct path.
+    assertThat(collector.collectedCount).isGreaterThanOrEqualTo(completions.size());
+    assertThat(standby.collectedCount).isZero();
+    assertEachKeyIncrementedOnce();
+  }
+
+  @Test
+  void collectorThatReachesNoOrdererIsLeftInAnIdleNetwork() {
+    // A client's own bundle holds a cancellation, or has one session for all its transactions.
+    Predicate<Bundle> isDirect =
+        bundle ->
+            bundle.session() != null
+                || bundle.entries().stream()
+                    .allMatch(
+                        entry ->
+                            entry instanceof BundleEntry.Transaction transaction
+                                && transaction.session().isEmpty());
+    network
+        .getOrderers()
+        .forEach(orderer -> orderer.ordersBundle = bytes -> isDirect.test(Bundle.decode(bytes)));
+
     assertAllCommitted(runLoad(1_000, 50), 6_500);
     assertEachKeyIncrementedOnce();
   }

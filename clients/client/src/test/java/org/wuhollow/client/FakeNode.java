@@ -22,6 +22,9 @@ abstract class FakeNode<Q, R> {
   private double busyUntilMs;
   private boolean isDown;
 
+  /** Requests wait until then, as in the socket of a stopped process. */
+  long resumeTimeMs;
+
   FakeNode(EventLoop loop) {
     this.loop = loop;
   }
@@ -78,7 +81,9 @@ abstract class FakeNode<Q, R> {
       loop.schedule(
           latencyMs + (long) busyUntilMs - loop.getTimeMs(),
           () -> {
-            if (isOpen && !isPaused) {
+            if (loop.getTimeMs() < resumeTimeMs) {
+              loop.schedule(resumeTimeMs - loop.getTimeMs(), () -> handleRequest(request, this));
+            } else if (isOpen && !isPaused) {
               requestCount++;
               requestObserver.accept(request);
               handleRequest(request, this);

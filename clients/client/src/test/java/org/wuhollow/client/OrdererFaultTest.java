@@ -160,6 +160,44 @@ class OrdererFaultTest extends SimulatedClientTest {
   }
 
   @Test
+  void doesNotMultiplyBacklogWhileAllOrderersArePaused() {
+    ledger.blockCapacity = 100;
+    long resumeTimeMs = loop.getTimeMs() + 7_000;
+    loop.schedule(
+        1_000, () -> network.getOrderers().forEach(orderer -> orderer.resumeTimeMs = resumeTimeMs));
+
+    assertAllCommitted(
+        network.runLoad(client, 10_000, 1_000, index -> createIncrement("k" + index)), 6_500);
+
+    loop.advanceTime(10_000);
+    assertThat(ledger.orderedBundles.stream().mapToInt(Bundle::countTransactions).sum())
+        .isLessThan(11_000);
+  }
+
+  @Test
+  void doesNotResubmitTheBacklogOfALongStallWhileItDrains() {
+    ledger.blockCapacity = 40;
+    loop.schedule(1_000, () -> ledger.setStalled(true));
+    loop.schedule(9_000, () -> ledger.setStalled(false));
+
+    assertAllCommitted(
+        network.runLoad(client, 4_000, 1_000, index -> createIncrement("k" + index)), 8_500);
+
+    loop.advanceTime(10_000);
+    assertThat(ledger.orderedBundles.stream().mapToInt(Bundle::countTransactions).sum())
+        .isLessThan(4_800);
+  }
+
+  @Test
+  void leavesTwoPausedOrderersWhileNoBlockArrives() {
+    loop.schedule(1_000, () -> network.getOrderer(101).isPaused = true);
+    loop.schedule(1_000, () -> network.getOrderer(103).isPaused = true);
+
+    assertAllCommitted(
+        network.runLoad(client, 3_000, 1_000, index -> createIncrement("k" + index)), 1_150);
+  }
+
+  @Test
   void cancelsOnTimeoutSoThatWithheldCopyNeverApplies() {
     network
         .getOrderers()

@@ -39,7 +39,7 @@ class SlowNetworkTest extends SimulatedClientTest {
       scheduleOrderingDelay(2_000 + 50L * step, 150 + 15L * step);
     }
 
-    assertAllCommitted(runLoad(35).subList(22 * RATE_PER_SECOND, 35 * RATE_PER_SECOND), 1_900);
+    assertAllCommitted(runLoad(35).subList(18 * RATE_PER_SECOND, 35 * RATE_PER_SECOND), 1_900);
   }
 
   @Test

@@ -111,7 +111,10 @@ final class RequestHandler {
     try (LedgerSnapshot snapshot = ledger.acquireSnapshot()) {
       NetworkConfiguration configuration = snapshot.getConfiguration();
       SessionResponse.Builder response =
-          SessionResponse.newBuilder().setHeight(snapshot.getHeight());
+          SessionResponse.newBuilder()
+              .setHeight(snapshot.getHeight())
+              .setQueueTimeMs(
+                  (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.arrivalNanos()));
       Optional<String> refusal = request.session().getClientVersion().findRefusal(configuration);
       // An outdated client still gets the verdicts of its transactions in flight.
       if (refusal.isPresent() && (message.hasEndorse() || message.hasQuery())) {

@@ -108,7 +108,9 @@ public final class Admission {
     ledgerQuota.recordAdmission(organizationId, bundle.size(), nowMs);
     metrics.countAdmittedBytes(configuration.getOrganizationName(organizationId), bundle.size());
     metrics.countEvent("bundle_accepted");
-    return ACCEPTED;
+    return ACCEPTED.toBuilder()
+        .setQueueTimeMs((int) queue.getWaitMs(organizationId, nowMs))
+        .build();
   }
 
   public void recordFinalBlock(long height, int transactionCount, int sizeBytes, long nowMs) {

@@ -78,6 +78,14 @@ public final class AdmissionQueue {
         || nowMs - queue.entries.getFirst().admissionTimeMs() > MAX_WAIT_MS;
   }
 
+  /** Returns how long the organization's oldest bundle has waited, or 0 without one. */
+  long getWaitMs(int organizationId, long nowMs) {
+    OrganizationQueue queue = queuesByOrganization.get(organizationId);
+    return queue == null || queue.entries.isEmpty()
+        ? 0
+        : nowMs - queue.entries.getFirst().admissionTimeMs();
+  }
+
   /** Returns the entry that {@link #removeNext} would remove. The queue must not be empty. */
   public Entry getNext() {
     return nonEmptyQueues.element().entries.getFirst();

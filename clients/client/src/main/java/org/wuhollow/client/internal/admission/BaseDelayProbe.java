@@ -8,9 +8,10 @@ package org.wuhollow.client.internal.admission;
  *   <li>A stall. A queue delays completions, but does not interrupt them.
  *   <li>A probe. While operations are refused, the client halves its transactions in flight for one
  *       round trip. That shortens a queue, and leaves any other delay as it is.
+ *   <li>A collapse. The limit has cut the transactions in flight to a third, at the same delay.
  * </ul>
  */
-final class BaseDelayProbe {
+final class BaseDelayProbe implements BaseDelay {
   // Probes start at multiples of this on the wall clock. One of many clients could not shorten
   // their common queue alone, and would take it for the base delay.
   private static final long PROBE_INTERVAL_MS = 5_000;
@@ -19,6 +20,9 @@ final class BaseDelayProbe {
   private static final double MAX_SAMPLE_IN_FLIGHT_RATIO = 0.65;
   // Clients that refuse nothing do not probe, so a queue shrinks by less than half.
   private static final double MAX_QUEUED_DELAY_RATIO = 0.85;
+
+  // While the organizations' shares converge in overload, a large one's can halve at one delay.
+  private static final double COLLAPSE_IN_FLIGHT_RATIO = 1 / 3.0;
 
   private enum Phase {
     IDLE,
@@ -38,33 +42,40 @@ final class BaseDelayProbe {
   private double peakDelayMs;
   private double initialInFlightCount;
   private boolean isQueueAbsent;
+  private double referenceInFlightCount;
+  private double referenceDelayMs;
   private double sampleCount;
   private double delaySumMs;
 
-  double getBaseDelayMs() {
+  @Override
+  public double getBaseDelayMs() {
     return baseDelayMs;
   }
 
-  /** Returns whether the delays result from a probe, and not from the limit. */
-  boolean isProbing() {
+  @Override
+  public boolean isProbing() {
     return phase != Phase.IDLE;
   }
 
-  int getProbeLimit() {
+  @Override
+  public int getProbeLimit() {
     return phase == Phase.DRAINING || phase == Phase.SAMPLING
         ? (int) Math.ceil(PROBE_LIMIT_RATIO * initialInFlightCount)
         : Integer.MAX_VALUE;
   }
 
-  void recordStall(long durationMs) {
+  @Override
+  public void recordStall(long durationMs) {
     baseDelayMs += durationMs;
   }
 
-  void recordMeanDelay(double meanDelayMs) {
+  @Override
+  public void recordMeanDelay(double meanDelayMs) {
     baseDelayMs = Math.min(baseDelayMs, meanDelayMs);
   }
 
-  void recordStart(int inFlightCount, long nowMs) {
+  @Override
+  public void recordStart(int inFlightCount, long nowMs) {
     if (phase == Phase.DRAINING && isDrained(inFlightCount)) {
       phase = Phase.SAMPLING;
       samplingStartMs = nowMs;
@@ -72,18 +83,16 @@ final class BaseDelayProbe {
     }
   }
 
-  void recordCompletions(int count, int startInFlightCount, long delayMs, long nowMs) {
+  @Override
+  public void recordCompletions(int count, int startInFlightCount, long delayMs, long nowMs) {
     if (nowMs - delayMs >= samplingStartMs && isDrained(startInFlightCount)) {
       sampleCount += count;
       delaySumMs += (double) count * delayMs;
     }
   }
 
-  /**
-   * Starts a probe if {@code needsProbe} and one is due, or ends the current phase. Returns whether
-   * the second probe in a row has just shown that there is no queue.
-   */
-  boolean advanceProbe(
+  @Override
+  public boolean advanceProbe(
       boolean needsProbe, double meanDelayMs, int inFlightCount, long nowMs, long wallClockMs) {
     boolean isDue = wallClockMs / PROBE_INTERVAL_MS != intervalNumber;
     intervalNumber = wallClockMs / PROBE_INTERVAL_MS;
@@ -97,9 +106,11 @@ final class BaseDelayProbe {
       phaseEndMs = nowMs + (long) peakDelayMs;
     } else if (nowMs >= phaseEndMs) {
       phase = Phase.IDLE;
+      if (sampleCount == 0) {
+        return false;
+      }
       boolean wasQueueAbsent = isQueueAbsent;
-      isQueueAbsent =
-          sampleCount > 0 && delaySumMs / sampleCount > MAX_QUEUED_DELAY_RATIO * peakDelayMs;
+      isQueueAbsent = delaySumMs / sampleCount > MAX_QUEUED_DELAY_RATIO * peakDelayMs;
       if (isQueueAbsent) {
         baseDelayMs = delaySumMs / sampleCount;
       }
@@ -108,6 +119,24 @@ final class BaseDelayProbe {
       return isQueueAbsent && wasQueueAbsent;
     }
     return false;
+  }
+
+  @Override
+  public boolean checkCollapse(
+      boolean isAboveTarget, double meanDelayMs, double meanInFlightCount) {
+    double delayRatio = Math.min(meanDelayMs / referenceDelayMs, referenceDelayMs / meanDelayMs);
+    if (!isAboveTarget
+        || meanInFlightCount > referenceInFlightCount
+        || delayRatio < MAX_QUEUED_DELAY_RATIO) {
+      referenceInFlightCount = meanInFlightCount;
+      referenceDelayMs = meanDelayMs;
+    }
+    if (meanInFlightCount >= COLLAPSE_IN_FLIGHT_RATIO * referenceInFlightCount) {
+      return false;
+    }
+    baseDelayMs = meanDelayMs;
+    phase = Phase.IDLE;
+    return true;
   }
 
   private void startProbe(double meanDelayMs, int inFlightCount, long nowMs) {

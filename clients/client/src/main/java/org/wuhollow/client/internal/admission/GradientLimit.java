@@ -43,7 +43,7 @@ public final class GradientLimit {
   private static final long MAX_BACKLOG_QUEUE_MS = 300;
 
   private final EventLoop loop;
-  private final BaseDelayProbe baseDelay = new BaseDelayProbe();
+  private final BaseDelay baseDelay;
   private final StallDetector stalls = new StallDetector();
   private long fairTargetMs = TARGET_DELAY_MS;
   private long batchingMs;
@@ -68,7 +68,8 @@ public final class GradientLimit {
   private boolean areSamplesOutdated;
   private int inFlightCount;
 
-  public GradientLimit(EventLoop loop) {
+  public GradientLimit(EventLoop loop, BaseDelay baseDelay) {
+    this.baseDelay = baseDelay;
     this.loop = loop;
   }
 
@@ -190,28 +191,38 @@ public final class GradientLimit {
     delaySumMs = weight * delaySumMs + (double) count * Math.max(1, delayMs);
     inFlightSum = weight * inFlightSum + (double) count * startInFlightCount;
     double meanDelayMs = delaySumMs / sampleCount;
-    baseDelay.recordMeanDelay(meanDelayMs);
     baseDelay.recordCompletions(count, startInFlightCount, delayMs, nowMs);
     if (elapsedMs > 0) {
       peakSampleCount =
           Math.max(sampleCount, peakSampleCount * Math.exp(-elapsedMs / PEAK_TIME_CONSTANT_MS));
-      // After the overload, a probe would only refuse more.
-      boolean needsProbe =
-          isOverloaded()
-              && credit == 0
-              && (isShedding()
-                  || meanDelayMs > MIN_PROBED_DELAY_RATIO * baseDelay.getBaseDelayMs());
-      if (baseDelay.advanceProbe(
-          needsProbe, meanDelayMs, inFlightCount, nowMs, loop.getWallClockMs())) {
-        sheddingEndMs = nowMs;
-        overloadEndMs = nowMs;
-      }
-      baseDelay.recordMeanDelay(meanDelayMs);
+      measureBaseDelay(meanDelayMs, nowMs);
       updateBounds(elapsedMs, delayMs < FALLING_DELAY_RATIO * meanDelayMs);
     }
+    baseDelay.recordMeanDelay(meanDelayMs);
     if (!baseDelay.isProbing()) {
       updateLimit();
     }
+  }
+
+  /** Ends the refusals if they have not shortened the delay. */
+  private void measureBaseDelay(double meanDelayMs, long nowMs) {
+    // After the overload, a probe would only refuse more.
+    boolean needsProbe =
+        isOverloaded()
+            && credit == 0
+            && (isShedding() || meanDelayMs > MIN_PROBED_DELAY_RATIO * baseDelay.getBaseDelayMs());
+    // The lower target of overload does not count: other organizations can hold the delay above it.
+    boolean isAboveTarget =
+        isOverloaded() && meanDelayMs - getExcessBaseMs() > fairTargetMs + batchingMs;
+    if (baseDelay.advanceProbe(needsProbe, meanDelayMs, inFlightCount, nowMs, loop.getWallClockMs())
+        || baseDelay.checkCollapse(isAboveTarget, meanDelayMs, inFlightSum / sampleCount)) {
+      sheddingEndMs = nowMs;
+      overloadEndMs = nowMs;
+    }
+  }
+
+  private double getExcessBaseMs() {
+    return Math.max(0, baseDelay.getBaseDelayMs() - NORMAL_BASE_DELAY_MS - batchingMs);
   }
 
   /** Replaces the limit with a collector's credit, unless {@code credit} is 0. */
@@ -255,8 +266,7 @@ public final class GradientLimit {
 
   private void updateLimit() {
     double targetMs = getTargetMs();
-    double excessBaseMs =
-        Math.max(0, baseDelay.getBaseDelayMs() - NORMAL_BASE_DELAY_MS - batchingMs);
+    double excessBaseMs = getExcessBaseMs();
     double gradient = Math.min(MAX_GRADIENT, targetMs / (delaySumMs / sampleCount - excessBaseMs));
     double nextLimit = inFlightSum / delaySumMs * (excessBaseMs + targetMs * Math.max(1, gradient));
     if (allowsBursts) {

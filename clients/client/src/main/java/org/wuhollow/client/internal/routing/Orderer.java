@@ -18,6 +18,7 @@ public final class Orderer extends Node {
 
   private final OrdererConnection connection;
   private final Consumer<Orderer> disconnectListener;
+  private final QueueReport queueReport = new QueueReport();
   private long lastDisconnectMs = -1;
 
   /** The time of the first submission after the last response. */
@@ -44,6 +45,15 @@ public final class Orderer extends Node {
           silenceStartMs = Long.MAX_VALUE;
           handler.accept(response);
         });
+  }
+
+  /** Records how long a bundle waits until this orderer orders it, by its answer. */
+  public void recordQueueTime(long queueTimeMs) {
+    queueReport.recordQueueTime(queueTimeMs, loop.getTimeMs());
+  }
+
+  long getReportedQueueMs() {
+    return queueReport.getQueueTimeMs(loop.getTimeMs());
   }
 
   /** Returns whether a response has been due since {@code timeMs}, and none has arrived. */

@@ -50,6 +50,16 @@ public final class OrdererRouter {
     return Objects.requireNonNullElse(selector.selectProbe(orderer), orderer);
   }
 
+  /** Returns the longest queue time that more than {@code maxFaultyCount} orderers report. */
+  long getReportedQueueMs(int maxFaultyCount) {
+    return getOrderers().stream()
+        .map(Orderer::getReportedQueueMs)
+        .sorted(Comparator.reverseOrder())
+        .skip(maxFaultyCount)
+        .findFirst()
+        .orElse(0L);
+  }
+
   /** Returns an orderer other than {@code previous}, unless the network has only that one. */
   public Orderer selectAlternative(Orderer previous) {
     return selectExcept(List.of(previous));

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.client.internal.admission.BaseDelay;
 import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.admission.OverloadThrottle;
 import org.wuhollow.client.internal.runtime.EventLoop;
@@ -38,6 +39,8 @@ public final class PeerGroup {
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final LatencyEstimator endorsementLatency = new LatencyEstimator();
   private final GradientLimit endorsementLimit;
+  private final QueueReport endorsementQueue = new QueueReport();
+  private final QueueReport validationQueue = new QueueReport();
   private final OverloadThrottle throttle;
   private final DecayingRate proposalRate = new DecayingRate(REFUSAL_MEMORY_MS);
   private final DecayingRate refusalRate = new DecayingRate(REFUSAL_MEMORY_MS);
@@ -63,7 +66,9 @@ public final class PeerGroup {
     this.selector = new NodeSelector<>(peers, Math.max(MIN_TOLERANCE_MS, 2 * rootWindowMs), random);
     this.prober = prober;
     this.debitRouter = new DebitRouter(loop, selector, clientMemberId, prober);
-    this.endorsementLimit = new GradientLimit(loop);
+    this.endorsementLimit =
+        new GradientLimit(
+            loop, BaseDelay.create(() -> endorsementQueue.getQueueTimeMs(loop.getTimeMs())));
     this.throttle = new OverloadThrottle(random);
     this.requestsBeforeSecondConnection =
         MIN_REQUESTS_BEFORE_SECOND_CONNECTION
@@ -86,6 +91,12 @@ public final class PeerGroup {
   /** Returns the limit on the proposals that a client of another organization has open here. */
   public GradientLimit getEndorsementLimit() {
     return endorsementLimit;
+  }
+
+  /** Returns the time that the peers report for their queues of requests and of blocks. */
+  long getReportedQueueMs() {
+    long nowMs = loop.getTimeMs();
+    return endorsementQueue.getQueueTimeMs(nowMs) + validationQueue.getQueueTimeMs(nowMs);
   }
 
   /** Returns false if the organization is overloaded, and the next endorsement must be refused. */
@@ -221,6 +232,10 @@ public final class PeerGroup {
   void recordResponse(Peer peer, SessionResponse response) {
     skewedPeers.remove(peer);
     if (response.hasEndorse()) {
+      endorsementQueue.recordQueueTime(
+          Integer.toUnsignedLong(response.getQueueTimeMs()), loop.getTimeMs());
+      validationQueue.recordQueueTime(
+          Integer.toUnsignedLong(response.getBacklogAgeMs()), loop.getTimeMs());
       throttle.recordAcceptance(loop.getTimeMs());
     }
     // A later peer holds the claims only while the first one is away.

@@ -125,6 +125,12 @@ public final class Topology {
     peerListeners.add(listener);
   }
 
+  /** Returns the time that the own peers and the orderers report for their queues. */
+  public long getReportedQueueMs() {
+    int maxLiarCount = configuration.isByzantine() ? configuration.getMaxFaultyOrderers() : 0;
+    return getOwnGroup().getReportedQueueMs() + ordererRouter.getReportedQueueMs(maxLiarCount);
+  }
+
   public void addOwnPeerListener(Peer.Listener listener) {
     ownPeerListeners.add(listener);
   }

@@ -21,6 +21,7 @@ final class BundleSubmitter {
   final StatusTracker tracker;
   final RandomGenerator random;
   final AcceptedBundles acceptedBundles = new AcceptedBundles();
+  final HeldBundles heldBundles = new HeldBundles();
   private final Consumer<List<Attempt>> canceller;
   private final LatencyEstimator commitLatency = new LatencyEstimator();
   private long lastCommitMs = -1;

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +56,7 @@ public final class Collector implements AutoCloseable {
   private final BundleSubmitter submitter;
   private final RoundContext context;
   private final CollectorLoad load;
+  private final CollectorStall stall;
   private final BatchingWindow<RemoteRound> window;
   private final LatencyEstimator disclosureLatency = new LatencyEstimator();
   private final Set<CollectorSession> sessions = new LinkedHashSet<>();
@@ -81,7 +83,8 @@ public final class Collector implements AutoCloseable {
     this.keyTurns = new KeyTurns(loop, heightWaiter);
     this.submitter = new BundleSubmitter(topology, tracker, random, this::requestCancellations);
     this.context = new RoundContext(topology, follower, advice, new Listener());
-    this.load = new CollectorLoad(loop, advice, sessions);
+    this.load = new CollectorLoad(topology, advice, sessions);
+    this.stall = new CollectorStall(topology);
     this.window = loop.createWindow(MAX_WINDOW_SIZE, this::startRounds);
     List.of(load, tracker, advice, follower, heightWaiter).forEach(topology::addOwnPeerListener);
     topology.addPeerListener(keyTurns);
@@ -142,7 +145,7 @@ public final class Collector implements AutoCloseable {
     int windowMs = load.computeClientWindowMs(isOverloaded());
     List<CollectorSession> flushed = updatedSessions;
     updatedSessions = new ArrayList<>();
-    flushed.forEach(session -> session.flushUpdate(topology, credit, windowMs));
+    flushed.forEach(session -> session.flushUpdate(topology, credit, windowMs, stall.isStalled()));
   }
 
   private boolean isOverloaded() {
@@ -277,6 +280,7 @@ public final class Collector implements AutoCloseable {
   private void handleVerdict(Attempt attempt, TransactionStatus status) {
     var operation = (RemoteOperation) attempt.operation;
     load.changeState(operation, OperationState.DONE, true);
+    stall.recordVerdict();
     operation.session.prepareUpdate().getStatusBuilder().addStatuses(status);
   }
 
@@ -323,13 +327,30 @@ public final class Collector implements AutoCloseable {
   private void sweepOperations() {
     isSweepScheduled = false;
     closedSessions.removeIf(session -> session.listOperations().isEmpty());
+    sessions.stream()
+        .flatMap(session -> session.listOperations().stream())
+        .filter(operation -> operation.state == OperationState.ORDERING)
+        .min(Comparator.comparingLong(operation -> operation.startTimeMs))
+        .ifPresent(this::checkStall);
     for (CollectorSession session : Iterables.concat(sessions, closedSessions)) {
       for (RemoteOperation operation : session.listOperations()) {
         scheduleSweep();
-        if (loop.getTimeMs() - operation.startTimeMs > MAX_OPERATION_AGE_MS) {
+        if (loop.getTimeMs() - Math.max(operation.startTimeMs, stall.getDetectionTimeMs())
+            > MAX_OPERATION_AGE_MS) {
           endOperation(operation, operation.createEvent().setNeedsCancellation(true));
         }
       }
+    }
+  }
+
+  /**
+   * A collector cannot tell a stall from its own loss of the orderers in an idle network. So one
+   * client cancels a transaction: if that yields a block, there is no stall.
+   */
+  private void checkStall(RemoteOperation oldest) {
+    stall.detectStall(oldest.startTimeMs);
+    if (stall.isStalled()) {
+      endOperation(oldest, oldest.createEvent().setNeedsCancellation(true));
     }
   }
 

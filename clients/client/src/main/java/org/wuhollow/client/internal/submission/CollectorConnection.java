@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.internal.routing.LatencyEstimator;
 import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.client.internal.routing.PeerGroup;
 import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.crypto.Hash;
@@ -35,6 +36,9 @@ final class CollectorConnection {
   // These two catch a collector that reaches its clients, but not the rest of the network.
   private static final long ENDORSEMENT_TIMEOUT_MS = 2_000;
   private static final long VERDICT_TIMEOUT_MS = 5_000;
+  // The backlog of a stall commits within this time.
+  private static final long STALL_RECOVERY_MS = 3_000;
+  private static final long HEIGHT_CHECK_INTERVAL_MS = 1_000;
   private static final long SWEEP_INTERVAL_MS = 250;
   private static final int PING_CHECK_COUNT = 2;
   private static final long NEVER = Long.MAX_VALUE;
@@ -61,6 +65,8 @@ final class CollectorConnection {
   private long suspensionEndMs;
   private long lastEndorsedMs = -1;
   private long sweepTimeMs;
+  private long stallRecoveryEndMs;
+  private long heightCheckTimeMs;
 
   CollectorConnection(Peer peer, RoundContext context, BundleSubmitter submitter) {
     this.peer = peer;
@@ -127,7 +133,26 @@ final class CollectorConnection {
         verdictLatency.recordSample(nowMs - disclosed.timeMs());
       }
     }
+    if (response.getCollector().getIsOrderingStalled()) {
+      recordStall(response.getHeight(), nowMs);
+    }
     handleEvents(response);
+  }
+
+  /** A collector whose peer is cut off sees a stall too, so another peer's height must agree. */
+  private void recordStall(long collectorHeight, long nowMs) {
+    if (topology.getHeight() > collectorHeight) {
+      return;
+    }
+    stallRecoveryEndMs = nowMs + STALL_RECOVERY_MS;
+    if (nowMs >= heightCheckTimeMs) {
+      heightCheckTimeMs = nowMs + HEIGHT_CHECK_INTERVAL_MS;
+      PeerGroup group = topology.getOwnGroup();
+      group.getPeers().stream()
+          .filter(other -> !other.equals(peer))
+          .findFirst()
+          .ifPresent(group::probePeer);
+    }
   }
 
   /** Moves all work away from a collector that is dead, silent or not ready. */
@@ -157,6 +182,11 @@ final class CollectorConnection {
       }
       if (awaited == null) {
         orphanedIds.add(event.getTransactionId());
+        DisclosedAttempt disclosed = disclosedAttempts.get(event.getTransactionId());
+        if (disclosed != null && response.getCollector().getIsOrderingStalled()) {
+          // If its cancellation is ordered, the collector is at fault.
+          disclosed.attempt().getOwnOperation().avoidCollectors();
+        }
       } else if (event.hasDelay()) {
         listener.onDelay(
             awaited.round().getOperation(awaited.index()),
@@ -283,7 +313,7 @@ final class CollectorConnection {
     List<ByteString> ids = new ArrayList<>();
     disclosedAttempts.forEach(
         (id, disclosed) -> {
-          if (nowMs - disclosed.timeMs() > VERDICT_TIMEOUT_MS) {
+          if (nowMs - disclosed.timeMs() > VERDICT_TIMEOUT_MS && nowMs >= stallRecoveryEndMs) {
             ids.add(id);
             disclosed.attempt().getOwnOperation().avoidCollectors();
             suspensionEndMs = nowMs + SUSPENSION_MS;

@@ -1,9 +1,11 @@
 package org.wuhollow.client.internal.submission;
 
 import java.util.Collection;
+import org.wuhollow.client.internal.admission.BaseDelay;
 import org.wuhollow.client.internal.admission.CreditController;
 import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.rate.DecayingRate;
@@ -38,9 +40,9 @@ final class CollectorLoad implements Peer.Listener {
   private long retainedBytes;
   private long creditTimeMs;
 
-  CollectorLoad(EventLoop loop, LoadAdvice advice, Collection<CollectorSession> sessions) {
-    this.loop = loop;
-    this.limit = new GradientLimit(loop);
+  CollectorLoad(Topology topology, LoadAdvice advice, Collection<CollectorSession> sessions) {
+    this.loop = topology.getLoop();
+    this.limit = new GradientLimit(loop, BaseDelay.create(topology::getReportedQueueMs));
     this.advice = advice;
     this.sessions = sessions;
   }

@@ -83,7 +83,7 @@ public final class CollectorSession {
   /**
    * Operations that wait for other organizations take no credit, or those could stop all others.
    */
-  void flushUpdate(Topology topology, int credit, int windowMs) {
+  void flushUpdate(Topology topology, int credit, int windowMs, boolean isStalled) {
     SessionResponse.Builder update = Objects.requireNonNull(pendingUpdate);
     pendingUpdate = null;
     update
@@ -91,7 +91,8 @@ public final class CollectorSession {
         .setConfigurationNumber(topology.getReportedConfigurationNumber())
         .getCollectorBuilder()
         .setCredit(credit + operations.size() - inFlightCount)
-        .setWindowMs(windowMs);
+        .setWindowMs(windowMs)
+        .setIsOrderingStalled(isStalled);
     sender.accept(update);
   }
 }

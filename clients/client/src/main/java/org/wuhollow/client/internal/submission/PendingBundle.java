@@ -45,7 +45,10 @@ final class PendingBundle {
   private EventLoop.Timer watchHedgeTimer = EventLoop.Timer.NONE;
   private String lastResponse = "has not answered";
   private long sendTimeMs;
+  // The sending, or the last check in a stall. The wait for a stall is none in a queue.
+  private long queueStartMs;
   private long watchTimeMs;
+  private long overloadWaitMs;
   // Identifies the latest copy, so that an answer about an earlier one starts no second timer.
   private int sendCount;
   private int refusalCount;
@@ -84,9 +87,11 @@ final class PendingBundle {
   void submit() {
     int sendNumber = ++sendCount;
     sendTimeMs = loop.getTimeMs();
+    queueStartMs = sendTimeMs;
     heightAtLastCheck = -1;
     isOvertaken = false;
     submitter.acceptedBundles.removeBundle(this);
+    submitter.heldBundles.removeBundle(this);
     lastResponse = "has not answered";
     enterStage(Stage.SUBMISSION);
     silenceTimer.cancel();
@@ -97,7 +102,16 @@ final class PendingBundle {
               SILENCE_TIMEOUT_MS / 2,
               () -> silenceTimer = loop.schedule(SILENCE_TIMEOUT_MS / 2, this::resubmitIfSilent));
     }
-    orderer.submitBundle(bytes, response -> handleResponse(sendNumber, response));
+    long copyTimeMs = sendTimeMs;
+    orderer.submitBundle(
+        bytes,
+        response -> {
+          handleResponse(sendNumber, response);
+          if (response.getStatus() == SubmitResponse.Status.ACCEPTED
+              && loop.getTimeMs() - copyTimeMs < SILENCE_TIMEOUT_MS) {
+            submitter.heldBundles.recordPromptAnswer(copyTimeMs);
+          }
+        });
     scheduleCheck(submitter.getCommitTimeoutMs());
   }
 
@@ -108,6 +122,7 @@ final class PendingBundle {
       timer.cancel();
       silenceTimer.cancel();
       watchHedgeTimer.cancel();
+      submitter.heldBundles.removeBundle(this);
       submitter.acceptedBundles.removeBundle(this);
     }
   }
@@ -145,9 +160,34 @@ final class PendingBundle {
   }
 
   void resubmitAfterFailure() {
-    timeoutCount++;
     orderer.recordFailure();
-    resubmit();
+    long silenceStartMs = loop.getTimeMs() - SILENCE_TIMEOUT_MS;
+    boolean mayAllBePaused =
+        orderer.isSilentSince(silenceStartMs)
+            && !orderer.hasDisconnectedSince(sendTimeMs)
+            && topology.getHeightAdvanceTimeMs() < silenceStartMs + SILENCE_TIMEOUT_MS / 2
+            && !submitter.heldBundles.hasPromptAnswerSince(silenceStartMs);
+    if (mayAllBePaused && !submitter.tryStartStallProbe()) {
+      submitter.heldBundles.addBundle(this);
+      waitThroughStall(submitter.getCommitTimeoutMs());
+    } else {
+      timeoutCount++;
+      resubmit();
+    }
+  }
+
+  void resubmitIfStillSilent() {
+    if (orderer.isSilentSince(loop.getTimeMs() - SILENCE_TIMEOUT_MS)
+        || orderer.hasDisconnectedSince(sendTimeMs)) {
+      timeoutCount++;
+      resubmit();
+    }
+  }
+
+  private void waitThroughStall(long timeoutMs) {
+    heightAtLastCheck = topology.getHeight();
+    queueStartMs = loop.getTimeMs();
+    scheduleCheck(timeoutMs);
   }
 
   void checkAfterOvertaking() {
@@ -177,6 +217,12 @@ final class PendingBundle {
       return;
     }
     silenceTimer.cancel();
+    // A bundle that orderers refuse for load waits in the client instead of their queues.
+    overloadWaitMs =
+        response.getStatus() == SubmitResponse.Status.OVERLOADED
+            ? loop.getTimeMs() - firstSendTimeMs
+            : overloadWaitMs;
+    orderer.recordQueueTime(overloadWaitMs + Integer.toUnsignedLong(response.getQueueTimeMs()));
     if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
       lastResponse = "accepted the bundle, but no block holds it";
       enterStage(Stage.COMMIT);
@@ -238,12 +284,11 @@ final class PendingBundle {
             && !orderer.hasDisconnectedSince(sendTimeMs)
             && !orderer.isSilentSince(nowMs - SILENCE_TIMEOUT_MS);
     if (mayBeInTransit
-        && nowMs - sendTimeMs < MAX_QUEUE_WAIT_MS
+        && nowMs - queueStartMs < MAX_QUEUE_WAIT_MS
         && submitter.isQueued(sendTimeMs)) {
       scheduleCheck(timeoutMs / 2);
     } else if (mayBeInTransit && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
-      heightAtLastCheck = topology.getHeight();
-      scheduleCheck(timeoutMs);
+      waitThroughStall(timeoutMs);
     } else {
       resubmitAfterFailure();
     }

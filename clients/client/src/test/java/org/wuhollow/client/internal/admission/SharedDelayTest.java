@@ -2,6 +2,7 @@ package org.wuhollow.client.internal.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.internal.admission.SharedValidatorModel.Tally;
@@ -54,6 +55,27 @@ class SharedDelayTest {
 
     model.offeredPerMs = CAPACITY_PER_MS / 2.0;
     model.runFor(10_000);
+    assertFullGoodput(model);
+  }
+
+  @Test
+  void reportedBaseDelayRefusesOnlyForTheReportedQueue() {
+    var model = new SharedValidatorModel(1, /* skew= */ 0.5, ReportedBaseDelay::new);
+    model.capacityPerMs = CAPACITY_PER_MS;
+    model.offeredPerMs = CAPACITY_PER_MS / 2.0;
+    for (int step = 0; step < 100; step++) {
+      model.orderingDelayMs += 12;
+      assertThat(model.runFor(100).refusedCount).isZero();
+    }
+
+    model.offeredPerMs = 1.5 * CAPACITY_PER_MS;
+    model.runFor(10_000);
+    Tally overload = model.runFor(10_000);
+    assertThat((double) overload.commitCount).isGreaterThan(0.95 * overload.capacity);
+    assertThat(overload.maxLatencyMs).isLessThan(model.orderingDelayMs + 1_500);
+
+    model.offeredPerMs = CAPACITY_PER_MS / 2.0;
+    model.runFor(5_000);
     assertFullGoodput(model);
   }
 

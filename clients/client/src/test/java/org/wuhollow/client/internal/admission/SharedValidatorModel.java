@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.client.SimulatedEventLoop;
@@ -44,6 +46,7 @@ final class SharedValidatorModel {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Queue<Request> validatorQueue = new ArrayDeque<>();
   private final DecayingRate networkRate = new DecayingRate(1_500);
+  private final Function<LongSupplier, BaseDelay> baseDelayFactory;
   private Tally tally = new Tally();
 
   final class Member {
@@ -75,7 +78,8 @@ final class SharedValidatorModel {
 
   private final class Client {
     final Member member;
-    final GradientLimit limit = new GradientLimit(loop);
+    final GradientLimit limit =
+        new GradientLimit(loop, baseDelayFactory.apply(SharedValidatorModel.this::getQueueTimeMs));
     final AdmissionQueue<Arrival> queue =
         new AdmissionQueue<>(
             loop, limit, this::admitRequest, this::admitRequest, this::refuseRequest, () -> false);
@@ -112,6 +116,13 @@ final class SharedValidatorModel {
 
   /** The member of rank r offers a share of the load that is proportional to r^-skew. */
   SharedValidatorModel(int clientsPerMember, double skew) {
+    this(clientsPerMember, skew, _ -> new BaseDelayProbe());
+  }
+
+  /** {@code baseDelayFactory} gets the validator's reports of its queue. */
+  SharedValidatorModel(
+      int clientsPerMember, double skew, Function<LongSupplier, BaseDelay> baseDelayFactory) {
+    this.baseDelayFactory = baseDelayFactory;
     double[] weights =
         IntStream.rangeClosed(1, ORGANIZATION_COUNT)
             .mapToDouble(rank -> Math.pow(rank, -skew))
@@ -142,6 +153,13 @@ final class SharedValidatorModel {
       loop.advanceTime(1);
     }
     return tally;
+  }
+
+  private long getQueueTimeMs() {
+    return validatorQueue.isEmpty()
+        ? 0
+        : Math.max(
+            0, loop.getTimeMs() - orderingDelayMs - validatorQueue.element().admissionTimeMs());
   }
 
   private void validateRequests() {
