@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +31,36 @@ class OutageTest extends SimulatedClientTest {
 
     network.getOrderers().forEach(FakeOrderer::restart);
     loop.advanceTime(15_000);
+    runExpecting(Outcome.Committed.class, createIncrement("after"));
+  }
+
+  @Test
+  void resultsInFlightAreBoundedInBytesDuringAStall() {
+    network.getOrderers().forEach(FakeOrderer::censor);
+    int valueBytes = 60_000;
+    long maxResultBytes = Math.min(Runtime.getRuntime().maxMemory() / 4, 512 << 20);
+    // The client counts three copies of a result.
+    int operationCount = (int) (maxResultBytes / (3 * valueBytes)) + 100;
+    List<CompletableFuture<FakeNetwork.Completion>> futures = new ArrayList<>();
+    for (int index = 0; index < operationCount; index++) {
+      futures.add(
+          network.submit(
+              client, createIncrement("k" + index, "value_bytes", Integer.toString(valueBytes))));
+      loop.advanceTime(1);
+    }
+    loop.advanceTime(100);
+
+    assertThat(futures.getFirst()).isNotDone();
+    assertThat(futures.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join))
+        .hasSizeBetween(100, operationCount / 2)
+        .allMatch(
+            item ->
+                item.outcome() instanceof Outcome.Refused refused
+                    && refused.message().contains("bytes"));
+
+    network.getOrderers().forEach(orderer -> orderer.ordersBundle = _ -> true);
+    assertThat(loop.await(futures.getFirst()).outcome()).isInstanceOf(Outcome.Committed.class);
+    loop.advanceTime(10_000);
     runExpecting(Outcome.Committed.class, createIncrement("after"));
   }
 

@@ -22,6 +22,7 @@ import org.wuhollow.protocol.SignedProposal;
 /** One transaction of an operation, with the result that the client's own organization endorsed. */
 final class Attempt {
   private static final int OVERHEAD_BYTES = 2_048;
+  private static final int DECODED_KEY_OVERHEAD_BYTES = 192;
 
   final RoundOperation operation;
   final SaltedProposal proposal;
@@ -139,9 +140,17 @@ final class Attempt {
         : result.composition().parts().stream().map(Composition.Part::contractId).toList();
   }
 
-  /** Counts the copies in the arguments, the messages, the bundle and its cancellation. */
+  /**
+   * Counts the copies in the arguments, the messages, the bundle and its cancellation, and the
+   * decoded keys, which can be many times their encoding.
+   */
   long estimateRetainedBytes() {
-    return OVERHEAD_BYTES + 4L * proposal.bytes().size() + 3L * resultBytes.size() + secrets.size();
+    long byteCount =
+        OVERHEAD_BYTES + 4L * proposal.bytes().size() + 3L * resultBytes.size() + secrets.size();
+    for (KeyEntry entry : result.keys()) {
+      byteCount += DECODED_KEY_OVERHEAD_BYTES + entry.stateKey().size();
+    }
+    return byteCount;
   }
 
   boolean isPending() {

@@ -76,6 +76,10 @@ final class EndorsementCollector {
     WitnessSelector selector = new WitnessSelector(topology, configuration, requiredInBundle);
     for (int index = 0; index < endorsedSet.getSize(); index++) {
       Attempt attempt = endorsedSet.getAttempt(index);
+      if (attempt.operation.isDone()) {
+        // Its endorsers would reserve funds for a transaction that is never submitted.
+        continue;
+      }
       WitnessSelector.Endorsers endorsers = selector.selectEndorsers(attempt, 0);
       if (endorsers.overload() != null) {
         listener.retry(attempt.operation, endorsers.overload());

@@ -48,6 +48,9 @@ public final class OperationCoordinator {
   private static final int MAX_PENDING_TRANSACTION_COUNT = 131_072;
   private static final long MAX_UNRESOLVED_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 16, 64 << 20);
+  // The limit in flight counts operations, and the result of one can take a megabyte.
+  private static final long MAX_RESULT_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 4, 512 << 20);
   private static final int MAX_WINDOW_SIZE = 1_000;
   private static final Duration RETRY_WINDOW = Duration.ofMillis(10);
   private static final String LIMIT_MESSAGE =
@@ -76,6 +79,7 @@ public final class OperationCoordinator {
   private long windowMs;
   // Their callers have an outcome, so neither their budgets nor the in-flight limit count these.
   private long unresolvedBytes;
+  private long resultBytes;
 
   public OperationCoordinator(
       Topology topology,
@@ -137,6 +141,10 @@ public final class OperationCoordinator {
       reportOutcome(operation, new Outcome.Refused(ErrorCode.UNAVAILABLE, message, 0));
       return;
     }
+    if (resultBytes >= MAX_RESULT_BYTES) {
+      refuseForMemory(operation);
+      return;
+    }
     operation.timer =
         timeouts.scheduleAt(
             request.startTimeMs() + request.timeoutMs(), () -> handleTimeout(operation));
@@ -167,6 +175,9 @@ public final class OperationCoordinator {
       unresolvedBytes += operation.attemptBytes;
     } else if (previous == OperationState.UNRESOLVED) {
       unresolvedBytes -= operation.attemptBytes;
+    }
+    if (next.holdsResult() != previous.holdsResult()) {
+      resultBytes += next.holdsResult() ? operation.attemptBytes : -operation.attemptBytes;
     }
     endorsingCount +=
         Boolean.compare(next == OperationState.ENDORSING, previous == OperationState.ENDORSING);
@@ -238,6 +249,15 @@ public final class OperationCoordinator {
       reportOutcome(
           operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
     }
+  }
+
+  private void refuseForMemory(MutableOperation operation) {
+    String message =
+        "not settled: the results of the transactions in flight hold the client's limit of "
+            + MAX_RESULT_BYTES
+            + " bytes";
+    reportOutcome(
+        operation, new Outcome.Refused(ErrorCode.OVERLOADED, message, operation.orderedCount));
   }
 
   private void refuseIfOverdue(MutableOperation operation, PeerGroup awaitedGroup) {
@@ -421,9 +441,16 @@ public final class OperationCoordinator {
         delegations.recordIdentityVersion(
             operation.getCall().identity(), attempt.result.identityVersion());
       }
-      if (!operation.isDone()) {
-        applyEvent((MutableOperation) operation, Event.ENDORSE);
-        refuseIfOverdue((MutableOperation) operation, topology.getOwnGroup());
+      if (operation.isDone()) {
+        return;
+      }
+      var mutable = (MutableOperation) operation;
+      if (resultBytes >= MAX_RESULT_BYTES) {
+        refuseForMemory(mutable);
+      } else {
+        mutable.attemptBytes = attempt.estimateRetainedBytes();
+        applyEvent(mutable, Event.ENDORSE);
+        refuseIfOverdue(mutable, topology.getOwnGroup());
       }
     }
 
@@ -470,7 +497,6 @@ public final class OperationCoordinator {
       }
 
       applyEvent(operation, Event.SUBMIT);
-      operation.attemptBytes = attempt.estimateRetainedBytes();
       operation.pendingAttempt = attempt;
       operation.orderedCount++;
       return true;

@@ -74,6 +74,11 @@ enum OperationState {
     return this == ORDERING || this == CANCELLING || this == UNRESOLVED;
   }
 
+  /** Returns whether the operation retains an execution's result, and its caller still waits. */
+  boolean holdsResult() {
+    return this == ENDORSING || this == ORDERING || this == CANCELLING;
+  }
+
   /**
    * Returns whether the operation counts against its own organization's limit. While other
    * organizations endorse, it counts against theirs, so they cannot throttle unrelated operations.
