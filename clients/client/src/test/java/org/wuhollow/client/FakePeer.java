@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
@@ -539,7 +540,13 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     return new TransactionResult(
             contract.getVersion(),
             ledger.identityVersion,
-            OrganizationSet.of(proposal.organizationId(), guardId),
+            OrganizationSet.copyOf(
+                Stream.of(
+                        proposal.organizationId(),
+                        guardId,
+                        Integer.parseInt(arguments.getOrDefault("payee", "" + guardId)))
+                    .distinct()
+                    .toList()),
             List.of(entry),
             List.of(),
             List.of(),

@@ -25,9 +25,6 @@ import org.wuhollow.peer.endorse.ReservationTable.Debit;
  * thread-safe.
  */
 final class DebitQueue {
-  /** The SDK repeats a queued operation after a second, and then must find room. */
-  static final long ABANDONMENT_NANOS = Duration.ofMillis(900).toNanos();
-
   private static final long WAITER_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long TURN_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -77,6 +74,7 @@ final class DebitQueue {
   }
 
   private final ReservationTable table;
+  private final AbandonmentTimeout abandonment;
   private final Listener listener;
   private final SequencedMap<OperationId, Waiter> waiters = new LinkedHashMap<>();
 
@@ -86,8 +84,10 @@ final class DebitQueue {
   private final Map<Integer, Integer> waiterCountsByMemberId = new HashMap<>();
   private long scanNanos;
 
-  DebitQueue(ReservationTable table, Listener listener, long nowNanos) {
+  DebitQueue(
+      ReservationTable table, AbandonmentTimeout abandonment, Listener listener, long nowNanos) {
     this.table = table;
+    this.abandonment = abandonment;
     this.listener = listener;
     scanWaiters(nowNanos);
   }
@@ -248,13 +248,17 @@ final class DebitQueue {
     if (first == null) {
       return false;
     }
+    if (isBlockedByEarlierAttempt(first)) {
+      table.discardDebits();
+      return true;
+    }
     List<Debit> abandoned = new ArrayList<>();
     BigInteger abandonedUnits = BigInteger.ZERO;
     for (Debit debit : table.getPendingDebits()) {
       boolean isSuperseded =
           table.getPendingDebits().size() == 1
               && debit.operation().equals(first.attempt.operation());
-      if (nowNanos - debit.startNanos() <= ABANDONMENT_NANOS && !isSuperseded) {
+      if (nowNanos - debit.startNanos() <= abandonment.getTimeoutNanos() && !isSuperseded) {
         break;
       }
       abandoned.add(debit);
@@ -262,7 +266,7 @@ final class DebitQueue {
     }
     boolean isDue =
         abandoned.size() == table.getPendingDebits().size()
-            || nowNanos - first.arrivalNanos > ABANDONMENT_NANOS
+            || nowNanos - first.arrivalNanos > abandonment.getTimeoutNanos()
             || abandonedUnits.add(first.outflow.units()).compareTo(table.getSettledBalance()) > 0;
     if (abandoned.isEmpty() || !isDue) {
       return false;
@@ -279,5 +283,28 @@ final class DebitQueue {
       }
     }
     return true;
+  }
+
+  /**
+   * A client repeats an operation only after it has dropped the last attempt, whose reservation is
+   * thus known to be abandoned. A discard for that costs no other member anything. Waiting instead
+   * would abandon the reservations that the new attempt has at other banks.
+   */
+  private boolean isBlockedByEarlierAttempt(Waiter waiter) {
+    if (waiter.outflow.foreignLimit() != null) {
+      return false;
+    }
+    BigInteger availableUnits = table.getUnreservedUnits();
+    boolean hasEarlierAttempt = false;
+    for (Debit debit : table.getPendingDebits()) {
+      if (debit.operation().organizationId() != waiter.getMemberId()) {
+        return false;
+      }
+      if (debit.operation().equals(waiter.attempt.operation())) {
+        hasEarlierAttempt = true;
+        availableUnits = availableUnits.add(debit.units());
+      }
+    }
+    return hasEarlierAttempt && waiter.outflow.units().compareTo(availableUnits) <= 0;
   }
 }

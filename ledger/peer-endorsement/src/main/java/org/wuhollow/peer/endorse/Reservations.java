@@ -2,6 +2,7 @@ package org.wuhollow.peer.endorse;
 
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,7 +63,8 @@ public final class Reservations {
       BigInteger units,
       @Nullable BigInteger foreignLimit) {}
 
-  private record PendingTransaction(long expiryHeight, List<ReservationTable> tables) {}
+  private record PendingTransaction(
+      long expiryHeight, int memberId, long startNanos, List<ReservationTable> tables) {}
 
   /** The tables with one base ID. */
   private static final class TableSet {
@@ -81,6 +83,7 @@ public final class Reservations {
   private final DebitQueue.Listener queueListener = new QueueListener();
   private final Queue<Attempt> dueTurns = new ConcurrentLinkedQueue<>();
   private final Map<Integer, TimeBudget> lapsesByMemberId = new HashMap<>();
+  private final AbandonmentTimeout abandonment = new AbandonmentTimeout();
   private TableSet current;
   private long lastBlockNanos;
   private long scanNanos;
@@ -100,6 +103,10 @@ public final class Reservations {
     return new Batch(height);
   }
 
+  public synchronized void setBlockTimeout(Duration blockTimeout) {
+    abandonment.setBlockTimeout(blockTimeout);
+  }
+
   /** Settles the debits that the block has decided, and announces the turns that follow. */
   public void recordBlock(long height, List<CommittedTransaction> transactions) {
     settleDebits(height, transactions);
@@ -116,6 +123,8 @@ public final class Reservations {
               ? null
               : current.pendingById.remove(transaction.id());
       if (pending != null) {
+        abandonment.recordVerdict(
+            pending.memberId(), lastBlockNanos - pending.startNanos(), lastBlockNanos);
         pending
             .tables()
             .forEach(
@@ -128,6 +137,7 @@ public final class Reservations {
       minSnapshotHeight = height - MAX_SNAPSHOT_LAG_BLOCKS;
       dropObsoleteTables();
     }
+    abandonment.updateTimeout(lastBlockNanos);
     scanQueues(lastBlockNanos);
   }
 
@@ -163,7 +173,12 @@ public final class Reservations {
         set.pendingById
             .computeIfAbsent(
                 attempt.id(),
-                _ -> new PendingTransaction(attempt.expiryHeight(), new ArrayList<>(1)))
+                _ ->
+                    new PendingTransaction(
+                        attempt.expiryHeight(),
+                        attempt.operation().organizationId(),
+                        nowNanos,
+                        new ArrayList<>(1)))
             .tables();
     if (!tables.contains(table)) {
       tables.add(table);
@@ -273,7 +288,8 @@ public final class Reservations {
           !needsTurn
               || table.isPending(attempt.id())
               || set.queues
-                  .computeIfAbsent(table, _ -> new DebitQueue(table, queueListener, nowNanos))
+                  .computeIfAbsent(
+                      table, _ -> new DebitQueue(table, abandonment, queueListener, nowNanos))
                   .requestTurn(attempt, outflow, hasNewBalance, nowNanos);
       if (!hasTurn || !table.isCovered(attempt.id(), outflow.units())) {
         throw createBusyFailure("other transactions have reserved the funds of ", outflow);
@@ -303,7 +319,7 @@ public final class Reservations {
     /** A debit is not its client's fault if no block has arrived since it could have committed. */
     @Override
     public void onAbandonedDebit(ReservationTable.Debit debit) {
-      if (lastBlockNanos - debit.startNanos() > DebitQueue.ABANDONMENT_NANOS / 2) {
+      if (lastBlockNanos - debit.startNanos() > abandonment.getTimeoutNanos() / 2) {
         chargeLapse(debit.operation().organizationId());
       }
     }

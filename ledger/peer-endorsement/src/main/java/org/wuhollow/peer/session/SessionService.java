@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -387,6 +388,8 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     }
     // Claims go first: a request that waits for this height must not meet them.
     claims.releaseClaims(block);
+    reservations.setBlockTimeout(
+        Duration.ofMillis(ledger.getConfiguration().getLimits().getBlockTimeoutMs()));
     reservations.recordBlock(block.height(), block.transactions());
     conflicts.recordBlock(block);
     authenticator.recordBlock(block);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -58,6 +59,77 @@ class ReservationsTest {
     nowNanos += TimeUnit.SECONDS.toNanos(1);
 
     assertThat(reserve(reservations, 2, 5, 100, 100).getTableId(0, 0)).isEqualTo(101);
+  }
+
+  @Test
+  void debitIsNotDiscardedWithinTheBlockTimeout() {
+    reservations.setBlockTimeout(Duration.ofSeconds(2));
+    reserve(reservations, 1, 5, 100, 100);
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(2_200);
+    assertThat(tryReserve(new Client(1, null), 2, 5, 100, 100)).isFalse();
+
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(400);
+    assertThat(reserve(reservations, 2, 5, 100, 100).getTableId(0, 0)).isEqualTo(101);
+  }
+
+  @Test
+  void slowCommitsAreNeitherDiscardedNorCharged() {
+    List<Client> payers =
+        List.of(new Client(2, BigInteger.valueOf(100)), new Client(3, BigInteger.valueOf(100)));
+    List<Integer> generations = new ArrayList<>();
+    for (int round = 1; round <= 10; round++) {
+      int number = 10 * round;
+      long height = 3L * round;
+      generations.add(
+          reserve(reservations, payers.get(0), number, height, 1_000, 60).generations().size());
+      reserve(reservations, payers.get(1), number + 1, height, 1_000, 60);
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(1_400);
+      reservations.recordBlock(height + 1, List.of());
+      // The first commits show how long they take.
+      if (round > 1) {
+        assertThat(tryReserve(payers.get(0), number + 10, height + 1, 1_000, 60)).isFalse();
+      }
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
+      reservations.recordBlock(
+          height + 2,
+          List.of(
+              createVerdict(number, ValidityFlag.VALID),
+              createVerdict(number + 1, ValidityFlag.VALID)));
+    }
+    assertThat(generations).containsOnly(0);
+  }
+
+  @Test
+  void memberThatSubmitsLateDoesNotLengthenTheTimeout() {
+    var rival = new Client(2, BigInteger.valueOf(100));
+    var payer = new Client(3, BigInteger.valueOf(100));
+    reserve(reservations, rival, 1, 5, 100, 10);
+    nowNanos += TimeUnit.SECONDS.toNanos(3);
+    reserve(reservations, payer, 2, 5, 100, 10);
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
+    reservations.recordBlock(
+        6, List.of(createVerdict(1, ValidityFlag.VALID), createVerdict(2, ValidityFlag.VALID)));
+    reserve(reservations, rival, 3, 6, 80, 80);
+    nowNanos += TimeUnit.SECONDS.toNanos(1);
+
+    assertThat(tryReserve(payer, 4, 6, 80, 10)).isTrue();
+  }
+
+  @Test
+  void repeatOfAnOperationReplacesItsOwnReservationAtOnce() {
+    var client = new Client(1, null);
+    reserve(reservations, 1, 5, 100, 50);
+    reserve(reservations, 2, 5, 100, 50);
+    Reservations.Batch batch = reservations.startBatch(5);
+
+    batch.reserveOutflows(
+        new Reservations.Attempt(new Hash(3, 0, 0, 0), 60, new KeyQueue.OperationId(1, 2), client),
+        0,
+        List.of(
+            new Reservations.Outflow(
+                DEBIT_KEY, 0, BigInteger.valueOf(100), BigInteger.valueOf(50), null)));
+
+    assertThat(batch.buildReservation().getTableId(0, 0)).isEqualTo(101);
   }
 
   @Test

@@ -1,9 +1,11 @@
 package org.wuhollow.client.internal.submission;
 
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.OperationTrace.Event;
 import org.wuhollow.client.OperationTrace.Stage;
@@ -52,6 +54,9 @@ final class EndorsementCollector {
   private final BitSet complete = new BitSet();
   private final int[] missingEndorsementCounts;
   private final Map<Integer, OrganizationRequest> openRequests = new LinkedHashMap<>();
+  // The trailing organizations are asked once the leading ones have answered.
+  private final Set<Integer> leadingIds = new HashSet<>();
+  private final Set<Integer> trailingIds = new HashSet<>();
   private EventLoop.@Nullable Timer stragglerTimer;
 
   EndorsementCollector(
@@ -85,6 +90,9 @@ final class EndorsementCollector {
         listener.retry(attempt.operation, endorsers.overload());
         continue;
       }
+      if (hasReservation(attempt) && !prepareReservations(attempt, endorsers.foreignIds())) {
+        continue;
+      }
       for (int id : endorsers.foreignIds()) {
         openRequests
             .computeIfAbsent(id, key -> new OrganizationRequest(key, executionHeight))
@@ -97,7 +105,52 @@ final class EndorsementCollector {
         getTrace(index).enterStage(Stage.ENDORSEMENT, startTimeMs);
       }
     }
-    openRequests.values().forEach(OrganizationRequest::send);
+    sendRequests();
+  }
+
+  /**
+   * A bank cannot release the reservation of a dropped attempt, which holds up other payments and
+   * counts against the payer. So an attempt that is likely to fail gets none: it waits for a
+   * required organization that is unreachable, and first asks the one that has last refused it.
+   * Returns false if the attempt has left the round.
+   */
+  private boolean prepareReservations(Attempt attempt, List<Integer> foreignIds) {
+    OrganizationSet required = attempt.result.requiredOrganizations();
+    for (int id : foreignIds) {
+      PeerGroup group = topology.getGroup(id);
+      if (required.contains(id) && !group.checkAvailability()) {
+        listener.retry(
+            attempt.operation,
+            RetryCause.fromSilence(id, group).withRequiredOrganizations(required));
+        return false;
+      }
+    }
+    List<Integer> refusingIds = attempt.operation.getRefusingOrganizationIds();
+    if (attempt.operation.hasConflicted()
+        && !refusingIds.isEmpty()
+        && foreignIds.contains(refusingIds.getLast())) {
+      leadingIds.add(refusingIds.getLast());
+      foreignIds.stream().filter(id -> isDebitArbiter(attempt, id)).forEach(trailingIds::add);
+    }
+    return true;
+  }
+
+  private boolean isDebitArbiter(Attempt attempt, int organizationId) {
+    return attempt.hasArbitratedKey(
+        configuration, organizationId, entry -> AccountKeys.isDebitKey(entry.stateKey()));
+  }
+
+  /** Sends the requests that are not sent yet, and that wait for no other. */
+  private void sendRequests() {
+    leadingIds.retainAll(openRequests.keySet());
+    for (OrganizationRequest request : openRequests.values()) {
+      int id = request.organizationId;
+      if (request.call == null
+          && (leadingIds.isEmpty() || leadingIds.contains(id) || !trailingIds.contains(id))) {
+        request.indexes.and(incomplete);
+        request.send();
+      }
+    }
   }
 
   /** Reports that the set holds the verified endorsement of the client's own peer. */
@@ -135,6 +188,7 @@ final class EndorsementCollector {
 
   private void advance() {
     openRequests.values().removeIf(OrganizationRequest::cancelIfUnneeded);
+    sendRequests();
     if (complete.isEmpty()) {
       return;
     }
@@ -214,12 +268,7 @@ final class EndorsementCollector {
             Math.max(
                 minHeight,
                 hasConflicted ? executionHeight : attempt.getReadHeight(executionHeight));
-        hasDebit =
-            hasDebit
-                || attempt.hasArbitratedKey(
-                    configuration,
-                    organizationId,
-                    entry -> AccountKeys.isDebitKey(entry.stateKey()));
+        hasDebit = hasDebit || isDebitArbiter(attempt, organizationId);
         needsClaims =
             needsClaims
                 || attempt.hasArbitratedKey(
@@ -337,6 +386,7 @@ final class EndorsementCollector {
 
     @Override
     public void onSlow() {
+      leadingIds.remove(organizationId);
       RetryCause cause = RetryCause.fromSilence(organizationId, group);
       replaceAsWitness(cause);
       for (int index : indexes.stream().filter(incomplete::get).toArray()) {
