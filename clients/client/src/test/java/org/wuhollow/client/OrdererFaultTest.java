@@ -163,6 +163,7 @@ class OrdererFaultTest extends SimulatedClientTest {
   void doesNotMultiplyBacklogWhileAllOrderersArePaused() {
     ledger.blockCapacity = 100;
     long resumeTimeMs = loop.getTimeMs() + 7_000;
+    loop.schedule(1_001, () -> network.getOrderer(102).resumeTimeMs -= 300);
     loop.schedule(
         1_000, () -> network.getOrderers().forEach(orderer -> orderer.resumeTimeMs = resumeTimeMs));
 

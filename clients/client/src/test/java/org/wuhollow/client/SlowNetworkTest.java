@@ -82,6 +82,21 @@ class SlowNetworkTest extends SimulatedClientTest {
     assertAllCommitted(completions.subList(15_000, 20_000), 200);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesNothingWhilePeersValidateTheBacklogOfAStall(int organizationId) {
+    List<FakePeer> peers = network.getPeers(organizationId);
+    loop.schedule(2_000, () -> ledger.setStalled(true));
+    loop.schedule(8_000, () -> ledger.setStalled(false));
+    loop.schedule(
+        8_100, () -> peers.forEach(peer -> peer.requestFailure = Failure.Code.OVERLOADED));
+    loop.schedule(10_000, () -> peers.forEach(peer -> peer.requestFailure = null));
+
+    assertAllCommitted(
+        network.runLoad(client, 2_400, 200, index -> createIncrement("k" + index, "guard", "2")),
+        7_000);
+  }
+
   @Test
   void refusesQuicklyWhileAnotherPeerStaysUnready() {
     FakePeer unreadyPeer = network.getPeer(11);

@@ -141,18 +141,21 @@ public final class GradientLimit {
             NORMAL_BASE_DELAY_MS + batchingMs, sampleCount == 0 ? 0 : delaySumMs / inFlightSum);
   }
 
-  /** Records a height that one of the client's own peers has reported. */
-  public void recordHeight(long reportedHeight) {
-    if (reportedHeight > height && inFlightCount > 0) {
-      recordProgress();
-    }
+  /**
+   * Records a height that one of the client's own peers has reported. If that ends a long stall,
+   * returns the time for which its backlog can saturate the peers; otherwise 0.
+   */
+  public long recordHeight(long reportedHeight) {
+    long stallMs = reportedHeight > height && inFlightCount > 0 ? recordProgress() : 0;
     height = Math.max(height, reportedHeight);
+    return stallMs > getTargetMs() ? StallDetector.computeRecoveryMs(stallMs) : 0;
   }
 
-  private void recordProgress() {
+  private long recordProgress() {
     long stallMs = stalls.recordProgress(getStallThresholdMs(), loop.getTimeMs());
     baseDelay.recordStall(stallMs);
     areSamplesOutdated |= stallMs > 0;
+    return stallMs;
   }
 
   /**

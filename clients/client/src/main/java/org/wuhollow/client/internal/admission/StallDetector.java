@@ -17,6 +17,11 @@ final class StallDetector {
     return Math.max(normalGapMs, (long) (MIN_MISSED_COMPLETION_COUNT * completionIntervalMs));
   }
 
+  /** After a stall, the nodes work off what has waited, for up to the stall's own duration. */
+  static long computeRecoveryMs(long stallMs) {
+    return Math.min(stallMs, MAX_RECOVERY_MS);
+  }
+
   /** Records that the wait begins, after a time without transactions in flight. */
   void recordWaitStart(long nowMs) {
     progressTimeMs = nowMs;
@@ -26,7 +31,7 @@ final class StallDetector {
   long recordProgress(long thresholdMs, long nowMs) {
     long stallMs = isStalled(thresholdMs, nowMs) ? nowMs - progressTimeMs : 0;
     if (stallMs > 0) {
-      recoveryEndMs = Math.max(recoveryEndMs, nowMs + Math.min(stallMs, MAX_RECOVERY_MS));
+      recoveryEndMs = Math.max(recoveryEndMs, nowMs + computeRecoveryMs(stallMs));
     }
     progressTimeMs = nowMs;
     return stallMs;
@@ -36,7 +41,6 @@ final class StallDetector {
     return nowMs - progressTimeMs > thresholdMs;
   }
 
-  /** After a stall, the nodes work off what has waited, for up to the stall's own duration. */
   boolean hasRecoveredAt(long timeMs) {
     return timeMs > recoveryEndMs;
   }

@@ -20,6 +20,7 @@ public final class Orderer extends Node {
   private final Consumer<Orderer> disconnectListener;
   private final QueueReport queueReport = new QueueReport();
   private long lastDisconnectMs = -1;
+  private long latestCommittedSendTimeMs = -1;
 
   /** The time of the first submission after the last response. */
   private long silenceStartMs = Long.MAX_VALUE;
@@ -65,9 +66,15 @@ public final class Orderer extends Node {
     return lastDisconnectMs >= timeMs;
   }
 
+  /** Returns whether a bundle that was sent here after {@code timeMs} has committed. */
+  public boolean hasCommittedBundleSentAfter(long timeMs) {
+    return latestCommittedSendTimeMs > timeMs;
+  }
+
   /** Records the commit of a bundle whose only accepted copy was sent at {@code sendTimeMs}. */
   public void recordCommit(long sendTimeMs) {
     long nowMs = loop.getTimeMs();
+    latestCommittedSendTimeMs = Math.max(latestCommittedSendTimeMs, sendTimeMs);
     score.recordSample(nowMs - sendTimeMs, nowMs);
     breaker.recordSuccess(sendTimeMs, nowMs);
   }

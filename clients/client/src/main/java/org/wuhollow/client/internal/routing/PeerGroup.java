@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class PeerGroup {
   private final List<Peer> peers;
   private final NodeSelector<Peer> selector;
   private final Consumer<Peer> prober;
+  private final BooleanSupplier stallRecoveryCheck;
   private final DebitRouter debitRouter;
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final LatencyEstimator endorsementLatency = new LatencyEstimator();
@@ -58,7 +60,9 @@ public final class PeerGroup {
       int clientMemberId,
       long rootWindowMs,
       RandomGenerator random,
-      Consumer<Peer> prober) {
+      Consumer<Peer> prober,
+      BooleanSupplier stallRecoveryCheck) {
+    this.stallRecoveryCheck = stallRecoveryCheck;
     this.loop = loop;
     this.name = name;
     this.peers = peers;
@@ -126,10 +130,12 @@ public final class PeerGroup {
 
   /**
    * Returns whether a call of this age waits instead of being refused as overload, because a
-   * {@linkplain Peer#isInTransition transition} is the likely cause, and ends within seconds.
+   * {@linkplain Peer#isInTransition transition} or the backlog of a stall is the likely cause, and
+   * ends within seconds.
    */
   public boolean defersRefusal(long ageMs) {
-    return ageMs < MAX_DEFERRED_AGE_MS && peers.stream().anyMatch(Peer::isInTransition);
+    return ageMs < MAX_DEFERRED_AGE_MS
+        && (stallRecoveryCheck.getAsBoolean() || peers.stream().anyMatch(Peer::isInTransition));
   }
 
   /** Records that a peer has refused an endorsement for load. One such peer is no overload. */

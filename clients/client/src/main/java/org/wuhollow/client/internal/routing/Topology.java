@@ -49,6 +49,7 @@ public final class Topology {
   private final HeightSurvey heightSurvey = new HeightSurvey(this);
   private long sessionHeight;
   private long reportedConfigurationNumber;
+  private long stallRecoveryEndMs;
   private long heightAdvanceTimeMs;
 
   public Topology(
@@ -104,6 +105,11 @@ public final class Topology {
 
   public long getHeightAdvanceTimeMs() {
     return heightAdvanceTimeMs;
+  }
+
+  /** Defers refusals while the peers validate the blocks that a stall has held back. */
+  public void startStallRecovery(long durationMs) {
+    stallRecoveryEndMs = Math.max(stallRecoveryEndMs, loop.getTimeMs() + durationMs);
   }
 
   public OrdererRouter getOrdererRouter() {
@@ -232,7 +238,8 @@ public final class Topology {
         getOrganizationId(),
         RootWindows.computeMaxWindowMs(configuration),
         random,
-        peer -> peer.sendProbe(getHeight(), configuration.getNumber()));
+        peer -> peer.sendProbe(getHeight(), configuration.getNumber()),
+        () -> loop.getTimeMs() < stallRecoveryEndMs);
   }
 
   private Peer createPeer(NodeDefinition definition, Connector.SessionFactory sessionFactory) {

@@ -30,6 +30,7 @@ final class CollectorLoad implements Peer.Listener {
   // A round costs two messages for each endorsing member, so it slows down with the clients.
   private static final int ROUNDS_PER_CLIENT_WINDOW = 3;
 
+  private final Topology topology;
   private final EventLoop loop;
   private final LoadAdvice advice;
   private final Collection<CollectorSession> sessions;
@@ -41,6 +42,7 @@ final class CollectorLoad implements Peer.Listener {
   private long creditTimeMs;
 
   CollectorLoad(Topology topology, LoadAdvice advice, Collection<CollectorSession> sessions) {
+    this.topology = topology;
     this.loop = topology.getLoop();
     this.limit = new GradientLimit(loop, BaseDelay.create(topology::getReportedQueueMs));
     this.advice = advice;
@@ -49,7 +51,7 @@ final class CollectorLoad implements Peer.Listener {
 
   @Override
   public void onMessage(Peer peer, SessionResponse response) {
-    limit.recordHeight(response.getHeight());
+    topology.startStallRecovery(limit.recordHeight(response.getHeight()));
   }
 
   /** The only assignment of a remote operation's state. */

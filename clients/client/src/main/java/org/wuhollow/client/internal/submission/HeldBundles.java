@@ -31,7 +31,7 @@ final class HeldBundles {
     if (!bundles.isEmpty()) {
       List<PendingBundle> held = List.copyOf(bundles);
       bundles.clear();
-      held.forEach(PendingBundle::resubmitIfStillSilent);
+      held.forEach(PendingBundle::handleOtherOrderersAnswer);
     }
   }
 }

@@ -109,7 +109,8 @@ public final class OperationCoordinator {
     this.collectors = new CollectorRouter(context, submitter, random, this::applyCredit);
     retryWindow.setInterval(RETRY_WINDOW);
     cancellationWindow.setInterval(RETRY_WINDOW);
-    topology.addOwnPeerListener((peer, response) -> limit.recordHeight(response.getHeight()));
+    topology.addOwnPeerListener(
+        (peer, response) -> topology.startStallRecovery(limit.recordHeight(response.getHeight())));
     topology.addOwnPeerListener(tracker);
     topology.addOwnPeerListener(advice);
     topology.addOwnPeerListener(collectors);

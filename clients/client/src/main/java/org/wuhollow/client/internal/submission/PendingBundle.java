@@ -22,6 +22,8 @@ final class PendingBundle {
   private static final long MAX_RETRY_AFTER_MS = 1_000;
   private static final long MAX_CHECK_INTERVAL_MS = 8_000;
   private static final long MAX_QUEUE_WAIT_MS = 5_000;
+  // By then, the probes of a stall have got past two censors.
+  private static final long MIN_BACKLOG_STALL_MS = 2_500;
   // An orderer answers on admission, so this need not grow with the commit latency.
   private static final long SILENCE_TIMEOUT_MS = 500;
   // Validators refuse a timestamp after 6 minutes, and that refusal is not final.
@@ -176,7 +178,17 @@ final class PendingBundle {
     }
   }
 
-  void resubmitIfStillSilent() {
+  void handleOtherOrderersAnswer() {
+    if (loop.getTimeMs() - sendTimeMs > MIN_BACKLOG_STALL_MS) {
+      // Orderers that were paused together do not resume in the same millisecond.
+      silenceTimer.cancel();
+      silenceTimer = loop.schedule(SILENCE_TIMEOUT_MS, this::resubmitIfStillSilent);
+    } else {
+      resubmitIfStillSilent();
+    }
+  }
+
+  private void resubmitIfStillSilent() {
     if (orderer.isSilentSince(loop.getTimeMs() - SILENCE_TIMEOUT_MS)
         || orderer.hasDisconnectedSince(sendTimeMs)) {
       timeoutCount++;
@@ -283,15 +295,26 @@ final class PendingBundle {
         !isOvertaken
             && !orderer.hasDisconnectedSince(sendTimeMs)
             && !orderer.isSilentSince(nowMs - SILENCE_TIMEOUT_MS);
-    if (mayBeInTransit
-        && nowMs - queueStartMs < MAX_QUEUE_WAIT_MS
-        && submitter.isQueued(sendTimeMs)) {
+    if (nowMs - queueStartMs < MAX_QUEUE_WAIT_MS
+        && ((mayBeInTransit && submitter.isQueued(sendTimeMs)) || isInBacklogOfStall(nowMs))) {
       scheduleCheck(timeoutMs / 2);
     } else if (mayBeInTransit && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
       waitThroughStall(timeoutMs);
     } else {
       resubmitAfterFailure();
     }
+  }
+
+  /**
+   * The lanes work off a stall at different speeds, so only a later bundle of the same orderer
+   * shows that this one is lost.
+   */
+  private boolean isInBacklogOfStall(long nowMs) {
+    return queueStartMs - sendTimeMs > MIN_BACKLOG_STALL_MS
+        && heightAtLastCheck < topology.getHeight()
+        && !orderer.hasDisconnectedSince(sendTimeMs)
+        && !orderer.isSilentSince(nowMs - SILENCE_TIMEOUT_MS)
+        && !orderer.hasCommittedBundleSentAfter(sendTimeMs + SILENCE_TIMEOUT_MS);
   }
 
   private boolean areBlocksArriving(long sinceMs) {
