@@ -40,7 +40,7 @@ class OutageTest extends SimulatedClientTest {
     int valueBytes = 60_000;
     long maxResultBytes = Math.min(Runtime.getRuntime().maxMemory() / 4, 512 << 20);
     // The client counts three copies of a result.
-    int operationCount = (int) (maxResultBytes / (3 * valueBytes)) + 100;
+    int operationCount = (int) (maxResultBytes / (3L * valueBytes)) + 100;
     List<CompletableFuture<FakeNetwork.Completion>> futures = new ArrayList<>();
     for (int index = 0; index < operationCount; index++) {
       futures.add(

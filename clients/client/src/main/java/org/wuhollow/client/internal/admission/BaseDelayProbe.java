@@ -15,6 +15,7 @@ final class BaseDelayProbe implements BaseDelay {
   // Probes start at multiples of this on the wall clock. One of many clients could not shorten
   // their common queue alone, and would take it for the base delay.
   private static final long PROBE_INTERVAL_MS = 5_000;
+  private static final double PROBE_ROUND_TRIP_COUNT = 1.25;
   private static final double PROBE_LIMIT_RATIO = 0.5;
   // A collector's credits only approach its limit.
   private static final double MAX_SAMPLE_IN_FLIGHT_RATIO = 0.65;
@@ -101,10 +102,14 @@ final class BaseDelayProbe implements BaseDelay {
       if (isDue && needsProbe) {
         startProbe(meanDelayMs, inFlightCount, nowMs);
       }
-    } else if (nowMs >= phaseEndMs && phase == Phase.SAMPLING) {
+      return false;
+    }
+    if (nowMs >= phaseEndMs && phase == Phase.SAMPLING) {
       phase = Phase.COLLECTING;
-      phaseEndMs = nowMs + (long) peakDelayMs;
-    } else if (nowMs >= phaseEndMs) {
+      // Completions can come in clusters. Counted from now, the probe would outlast its interval.
+      phaseEndMs = samplingStartMs + (long) (PROBE_ROUND_TRIP_COUNT * peakDelayMs);
+    }
+    if (nowMs >= phaseEndMs) {
       phase = Phase.IDLE;
       if (sampleCount == 0) {
         return false;
