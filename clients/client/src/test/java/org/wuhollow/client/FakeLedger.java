@@ -62,6 +62,9 @@ final class FakeLedger {
   /** Makes each counter a debit key of its guard. */
   boolean hasDebitKeys;
 
+  /** Must endorse each increment besides the caller and the guard. */
+  OrganizationSet furtherRequiredOrganizations = OrganizationSet.EMPTY;
+
   private final EventLoop loop;
   private final Runnable commitListener;
   private final EndorsementVerifier verifier = new EndorsementVerifier();

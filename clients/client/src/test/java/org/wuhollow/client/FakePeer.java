@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
@@ -540,13 +539,8 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     return new TransactionResult(
             contract.getVersion(),
             ledger.identityVersion,
-            OrganizationSet.copyOf(
-                Stream.of(
-                        proposal.organizationId(),
-                        guardId,
-                        Integer.parseInt(arguments.getOrDefault("payee", "" + guardId)))
-                    .distinct()
-                    .toList()),
+            OrganizationSet.of(proposal.organizationId(), guardId)
+                .union(ledger.furtherRequiredOrganizations),
             List.of(entry),
             List.of(),
             List.of(),

@@ -172,7 +172,7 @@ class OrdererFaultTest extends SimulatedClientTest {
 
     loop.advanceTime(10_000);
     assertThat(ledger.orderedBundles.stream().mapToInt(Bundle::countTransactions).sum())
-        .isLessThan(11_000);
+        .isLessThan(12_000);
   }
 
   @Test

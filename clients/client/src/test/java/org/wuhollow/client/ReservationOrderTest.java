@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.protocol.Failure;
 
 /** Organization 2 reserves each debit, and organization 3 must endorse it too. */
@@ -16,12 +17,13 @@ class ReservationOrderTest extends SimulatedClientTest {
   @BeforeEach
   void sendFirstPayment() {
     ledger.hasDebitKeys = true;
+    ledger.furtherRequiredOrganizations = OrganizationSet.of(3);
     runExpecting(Outcome.Committed.class, createPayment("first"));
     bankPeer.proposalCount = 0;
   }
 
   private static Operation createPayment(String key) {
-    return createIncrement(key, "guard", "2", "payee", "3");
+    return createIncrement(key, "guard", "2");
   }
 
   @Test

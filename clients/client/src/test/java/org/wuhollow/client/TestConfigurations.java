@@ -134,7 +134,7 @@ public final class TestConfigurations {
                         FunctionDefinition.newBuilder()
                             .setName("increment")
                             .addAllParameterNames(
-                                List.of("key", "guard", "refusal", "value_bytes", "payee")))
+                                List.of("key", "guard", "refusal", "value_bytes")))
                     .addFunctions(
                         FunctionDefinition.newBuilder()
                             .setName("get")
