@@ -24,6 +24,8 @@ public final class AdmissionThrottle {
 
   private final Map<Integer, TokenBucket> bucketsByOrganization = new HashMap<>();
 
+  private final BaseLag baseLag = new BaseLag();
+
   /** Transactions per second and organization, or 0 while there is no limit. */
   private double organizationRate;
 
@@ -41,20 +43,27 @@ public final class AdmissionThrottle {
         (newOrderedCount - orderedCount) * 1000.0 / Math.max(1, nowMs - updateTimeMs);
     orderedCount = newOrderedCount;
     updateTimeMs = nowMs;
-    double correction =
-        Math.clamp(1 + (TARGET_LAG_MS - peers.lagMs()) / CORRECTION_TIME_MS, 0.5, 1.25);
+    long lagMs = baseLag.subtractFrom(peers.lagMs());
+    double correction = Math.clamp(1 + (TARGET_LAG_MS - lagMs) / CORRECTION_TIME_MS, 0.5, 1.25);
     double allowedRate = Math.max(MIN_NETWORK_RATE, peers.transactionsPerSecond() * correction);
+    boolean isLagConstant =
+        baseLag.measure(
+            peers.lagMs(),
+            isActive() && lagMs > TARGET_LAG_MS,
+            allowedRate,
+            allowedRate == MIN_NETWORK_RATE,
+            nowMs);
     if (organizationRate == 0) {
-      if (peers.lagMs() > ACTIVATION_LAG_MS) {
+      if (lagMs > ACTIVATION_LAG_MS) {
         organizationRate = Math.max(MIN_ORGANIZATION_RATE, allowedRate / organizationCount);
       }
-    } else if (peers.lagMs() < TARGET_LAG_MS && organizationRate > 2 * allowedRate) {
+    } else if (isLagConstant || (lagMs < TARGET_LAG_MS && organizationRate > 2 * allowedRate)) {
       organizationRate = 0;
       bucketsByOrganization.clear();
     } else {
       // The square root damps the loop: a change reaches the blocks one update later.
       double step = Math.sqrt(Math.clamp(allowedRate / Math.max(1, orderedRate), 0.25, 2));
-      if (peers.lagMs() < TARGET_LAG_MS / 2) {
+      if (lagMs < TARGET_LAG_MS / 2) {
         // Peers that keep up commit only what is ordered, so their rate understates their capacity.
         step = Math.max(step, 1.15);
       }

@@ -140,6 +140,33 @@ class AdmissionTest {
     }
   }
 
+  /** The peers commit each block at once, but from 5 s on it reaches them {@code delayMs} late. */
+  @ParameterizedTest
+  @CsvSource({"900,15000", "1200,12000", "3000,14000"})
+  void stopsThrottlingIfTheLagIsOnlyDelay(int delayMs, long recoveryTimeMs) {
+    long committedHeight = 0;
+    for (long nowMs = 0; nowMs < 30_000; nowMs += STEP_MS) {
+      for (int index = 0; index < 10; index++) {
+        boolean isAccepted = admitBundle(1 + index % 5, 0, nowMs);
+        assertThat(isAccepted || nowMs < recoveryTimeMs).as("admission at %d ms", nowMs).isTrue();
+      }
+      long height = 1 + nowMs / STEP_MS;
+      admission
+          .getPeerProgress()
+          .recordFinalBlock(height, (int) admission.getQueue().getTransactionCount(), nowMs);
+      while (!admission.getQueue().isEmpty()) {
+        admission.getQueue().removeNext();
+      }
+      committedHeight = Math.max(committedHeight, height - (nowMs < 5_000 ? 0 : delayMs / STEP_MS));
+      for (int id = 1; nowMs % 500 == 0 && id <= TestNetworks.ORGANIZATION_COUNT; id++) {
+        admission.getPeerProgress().recordReport(id, committedHeight, nowMs);
+      }
+      if (nowMs % 250 == 0) {
+        admission.updateThrottle(configuration, nowMs);
+      }
+    }
+  }
+
   /** A fluid model in simulated time: organization 1 offers little, and the others overload. */
   @Test
   void overloadKeepsPeersBusyWithBoundedLagAndSparesLightOrganization() {
