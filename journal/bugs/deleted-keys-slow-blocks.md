@@ -20,3 +20,4 @@ Three colluding members can still do this in the grain contract, and one in an i
 would split them again. A merge into the base whenever scans pass many deleted keys would let those members cause unbounded disk writes. Neither was built.
 
 **Test.** `ValidityRulesTest.identityRecordsCannotBeDeletedFromRulesVersion3`, which also compares the audit's flags.
+`SortedRunStateStoreTest.repeatedScanDoesNotPassOverDeletedKeys` shows the rest, and is expected to fail.

@@ -65,6 +65,7 @@ import org.wuhollow.protocol.StateScanRequest;
 import org.wuhollow.protocol.StateScanResponse;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * A reader against a peer whose installed formatter fails as scripted. The value of a record is the
@@ -193,6 +194,22 @@ final class ScriptedFormatterTest {
                   .record())
           .contains("shipper1");
     }
+  }
+
+  @Test
+  @ExpectedFailure("A JAR's hanging formatter delays all event streams, whatever their filter.")
+  void streamOfAnotherContractDoesNotCallTheFormatter() {
+    var callCount = new AtomicInteger();
+    formatterStatus =
+        _ -> {
+          callCount.incrementAndGet();
+          return Status.OK;
+        };
+    addWrite("trader1", Versions.ABSENT);
+
+    var _ = listMatches(new EventFilter(Set.of("grain"), Set.of(), Set.of(), Set.of(), Set.of()));
+
+    assertThat(callCount).hasValue(0);
   }
 
   @Test
