@@ -76,9 +76,10 @@ test("a clerk enters and issues tickets by keyboard, with the next serial and ca
   await page.keyboard.press("ArrowUp");
   await typeCells(page, "", "80000", "", "15");
   await page.keyboard.press("Control+Enter");
-  await page.locator("button:focus", { hasText: "Issue 3 receipts" }).waitFor();
+  await page.locator("button:enabled", { hasText: "Issue 3 receipts" }).waitFor();
   assert.equal(await page.getByText("Check the").count(), 0);
   await saveScreenshot(page, "ticket-review");
+  await page.keyboard.press("Tab");
   await page.keyboard.press("Enter");
   assert.match(
     await page.locator("main .confirmation").innerText(),

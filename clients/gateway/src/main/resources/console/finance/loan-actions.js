@@ -2,10 +2,10 @@ import { hasPassed } from "../ui/format.js";
 import { createActions } from "../ui/widgets.js";
 
 /** @param {PageContext} context @param {Schemas["Loan"]} terms */
-function createDisputeActions({ session, operations }, terms) {
+function createDisputeActions({ operations }, terms) {
   const { bank, borrower, loan, customer, dispute, dispute_end } = terms;
   const key = { bank, borrower, loan, customer };
-  const isBank = bank === session.organization;
+  const isBank = operations.actsFor(bank);
   const isBorrower = operations.actsFor(borrower, customer);
   const isUndecided = dispute?.status === "pending" || dispute?.status === "barred";
   const enforcementTime = (dispute ? dispute_end : terms.grace_end) ?? terms.maturity;

@@ -1,3 +1,5 @@
+import { findOwnCustomer } from "../session.js";
+
 /** @typedef {{fileName: string, proposal: Schemas["Proposal"]}} SavedProposal */
 
 /**
@@ -8,8 +10,10 @@ export class SavedProposals {
   #cacheName;
 
   /** @param {Schemas["Session"]} session */
-  constructor({ genesis_hash, organization }) {
-    this.#cacheName = `wuhollow-proposals/${genesis_hash}/${organization}`;
+  constructor(session) {
+    // A customer must neither read nor discard the proposals on which its member's staff work.
+    const scope = [session.genesis_hash, session.organization, findOwnCustomer(session) ?? []];
+    this.#cacheName = `wuhollow-proposals/${scope.flat().join("/")}`;
   }
 
   /** @returns {Promise<SavedProposal[]>} */

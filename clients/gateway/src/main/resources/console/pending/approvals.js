@@ -106,7 +106,11 @@ function showReview(operations, approval) {
       !read_only &&
         createActions(
           !isOwn && createConfirmationButton("Approve", () => sendDecision("approve")),
-          createButton(isOwn ? "Withdraw request" : "Decline", () => sendDecision("decline")),
+          createConfirmationButton(
+            isOwn ? "Withdraw request" : "Decline",
+            () => sendDecision("decline"),
+            "",
+          ),
         ),
     ),
   );

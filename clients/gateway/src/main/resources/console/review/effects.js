@@ -12,6 +12,7 @@ import {
 } from "../ui/format.js";
 import { createNotice } from "../ui/widgets.js";
 import { describeChanges, summarizeLot } from "./changes.js";
+import { addCustomerAmounts } from "./customer-amounts.js";
 import { isGrainPath } from "./grain-values.js";
 import { listLotWarnings, listPriceWarnings, listSiteWarnings } from "./plausibility.js";
 import { listShortfallNotices } from "./shortfalls.js";
@@ -32,6 +33,7 @@ export async function fetchEffects(session, request) {
   const preview = await postRequest("previews", request, {
     "Timeout-Seconds": "10",
   });
+  await addCustomerAmounts(session, request, preview.changes);
   const { changes, digest } = preview;
   const dealSummary = parts && summarizeDeal(listRecords(changes, "receipt"), parts);
   const nodes = [

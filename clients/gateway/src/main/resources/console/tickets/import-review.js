@@ -1,6 +1,6 @@
 import { summarizeLot } from "../review/changes.js";
 import { listLotWarnings } from "../review/plausibility.js";
-import { createConfirmationButton, focusWhenEnabled } from "../ui/confirmation.js";
+import { createConfirmationButton, focusBeforeConfirmation } from "../ui/confirmation.js";
 import { createElement, replaceContent } from "../ui/dom.js";
 import { formatCount, formatLabel, formatNumber, formatWeight } from "../ui/format.js";
 import { createTable } from "../ui/tables.js";
@@ -42,6 +42,8 @@ export class ImportReview {
    * @param {(plan: Plan) => void} listener.handlePlan
    * @param {(rowNumber: number) => string} listener.formatRowName
    * @param {(isBusy: boolean) => void} listener.handleBusy the rows must not change while they are issued
+   * @param {(rows: Row[]) => Map<number, string> | undefined} [listener.markAsSent] returns the
+   *   Idempotency-Key of each row number, or undefined if the plan is out of date
    * @param {() => void} [listener.handleIssued] is called once all rows are on the ledger
    */
   constructor(listener) {
@@ -84,13 +86,14 @@ export class ImportReview {
     }
     const absentRows = rows.filter(({ status }) => status === "absent");
     if (absentRows.length === 0) {
-      return this.#showIssued(plan, "Nothing was issued again. Already on the ledger: ", rows);
+      return this.#showIssued(plan, [], rows);
     }
     const warnedCount = absentRows.filter((row) => this.#listWarnings(row).length > 0).length;
     const button = createConfirmationButton(
       `Issue ${formatCount(absentRows.length, "receipt")}`,
       () => this.#issueRows(plan, absentRows, fetchPlan),
     );
+    const readers = createElement("small", {}, "Every member can read these values.");
     replaceContent(
       this.element,
       notice,
@@ -100,16 +103,20 @@ export class ImportReview {
         createNotice(
           `Check ${formatCount(warnedCount, "row")} for typing errors. An issued ticket cannot change.`,
         ),
-      createActions(createElement("small", {}, "Every member can read these values."), button),
+      createActions(readers, button),
     );
-    focusWhenEnabled(button);
+    focusBeforeConfirmation(readers);
   }
 
   /** @param {Plan} plan @param {Row[]} absentRows @param {() => Promise<Plan>} fetchPlan */
   async #issueRows(plan, absentRows, fetchPlan) {
+    const keysByRowNumber = (this.#listener.markAsSent ?? (() => new Map()))(absentRows);
+    if (!keysByRowNumber) {
+      return;
+    }
     this.#listener.handleBusy(true);
     this.element.replaceChildren(createPlaceholder("Waiting for the commit…"));
-    const failures = await issueRows(absentRows);
+    const { failures, newRowNumbers } = await issueRows(absentRows, keysByRowNumber);
     // A row whose answer was lost, or that an earlier attempt issued, is on the ledger all the same.
     const checkedPlan = failures.size > 0 ? await fetchPlan().catch(() => undefined) : undefined;
     const rows = (checkedPlan ?? plan).rows.map((row) =>
@@ -132,23 +139,22 @@ export class ImportReview {
     } else {
       this.#showIssued(
         current,
-        `Issued ${formatCount(absentRows.length, "receipt")}: `,
-        absentRows,
+        absentRows.filter(({ row }) => newRowNumbers.has(row)),
+        absentRows.filter(({ row }) => !newRowNumbers.has(row)),
       );
     }
   }
 
-  /** @param {Plan} plan @param {string} heading @param {Row[]} namedRows */
-  #showIssued({ rows, totals }, heading, namedRows) {
-    const names = namedRows
-      .slice(0, MAX_NAMED_TICKET_COUNT)
-      .map((row) => summarizeLot(getLot(row)));
-    const otherCount = namedRows.length - names.length;
+  /** @param {Plan} plan @param {Row[]} newRows @param {Row[]} earlierRows those of an earlier submission */
+  #showIssued({ rows, totals }, newRows, earlierRows) {
     this.element.replaceChildren(
       createElement(
         "p",
         { class: "confirmation" },
-        `${heading}${names.join("; ")}${otherCount > 0 ? `; and ${formatNumber(otherCount)} more` : ""}.`,
+        newRows.length > 0
+          ? `Issued ${formatCount(newRows.length, "receipt")}: ${summarizeRows(newRows)}.`
+          : "Nothing was issued again.",
+        earlierRows.length > 0 && ` Already on the ledger: ${summarizeRows(earlierRows)}.`,
       ),
       this.#createRowTable(rows),
       createTable(TOTAL_COLUMNS, totals),
@@ -195,6 +201,13 @@ export class ImportReview {
     table.classList.add("long-list");
     return table;
   }
+}
+
+/** @param {Row[]} rows */
+function summarizeRows(rows) {
+  const names = rows.slice(0, MAX_NAMED_TICKET_COUNT).map((row) => summarizeLot(getLot(row)));
+  const otherCount = rows.length - names.length;
+  return `${names.join("; ")}${otherCount > 0 ? `; and ${formatNumber(otherCount)} more` : ""}`;
 }
 
 /** @param {string[]} warnings */

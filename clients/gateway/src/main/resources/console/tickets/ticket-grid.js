@@ -1,15 +1,16 @@
 import { quoteCell } from "../lists/csv.js";
 import { createButton, createElement } from "../ui/dom.js";
-import { formatLabel } from "../ui/format.js";
+import { formatCount, formatLabel } from "../ui/format.js";
 import { createActions, createAlert, createNotice } from "../ui/widgets.js";
 import { fetchImportPlan } from "./import-api.js";
 import { ImportReview } from "./import-review.js";
 import { fetchHighestSerial, fetchNextSerial, incrementNumber } from "./serials.js";
-import { TicketDrafts } from "./ticket-drafts.js";
-import { MEASURED_NAMES, TicketRow } from "./ticket-row.js";
+import { MEASURED_NAMES, TicketDrafts } from "./ticket-drafts.js";
+import { TicketRow } from "./ticket-row.js";
 
 /** The header is the first row of the CSV text that the gateway checks. */
 const FIRST_ROW_NUMBER = 2;
+const SETTLE_INTERVAL_MS = 2_000;
 const READ_OPTIONS = /** @type {const} */ ({ decimal_separator: "point" });
 
 /** @typedef {import("./ticket-drafts.js").TicketValues} TicketValues */
@@ -21,13 +22,16 @@ export class TicketGrid {
   #table = createElement("table", { class: "ticket-grid" });
   /** @type {TicketRow[]} */
   #rows = [];
+  /** Those of the open review, in the order of its row numbers. @type {TicketRow[]} */
+  #reviewedRows = [];
   #review = new ImportReview({
     handlePlan: (plan) => this.#showResults(plan),
     formatRowName: (rowNumber) =>
-      `Ticket ${this.#listEnteredRows()[rowNumber - FIRST_ROW_NUMBER]?.readValues().ticket}`,
+      `Ticket ${this.#reviewedRows[rowNumber - FIRST_ROW_NUMBER]?.readValues().ticket}`,
     handleBusy: (isBusy) => {
       this.#fieldset.disabled = isBusy;
     },
+    markAsSent: (rows) => this.#markAsSent(rows),
     handleIssued: () => this.#removeIssuedRows(),
   });
   #columns;
@@ -53,7 +57,7 @@ export class TicketGrid {
         createElement(
           "small",
           {},
-          "Enter: next cell, or a new row. ↑ ↓: other rows. Ctrl+Enter: review.",
+          "Enter: next cell, or a new row. ↑ ↓: other rows. Ctrl+Enter: review, then Tab and Enter: issue.",
         ),
         createButton("Renumber serials", () => this.#renumberSerials()),
         createButton("Review", () => this.#reviewRows(), "primary"),
@@ -62,10 +66,13 @@ export class TicketGrid {
     this.element.append(this.#fieldset, this.#review.element);
   }
 
-  /** Restores the rows that were not issued, or starts with the next ticket. */
-  async loadRows() {
-    for (const { id, values } of this.#drafts.listRows()) {
-      this.#addRow(values, id);
+  /**
+   * Restores the rows that were not issued, or starts with the next ticket.
+   * @param {AbortSignal} signal stops following other tabs and the ledger
+   */
+  async loadRows(signal) {
+    for (const draft of this.#drafts.listDrafts()) {
+      this.#addRow(draft.getEntry(), draft);
     }
     const lastValues = this.#rows.at(-1)?.readValues();
     if (!lastValues) {
@@ -76,6 +83,47 @@ export class TicketGrid {
       this.#addRow(createNextValues(lastValues));
     }
     this.#checkRows();
+    addEventListener("storage", () => this.#fieldset.disabled || this.#reloadDrafts(), { signal });
+    this.#settleRows(signal);
+  }
+
+  /** Returns whether another tab has changed or removed a row, which outdates the review. */
+  #reloadDrafts() {
+    const lastValues = this.#rows.at(-1)?.readValues() ?? {};
+    const changedRows = this.#rows.filter((row) => row.reloadDraft());
+    if (changedRows.length === 0) {
+      return false;
+    }
+    const removedRows = changedRows.filter(({ draft }) => !draft.isStored());
+    this.#removeRows(removedRows, createNextValues(lastValues));
+    for (const row of changedRows) {
+      row.showResult();
+    }
+    this.#review.clearPlan();
+    this.#review.element.append(
+      createNotice(
+        removedRows.length > 0
+          ? `Another tab has issued or removed ${formatCount(removedRows.length, "row")}.`
+          : "Another tab has changed a row.",
+      ),
+    );
+    return true;
+  }
+
+  /** One at a time, because a browser opens few connections. @param {AbortSignal} signal */
+  async #settleRows(signal) {
+    while (!signal.aborted) {
+      for (const row of this.#rows) {
+        if (!this.#fieldset.disabled && !signal.aborted) {
+          // No event reports the changes of this tab's earlier grid, or those during a submission.
+          if (row.draft.hasChanged()) {
+            this.#reloadDrafts();
+          }
+          await row.settleSubmission();
+        }
+      }
+      await new Promise((resolve) => setTimeout(resolve, SETTLE_INTERVAL_MS));
+    }
   }
 
   /** Selects the ticket of a new row, and otherwise the first empty cell. */
@@ -87,16 +135,26 @@ export class TicketGrid {
   }
 
   /** @param {TicketValues} values */
-  #addRow(values, id = TicketDrafts.createId()) {
-    const row = new TicketRow(id, this.#columns, values, () => {
-      this.#removeRows([row], clearMeasurements(row.readValues()));
-      this.#review.clearPlan();
-      this.#checkRows();
+  #addRow(values, draft = this.#drafts.createDraft()) {
+    // The event for another tab's change can arrive after the user's next input.
+    const row = new TicketRow(draft, this.#columns, values, () => {
+      if (!this.#reloadDrafts() && !row.isUnsettled()) {
+        const nextValues = (row.isLocked() ? createNextValues : clearMeasurements)(
+          row.readValues(),
+        );
+        this.#removeRows([row], nextValues);
+        this.#review.clearPlan();
+        this.#checkRows();
+      }
     });
     row.element.addEventListener("input", () => {
-      this.#drafts.saveRow(id, row.readValues());
-      row.showResult();
-      this.#review.clearPlan();
+      if (draft.hasChanged()) {
+        this.#reloadDrafts();
+      } else {
+        draft.saveEntry(row.readValues());
+        row.showResult();
+        this.#review.clearPlan();
+      }
     });
     row.element.addEventListener("keydown", (event) => this.#handleKey(event, row));
     row.element.addEventListener("focusout", ({ relatedTarget }) => {
@@ -115,7 +173,7 @@ export class TicketGrid {
   #removeRows(rows, nextValues) {
     this.#rows = this.#rows.filter((row) => !rows.includes(row));
     for (const row of rows) {
-      this.#drafts.deleteRow(row.id);
+      row.draft.deleteEntry();
       row.element.remove();
     }
     if (this.#rows.length === 0) {
@@ -155,7 +213,6 @@ export class TicketGrid {
     this.#rows[this.#rows.indexOf(row) + 1]?.focusControl("ticket");
   }
 
-  /** A row without any measurement is only prefilled. */
   #listEnteredRows() {
     return this.#rows.filter((row) => row.hasMeasurements());
   }
@@ -184,41 +241,61 @@ export class TicketGrid {
 
   /** @param {Schemas["ImportPlan"]} plan */
   #showResults(plan) {
-    for (const [index, row] of this.#listEnteredRows().entries()) {
+    for (const [index, row] of this.#reviewedRows.entries()) {
       showRowResult(row, index, plan);
     }
   }
 
   #reviewRows() {
-    if (this.#listEnteredRows().length === 0) {
+    this.#reloadDrafts();
+    this.#reviewedRows = this.#listEnteredRows();
+    if (this.#reviewedRows.length === 0) {
       this.#review.element.replaceChildren(createNotice("Enter the weights of a ticket first."));
     } else {
       this.#review.reviewFile(this.#createFile(), READ_OPTIONS);
     }
   }
 
+  /** @param {Schemas["ImportRow"][]} planRows */
+  #markAsSent(planRows) {
+    if (this.#reloadDrafts()) {
+      return undefined;
+    }
+    const rowNumbers = planRows.map(({ row }) => row);
+    return new Map(
+      this.#reviewedRows.flatMap((row, index) => {
+        const rowNumber = index + FIRST_ROW_NUMBER;
+        return rowNumbers.includes(rowNumber) ? [[rowNumber, row.markAsSent()]] : [];
+      }),
+    );
+  }
+
   #removeIssuedRows() {
-    const rows = this.#listEnteredRows();
+    const rows = this.#reviewedRows;
     const last = rows.at(-1)?.readValues() ?? {};
     this.#drafts.saveLastIssued(last);
     this.#removeRows(rows, createNextValues(last));
     this.focusLastRow();
   }
 
-  /** Another clerk can have used the same serials. A row that is on the ledger keeps its own. */
+  /** Another clerk can have used the same serials. A row that was sent or issued keeps its own. */
   async #renumberSerials() {
     this.#fieldset.disabled = true;
     try {
       const enteredRows = this.#listEnteredRows();
-      const plan =
-        enteredRows.length > 0
-          ? await fetchImportPlan(this.#createFile(), READ_OPTIONS)
-          : undefined;
-      const issuedRows = plan?.rows
-        .filter(({ status }) => status === "present")
-        .map(({ row }) => enteredRows[row - FIRST_ROW_NUMBER]);
-      let serial = await fetchHighestSerial(this.#warehouse);
-      for (const row of this.#rows.filter((candidate) => !issuedRows?.includes(candidate))) {
+      if (enteredRows.length > 0) {
+        const plan = await fetchImportPlan(this.#createFile(), READ_OPTIONS);
+        for (const [index, row] of enteredRows.entries()) {
+          showRowResult(row, index, plan);
+        }
+      }
+      const highestSerial = await fetchHighestSerial(this.#warehouse);
+      this.#reloadDrafts();
+      const lockedSerials = this.#rows
+        .filter((row) => row.isLocked())
+        .map((row) => Number(row.readValues().serial) || 0);
+      let serial = Math.max(highestSerial, ...lockedSerials);
+      for (const row of this.#rows.filter((candidate) => !candidate.isLocked())) {
         const control = row.controls.get("serial");
         Object.assign(control ?? {}, { value: String(++serial) });
         control?.dispatchEvent(new Event("input", { bubbles: true }));

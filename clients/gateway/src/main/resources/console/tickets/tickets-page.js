@@ -42,7 +42,7 @@ export async function renderTickets({ session, operations, signal }) {
     session,
     columns.filter(({ name }) => name in fields),
   );
-  await grid.loadRows();
+  await grid.loadRows(signal);
   // The page is in the document only once this function has returned.
   setTimeout(() => grid.focusLastRow());
   return [

@@ -68,11 +68,11 @@ function createReversalActions(context, { status, bank, owner, customer, reversa
  * @param {PageContext} context @param {"correction" | "reversal"} kind
  * @param {string} requester @param {string} approver @param {TextValues} key
  */
-function createConsentActions({ session, operations }, kind, requester, approver, key) {
+function createConsentActions({ operations }, kind, requester, approver, key) {
   const isApprover = operations.actsFor(approver, key.customer);
   return createActions(
     isApprover && operations.createAction(`approve_${kind}`, key, "Approve"),
-    (isApprover || requester === session.organization) &&
+    (isApprover || operations.actsFor(requester)) &&
       operations.createAction(
         `cancel_${kind}`,
         isApprover ? key : { ...key, customer: undefined },

@@ -65,12 +65,10 @@ export function listReceiptActions({ session, operations }, receipt) {
 
 /** @param {PageContext} context @param {Schemas["Shipment"]} bill */
 function listShipmentActions(
-  { session, operations },
+  { operations },
   { shipper, shipment, holder, customer, destination, status },
 ) {
-  const [isShipper, isDestination] = [shipper, destination].map(
-    (name) => name === session.organization,
-  );
+  const [isShipper, isDestination] = [shipper, destination].map((name) => operations.actsFor(name));
   const isHolder = operations.actsFor(holder, customer);
   const key = { shipper, shipment, customer: isHolder ? customer : undefined };
   return [

@@ -5,8 +5,14 @@ import { isGrainPath, normalizeGrainValues } from "../review/grain-values.js";
 import { createConfirmationButton } from "../ui/confirmation.js";
 import { createButton, createElement, joinText, replaceContent } from "../ui/dom.js";
 import { createField, findControl, readFields } from "../ui/fields.js";
-import { getLastSegment } from "../ui/format.js";
-import { createActions, createAlert, createNotice, createPlaceholder } from "../ui/widgets.js";
+import { formatTime, getLastSegment } from "../ui/format.js";
+import {
+  createActions,
+  createAlert,
+  createCode,
+  createNotice,
+  createPlaceholder,
+} from "../ui/widgets.js";
 import { FormDraft } from "./form-draft.js";
 import { describeFailure } from "./requests.js";
 import { describeOutcome, describeRequest } from "./submission-list.js";
@@ -225,9 +231,20 @@ export class TransactionForm {
       return this.#showDuplicate(duplicate, values, review);
     }
     const similar = this.#operations.submissions.listSimilar(this.#path, this.#openedMs);
+    const foreignDuplicates = this.#operations.submissions.listForeignDuplicates(
+      this.#createRequest(values),
+      review,
+    );
     const signal = this.#showState(
       [
         ...effects.nodes,
+        ...foreignDuplicates.map(({ identity, timeMs, key }) =>
+          createNotice(
+            `${identity} submitted the same values in this browser on ${formatTime(new Date(timeMs).toISOString())}. This is applied in addition. For that outcome, search for `,
+            createCode(key),
+            ".",
+          ),
+        ),
         hasChanged && createNotice("The effects have changed since your review. Read them again."),
         similar.length > 0 &&
           createNotice("This is applied in addition to:", ...similar.map(describeRequest)),

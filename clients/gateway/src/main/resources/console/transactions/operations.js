@@ -1,4 +1,5 @@
 import { GRAIN_PATH } from "../api.js";
+import { isGrainPath } from "../review/grain-values.js";
 import { findOwnCustomer } from "../session.js";
 import { createButton } from "../ui/dom.js";
 import { TransactionForm } from "./form.js";
@@ -25,8 +26,9 @@ export class Operations {
    */
   hasRole(role) {
     const { roles, identity, read_only } = this.session;
-    if (findOwnCustomer(this.session) && role !== "owner") {
-      return false;
+    if (findOwnCustomer(this.session)) {
+      // Such an identity has no role of its member, and needs none for its customer's records.
+      return !read_only && role === "owner";
     }
     if (read_only || role === undefined) {
       return !read_only;
@@ -35,6 +37,13 @@ export class Operations {
       return identity === "admin" || roles.includes("trader");
     }
     return role === "admin" ? identity === "admin" : roles.includes(role);
+  }
+
+  /** @param {string} path @param {OpenApiOperation} operation */
+  mayCall(path, operation) {
+    // A function of grain without a role is open to both parties of a record, of which one is its owner.
+    const isOpenToOwner = !operation["x-role"] && isGrainPath(path);
+    return this.hasRole(operation["x-role"]) || (isOpenToOwner && this.hasRole("owner"));
   }
 
   /**
@@ -65,7 +74,7 @@ export class Operations {
 
   listAllowed() {
     return Object.entries(this.openApi.paths).flatMap(([path, { post }]) =>
-      post && /^\/v1\/contracts\/[^/]+\/transactions\//.test(path) && this.hasRole(post["x-role"])
+      post && /^\/v1\/contracts\/[^/]+\/transactions\//.test(path) && this.mayCall(path, post)
         ? [{ path, operation: post }]
         : [],
     );
@@ -81,7 +90,7 @@ export class Operations {
   createAction(name, values = {}, label, parts) {
     const path = `${GRAIN_PATH}/transactions/${name}`;
     const operation = this.findOperation(name);
-    return operation && this.hasRole(operation["x-role"])
+    return operation && this.mayCall(path, operation)
       ? createButton(label ?? operation.summary, () =>
           this.openForm(path, operation, values, parts),
         )

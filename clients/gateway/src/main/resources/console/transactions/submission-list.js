@@ -52,13 +52,11 @@ export function createSubmissionList(submissions, session) {
     [
       "",
       (submission) => {
-        const { key, outcome, isCancelling, identity } = submission;
+        const { key, outcome, isCancelling } = submission;
         const isOpen = !outcome && !isCancelling && !session.read_only;
         return createActions(
           outcome && createButton("Dismiss", () => submissions.acknowledgeOutcome(key)),
-          isOpen &&
-            identity === session.identity &&
-            createButton("Repeat", () => submissions.sendSubmission(submission)),
+          isOpen && createButton("Repeat", () => submissions.sendSubmission(submission)),
           isOpen && createButton("Cancel submission", () => submissions.cancelSubmission(key)),
         );
       },

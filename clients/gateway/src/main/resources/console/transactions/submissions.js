@@ -1,5 +1,6 @@
 import { ApiError, fetchJson, postJson } from "../api.js";
 import { canonicalizeValues } from "../review/grain-values.js";
+import { findOwnCustomer } from "../session.js";
 import { encodeQuery } from "../ui/dom.js";
 import { describeFailure, postRequest } from "./requests.js";
 
@@ -47,7 +48,7 @@ const TAB_START_KEY = "wuhollow-tab-start-ms";
  * The submissions whose outcome the user has not acknowledged. Each is stored before it is sent, so
  * it survives its form, a reload and the browser. Dispatches "change".
  *
- * All tabs share the records, in local storage. An acknowledged record stays there for the tabs that
+ * All tabs share the records, in local storage, but each identity gets only its own. An acknowledged record stays there for the tabs that
  * were open before; each marks its own acknowledgement in session storage.
  */
 export class Submissions extends EventTarget {
@@ -84,6 +85,10 @@ export class Submissions extends EventTarget {
   }
 
   #listStored() {
+    return this.#listOfMember().filter(({ identity }) => identity === this.#session.identity);
+  }
+
+  #listOfMember() {
     return Object.keys(localStorage)
       .filter((name) => name.startsWith(this.#prefix))
       .flatMap((name) => this.findByKey(name.slice(this.#prefix.length)) ?? [])
@@ -100,9 +105,7 @@ export class Submissions extends EventTarget {
    * @param {string} path @param {number} sinceMs as in `listAll`
    */
   listSimilar(path, sinceMs) {
-    return this.listAll(sinceMs).filter(
-      (other) => other.path === path && (other.outcome?.state ?? "committed") === "committed",
-    );
+    return this.listAll(sinceMs).filter((other) => other.path === path && mayBeApplied(other));
   }
 
   /**
@@ -110,18 +113,29 @@ export class Submissions extends EventTarget {
    * @param {import("./requests.js").TransactionRequest} request @param {number} sinceMs
    * @param {Review} [review] shows what omitted values and other units stand for
    */
-  listDuplicates({ path, values, parts }, sinceMs, review) {
-    const request = { values, review };
-    return this.listSimilar(path, sinceMs).filter((submission) => {
-      const other = { ...submission, isSubmitted: true };
-      return (
-        JSON.stringify(parts) === JSON.stringify(submission.parts) &&
-        isSameRequest(
-          canonicalizeValues(path, request, other),
-          canonicalizeValues(path, other, request),
-        )
-      );
-    });
+  listDuplicates(request, sinceMs, review) {
+    return this.listSimilar(request.path, sinceMs).filter((submission) =>
+      isDuplicate(submission, request, review),
+    );
+  }
+
+  /**
+   * Returns the unacknowledged duplicates of the member's other identities, such as the clerk of the
+   * last shift. A confined identity gets none, since it must not test its guess of an amount.
+   * @param {import("./requests.js").TransactionRequest} request @param {Review} review
+   */
+  listForeignDuplicates(request, review) {
+    if (!this.#session.roles_known || findOwnCustomer(this.#session)) {
+      return [];
+    }
+    return this.#listOfMember().filter(
+      (other) =>
+        other.identity !== this.#session.identity &&
+        other.acknowledgedMs === undefined &&
+        other.path === request.path &&
+        mayBeApplied(other) &&
+        isDuplicate(other, request, review),
+    );
   }
 
   /**
@@ -205,15 +219,12 @@ export class Submissions extends EventTarget {
 
   /** @param {Submission} submission */
   #settleSubmission(submission) {
-    const { key, identity, timeMs, isCancelling } = submission;
+    const { key, timeMs, isCancelling } = submission;
     const isWritable = !this.#session.read_only;
     if (isWritable && isCancelling) {
       return this.cancelSubmission(key);
     }
-    return isWritable &&
-      !submission.needsApproval &&
-      identity === this.#session.identity &&
-      Date.now() - timeMs < MAX_REPEAT_AGE_MS
+    return isWritable && !submission.needsApproval && Date.now() - timeMs < MAX_REPEAT_AGE_MS
       ? this.sendSubmission(submission)
       : this.#recordAnswer(key, fetchJson("/v1/references", { key }));
   }
@@ -264,6 +275,29 @@ export class Submissions extends EventTarget {
     localStorage.setItem(this.#prefix + submission.key, JSON.stringify(submission));
     this.dispatchEvent(new Event("change"));
   }
+}
+
+/** @param {Submission} submission */
+function mayBeApplied({ outcome }) {
+  return (outcome?.state ?? "committed") === "committed";
+}
+
+/**
+ * @param {Submission} submission @param {import("./requests.js").TransactionRequest} request
+ * @param {Review} [review]
+ */
+function isDuplicate(submission, { path, values, parts }, review) {
+  const [request, other] = [
+    { values, review },
+    { ...submission, isSubmitted: true },
+  ];
+  return (
+    JSON.stringify(parts) === JSON.stringify(submission.parts) &&
+    isSameRequest(
+      canonicalizeValues(path, request, other),
+      canonicalizeValues(path, other, request),
+    )
+  );
 }
 
 /** @param {TextValues} first @param {TextValues} second */

@@ -26,20 +26,20 @@ export function suppressRepeatedClicks() {
  * click or tap as a repeat.
  * @param {string} label @param {() => void} handleClick
  */
-export function createConfirmationButton(label, handleClick) {
-  const button = createButton(label, handleClick, "primary");
+export function createConfirmationButton(label, handleClick, className = "primary") {
+  const button = createButton(label, handleClick, className);
   button.disabled = true;
   setTimeout(() => button.removeAttribute("disabled"), CONFIRMATION_DELAY_MS);
   return button;
 }
 
-/** Lets Enter confirm, but not the key press that asked for the review. @param {HTMLButtonElement} button from `createConfirmationButton` */
-export function focusWhenEnabled(button) {
-  const focusedElement = document.activeElement;
-  button.scrollIntoView({ block: "nearest" });
-  button.addEventListener("keydown", (event) => event.repeat && event.preventDefault());
-  setTimeout(
-    () => document.activeElement === focusedElement && button.focus(),
-    CONFIRMATION_DELAY_MS,
-  );
+/**
+ * Lets Tab reach the button after `element`. That button never gets the focus by itself, or an Enter
+ * that was meant for something else would sign.
+ * @param {HTMLElement} element
+ */
+export function focusBeforeConfirmation(element) {
+  element.tabIndex = -1;
+  element.focus({ preventScroll: true });
+  element.parentElement?.scrollIntoView({ block: "nearest" });
 }

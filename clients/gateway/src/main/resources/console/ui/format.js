@@ -73,14 +73,16 @@ export function formatPricePerBushel(receipt) {
   return price && `${formatNumber(price)} a bushel`;
 }
 
-/** @param {Schemas["Receipt"]} receipt @param {Schemas["Offer"]} offer its offer */
+/** @param {Schemas["Receipt"]} receipt @param {Schemas["Offer"] & {price_per_bushel?: string}} offer its offer */
 export function formatOffer(
   receipt,
-  { price, currency, buyer, buyer_customer, bank, account, expires },
+  { price, price_per_bushel, currency, buyer, buyer_customer, bank, account, expires },
 ) {
   const unitPrice = formatPricePerBushel(receipt);
-  const money =
-    price === null ? `a confidential price in ${currency}` : formatMoney(price, currency);
+  const unknownTotal = price_per_bushel
+    ? `${formatMoney(price_per_bushel, currency)} a bushel`
+    : `a confidential price in ${currency}`;
+  const money = price === null ? unknownTotal : formatMoney(price, currency);
   const terms = `${money}${unitPrice ? ` (${unitPrice})` : ""} to ${formatParty(buyer, buyer_customer)}, payable to account ${account} at ${bank}`;
   return `${terms}, ${hasPassed(expires) ? "expired" : "until"} ${formatTime(expires)}`;
 }

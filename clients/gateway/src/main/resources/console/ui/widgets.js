@@ -82,7 +82,8 @@ export function showDialog(title, content) {
     createElement(
       "div",
       { class: "messages" },
-      createElement("h2", {}, title),
+      // The focus would otherwise go to the first enabled button, and Enter would press that.
+      createElement("h2", { tabindex: -1, autofocus: true }, title),
       content,
       createActions(createButton("Close", () => dialog.close())),
     ),

@@ -55,7 +55,7 @@ class ConsoleTest {
         1,
         (cluster, gateways, environment) -> {
           cluster
-              .runCommand("identity enroll farmer --roles trader --customer farm-7 --as trader1")
+              .runCommand("identity enroll farmer --customer farm-7 --as trader1")
               .assertSuccess();
           environment.put(
               "WUHOLLOW_CUSTOMER_TOKEN",
@@ -81,6 +81,37 @@ class ConsoleTest {
             NodeTests.runScript("test:console-roles", cluster, gateways, environment);
           }
         });
+  }
+
+  @Test
+  void consoleServesTheIdentitiesOfTheGuide(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    runOnNetwork(
+        directory,
+        List.of("trader1", "warehouse1", "shipper1", "bank1"),
+        1,
+        (cluster, gateways, environment) -> {
+          ObjectNode tokens = Json.createObject();
+          enrollIdentity(cluster, tokens, "weighmaster --as warehouse1", "--roles warehouse");
+          enrollIdentity(cluster, tokens, "manager --as trader1", "--roles trader");
+          enrollIdentity(
+              cluster,
+              tokens,
+              "clerk --as trader1",
+              "--roles trader --functions transfer_cash --approval-above 1000 --amount-limit 25000");
+          enrollIdentity(cluster, tokens, "farmer-1042 --as trader1", "--customer F1042");
+          environment.put("WUHOLLOW_STAFF_TOKENS", tokens.toString());
+          NodeTests.runScript("test:console-staff", cluster, gateways, environment);
+        });
+  }
+
+  /** Adds the identity's token to {@code tokens}. {@code identity} is {@code NAME --as ORG}. */
+  private static void enrollIdentity(
+      TestCluster cluster, ObjectNode tokens, String identity, String options) {
+    cluster.runCommand("identity enroll %s %s".formatted(identity, options)).assertSuccess();
+    tokens.put(
+        identity.substring(0, identity.indexOf(' ')),
+        cluster.runCommand("token create " + identity).assertSuccess().output().strip());
   }
 
   private static void runBrowserTests(
