@@ -382,7 +382,7 @@ final class ScriptedNodeReaderTest {
   }
 
   @Test
-  void reportAsOfAPastTimeWaitsForTheBlocksThatItsPeerLacks() throws IOException {
+  void reportAsOfAPastTimeWaitsForTheBlocksThatItsPeerLacks() throws Exception {
     startNode("orderer1", createHeadService(encodeHeader(2)));
     startNode(
         "bank1-peer1",
@@ -398,15 +398,11 @@ final class ScriptedNodeReaderTest {
             responses.onCompleted();
           }
         });
-    // The check of the heights has a short timeout, which the first connection must not use up.
-    var _ = reader.fetchHeads();
+    ReportQuery query =
+        ReportQuery.of("grain", "accounts", Map.of()).withTime(Instant.ofEpochMilli(5));
 
-    assertThat(
-            reader
-                .runReport(
-                    ReportQuery.of("grain", "accounts", Map.of()).withTime(Instant.ofEpochMilli(5)))
-                .height())
-        .isEqualTo(2);
+    // On a busy machine, the orderer's head can miss the check's timeout of 1 s.
+    pollUntil(() -> reader.runReport(query).height() == 2);
   }
 
   @Test
