@@ -7,6 +7,10 @@
 **Fix.** From rules version 5, a request also writes its ID under a keyed hash of its reference. Another operation gets `REFERENCE_REUSED` while that request is pending, and of two concurrent ones the second conflicts on that key.
 Ending the first request instead was rejected, since its approval could be in flight. Searching the queue would decrypt every pending request for each new one.
 
-**Cost.** One more key for each request. A request from before the member's last key rotation, or before the activation, is not found.
+**First attempt.** It kept only the last ID, under the newest key. A second tester got two pending requests after a key rotation, after the activation, and after a colleague's equal request became void.
+The key now lists all pending IDs, and is looked up under each of the member's keys. Requests from before the activation are found at the head of the queue, up to the first listed one, so a client's clock
+that was ahead of another's can hide one from the last minutes before the activation.
+
+**Cost.** One more key for each request. For 72 hours after the activation, each new request decrypts those from before it.
 
 **Test.** `LimitCheckTest`, `IdentityLimitsTest`.

@@ -30,6 +30,7 @@ public enum HashDomain {
   ACCOUNT(0x2f),
   APPROVAL_REQUEST(0x30),
   CUSTOMER_REFERENCE(0x38),
+  CUSTOMER_REQUEST(0x39),
   SHARED_LEAF(0x33);
 
   final byte code;

@@ -162,6 +162,17 @@ public record Proposal(
     return new Hasher(HashDomain.REQUEST).update(writer).finish();
   }
 
+  /**
+   * Returns what the request tag of a confined identity covers. It can use a reference that its
+   * member has used, and with an equal tag would learn that it has guessed the member's amount.
+   */
+  public Hash computeRequestHash(String customer) {
+    return new Hasher(HashDomain.CUSTOMER_REQUEST)
+        .update(computeRequestHash())
+        .update(ByteString.copyFromUtf8(customer))
+        .finish();
+  }
+
   public static boolean isIdentityName(String name) {
     for (int i = 0; i < name.length(); i++) {
       if (!isIdentityCharacter(name.charAt(i))) {

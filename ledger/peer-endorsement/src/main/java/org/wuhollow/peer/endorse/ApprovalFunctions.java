@@ -9,7 +9,6 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.Arguments;
@@ -120,22 +119,12 @@ final class ApprovalFunctions {
             .filter(stored -> !stored.request().isReplacedBy(identified.request(), timeMs))
             .isPresent();
     if (!isStored) {
-      // This read is recorded, so one of two concurrent requests for a reference conflicts.
-      Optional<String> rival =
-          requests.describeRivalRequest(
-              identified.request(), timeMs, pointer -> context.get(pointer).map(StateEntry::value));
-      if (rival.isPresent()) {
-        throw new ContractRejection(rival.get());
-      }
-      requests
-          .findReferenceKey(identified.request())
-          .ifPresent(pointer -> context.put(pointer, identified.id().getBytes(UTF_8)));
+      byte[] queueValue =
+          new RequestedReferences(requests, identified.request(), timeMs)
+              .addRequest(context, identified.id());
       context.put(key, encrypted);
       context.put(
-          buildQueuePrefix(requests)
-              + formatTime(identified.request().expiryMs())
-              + identified.id(),
-          new byte[0]);
+          requests.buildQueueKey(identified.request().expiryMs()) + identified.id(), queueValue);
     }
   }
 
@@ -154,8 +143,9 @@ final class ApprovalFunctions {
     Arguments arguments = context.getArguments();
     long limit =
         arguments.isPresent("limit") ? arguments.getLong("limit", 1, MAX_PAGE_ROWS) : MAX_PAGE_ROWS;
-    String prefix = buildQueuePrefix(requests);
-    String start = arguments.findText("after").orElse(formatTime(context.getTimestampMs()));
+    String prefix = requests.buildQueuePrefix();
+    String start =
+        arguments.findText("after").orElse(ApprovalRequests.formatTime(context.getTimestampMs()));
     // '!' sorts below and '~' above every character of a queue key.
     List<StateEntry> rows = context.scan(prefix + start + "!", prefix + "~", MAX_SCANNED_ROWS);
     ObjectNode page = JsonNodeFactory.instance.objectNode();
@@ -166,7 +156,7 @@ final class ApprovalFunctions {
       requests
           .findRequest(id)
           // A renewed request has a later row too.
-          .filter(request -> position.startsWith(formatTime(request.expiryMs())))
+          .filter(request -> position.startsWith(ApprovalRequests.formatTime(request.expiryMs())))
           .map(request -> describeRequest(id, request, context.getTimestampMs()))
           .filter(json -> json.path("status").asText().equals(PENDING))
           .ifPresent(approvals::add);
@@ -236,13 +226,5 @@ final class ApprovalFunctions {
               .putObject("arguments");
       call.arguments().forEach(arguments::put);
     }
-  }
-
-  private static String buildQueuePrefix(ApprovalRequests requests) {
-    return "approval-queue/" + requests.getMemberId() + "/";
-  }
-
-  private static String formatTime(long timeMs) {
-    return String.format(Locale.ROOT, "%015d-", timeMs);
   }
 }

@@ -1,17 +1,13 @@
 package org.wuhollow.peer.endorse;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.regex.Pattern;
-import org.wuhollow.core.config.NetworkConfiguration;
-import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.secret.Keyring;
@@ -99,38 +95,27 @@ record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
         .map(entry -> entry.value().toByteArray());
   }
 
-  /**
-   * Returns the key that holds the ID of the last request for the reference of {@code request}. It
-   * is a keyed hash, so other members learn only that two requests share a reference.
-   */
-  Optional<String> findReferenceKey(ApprovalRequest request) {
-    if (!snapshot.getConfiguration().hasFeature(RulesFeature.REQUESTED_REFERENCES)) {
-      return Optional.empty();
-    }
-    ByteString hash = deriveKey(REFERENCE_INDEX, createHeader(), request.proposal().reference());
-    return Optional.of(buildKey("reference-" + HexFormat.of().formatHex(hash.toByteArray())));
+  /** Returns a keyed hash, so that other members learn only that two requests share a reference. */
+  String hashReference(ByteString reference, int keyNumber) {
+    return HexFormat.of()
+        .formatHex(deriveKey(REFERENCE_INDEX, createHeader(keyNumber), reference).toByteArray());
   }
 
-  /**
-   * Describes a pending request of another operation under the reference of {@code request}. With
-   * both pending, an approver could apply the outdated one, and a decline would end both.
-   */
-  Optional<String> describeRivalRequest(
-      ApprovalRequest request, long timeMs, Function<String, Optional<byte[]>> valueReader) {
-    Hash requestHash = request.proposal().computeRequestHash();
-    return findReferenceKey(request)
-        .flatMap(valueReader)
-        .map(value -> new String(value, UTF_8))
-        .filter(
-            id ->
-                findRequest(id)
-                    .filter(rival -> !rival.proposal().computeRequestHash().equals(requestHash))
-                    .filter(rival -> !rival.isExpiredAt(timeMs) && !hasRequesterChanged(rival))
-                    .isPresent())
-        .map(
-            id ->
-                "approval request %s for another function or other arguments is pending under this reference; decline it, and use another reference"
-                    .formatted(id));
+  int getNewestKeyNumber() {
+    return snapshot.getConfiguration().getEncryptionKeys(getMemberId()).size() - 1;
+  }
+
+  /** Returns the lowest key of the queue's rows that expire at {@code timeMs} or later. */
+  String buildQueueKey(long timeMs) {
+    return buildQueuePrefix() + formatTime(timeMs);
+  }
+
+  String buildQueuePrefix() {
+    return "approval-queue/" + getMemberId() + "/";
+  }
+
+  static String formatTime(long timeMs) {
+    return String.format(Locale.ROOT, "%015d-", timeMs);
   }
 
   /**
@@ -178,8 +163,10 @@ record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
   }
 
   private SecretHeader createHeader() {
-    NetworkConfiguration configuration = snapshot.getConfiguration();
-    int keyNumber = configuration.getEncryptionKeys(getMemberId()).size() - 1;
+    return createHeader(getNewestKeyNumber());
+  }
+
+  private SecretHeader createHeader(int keyNumber) {
     return new SecretHeader(
         SecretHeader.BYTE_STRING, List.of(new ReaderKey(getMemberId(), keyNumber)), 0);
   }

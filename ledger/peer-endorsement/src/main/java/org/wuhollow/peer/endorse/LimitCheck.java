@@ -192,8 +192,8 @@ final class LimitCheck {
         .isPresent()) {
       return new ApprovalNotice(id, reason, "");
     }
-    requests
-        .describeRivalRequest(request, proposal.timestampMs(), requests::findValue)
+    new RequestedReferences(requests, request, proposal.timestampMs())
+        .describeRival()
         .ifPresent(
             message -> {
               throw new RequestFailure(Failure.Code.REFERENCE_REQUESTED, message);

@@ -62,7 +62,7 @@ final class ProposalRun {
     Keyring keyring = runner.getMemberSecrets().keyring();
     values =
         isOwn
-            ? new ValueWriter(keyring, configuration, proposal, signed, id)
+            ? new ValueWriter(keyring, configuration, proposal, signed, id, creator)
             : new ForwardedValues(keyring, configuration, proposal, signed.getSecrets());
   }
 

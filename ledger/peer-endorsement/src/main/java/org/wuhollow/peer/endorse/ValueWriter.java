@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.secret.Opening;
@@ -25,6 +26,7 @@ final class ValueWriter implements EncryptionSource {
   private final NetworkConfiguration configuration;
   private final Proposal proposal;
   private final Hash transactionId;
+  private final Credential creator;
   private final Map<Integer, Opening> openingsByArgumentIndex = new HashMap<>();
 
   /** Throws {@link RequestFailure} unless {@code signed} opens every secret argument. */
@@ -33,7 +35,9 @@ final class ValueWriter implements EncryptionSource {
       NetworkConfiguration configuration,
       Proposal proposal,
       SignedProposal signed,
-      Hash transactionId) {
+      Hash transactionId,
+      Credential creator) {
+    this.creator = creator;
     this.keyring = keyring;
     this.configuration = configuration;
     this.proposal = proposal;
@@ -96,8 +100,14 @@ final class ValueWriter implements EncryptionSource {
   @Override
   public ByteString getRequestTag() {
     int keyNumber = configuration.getEncryptionKeys(proposal.organizationId()).size() - 1;
-    return keyring.computeRequestTag(
-        configuration, keyNumber, proposal.reference(), getPlainProposal().computeRequestHash());
+    Proposal plain = getPlainProposal();
+    Hash requestHash =
+        creator
+            .findCustomer()
+            .filter(_ -> configuration.hasFeature(RulesFeature.CUSTOMER_REFERENCES))
+            .map(plain::computeRequestHash)
+            .orElseGet(plain::computeRequestHash);
+    return keyring.computeRequestTag(configuration, keyNumber, proposal.reference(), requestHash);
   }
 
   private SealedValue sealOpening(SecretHeader header, Opening opening, int paddedLength) {

@@ -19,12 +19,15 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.GuardRule;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.ApprovalNotice;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.PreviewDigest;
@@ -84,11 +87,17 @@ class LimitCheckTest {
     }
   }
 
-  private final LimitedNetwork network =
-      new LimitedNetwork(List.of(new GrainContract(), new WalletContract(), new RelayContract()));
+  private LimitedNetwork network;
 
   @BeforeEach
   void createRecords() {
+    createNetwork(NetworkConfiguration.RULES_VERSION);
+  }
+
+  private void createNetwork(int rulesVersion) {
+    network =
+        new LimitedNetwork(
+            List.of(new GrainContract(), new WalletContract(), new RelayContract()), rulesVersion);
     for (int owner = 1; owner <= 4; owner++) {
       network.commitCalls("3/admin", "open_account account=main owner=" + owner);
       network.commitCalls("4/admin", "open_account account=main owner=" + owner);
@@ -315,6 +324,45 @@ class LimitCheckTest {
     assertThat(listPendingIds(MANAGER)).containsExactly(afterVoiding).doesNotContain(id);
     network.timeMs += LimitCheck.REQUEST_LIFETIME.toMillis();
     assertThat(fileRequest("r", PAY + "302")).isNotEqualTo(afterVoiding);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rotation", "activation", "colleague"})
+  void pendingRequestKeepsItsReference(String event) {
+    createNetwork(event.equals("activation") ? 4 : 5);
+    String id = fileRequest("r", PAY + "300");
+    if (event.equals("activation")) {
+      network.changeConfiguration(next -> next.setRulesVersion(5));
+    } else if (event.equals("rotation")) {
+      network.addEncryptionKey();
+    } else {
+      ApprovalNotice notice =
+          parseNotice(() -> network.runCalls(MANAGER, "r", _ -> {}, PAY + "300"));
+      network.commitCalls(
+          MANAGER, "identity.request_approval request=" + notice.encryptedRequest());
+      network.enrollIdentity(MANAGER, "trader", "");
+    }
+    network.timeMs++;
+    fileRequest("other", PAY + "301");
+
+    assertRefusal(
+        () -> network.runCalls(CLERK, "r", _ -> {}, PAY + "301"),
+        Failure.Code.REFERENCE_REQUESTED,
+        id);
+  }
+
+  /** Each can use the others' references, so equal tags would confirm a guessed amount. */
+  @Test
+  void equalCallsOfTheMemberAndOfTwoCustomersHaveDifferentRequestTags() {
+    network.enrollIdentity("1/first", "customer:A", "");
+    network.enrollIdentity("1/second", "customer:B", "");
+
+    assertThat(
+            Stream.of("1/admin", "1/first", "1/second")
+                .map(caller -> network.runCalls(caller, "r", _ -> {}, PAY + "5").result())
+                .map(result -> result.secrets().requestTag()))
+        .doesNotHaveDuplicates()
+        .noneMatch(ByteString::isEmpty);
   }
 
   @Test

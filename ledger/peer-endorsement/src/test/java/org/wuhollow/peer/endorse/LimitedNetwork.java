@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.core.config.ConfigurationDefaults;
-import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.secret.EncryptionKey;
@@ -73,14 +72,15 @@ final class LimitedNetwork {
         }
       };
   private final BundledContracts runtime;
+  private final TestChain chain;
   private long sequenceNumber = 1;
   long timeMs = 1_800_000_000_000L;
 
-  LimitedNetwork(List<Contract> contracts) {
+  LimitedNetwork(List<Contract> contracts, int rulesVersion) {
     Genesis.Builder genesis = TestChain.createGenesis();
     Configuration.Builder configuration = genesis.getConfigurationBuilder().removeContracts(1);
     ConfigurationDefaults.upgradeIdentityContract(configuration);
-    configuration.getLimitsBuilder().setMaxRangeRows(10_000);
+    configuration.setRulesVersion(rulesVersion).getLimitsBuilder().setMaxRangeRows(10_000);
     for (Organization.Builder member : configuration.getOrganizationsBuilderList()) {
       member
           .addAllRoles(List.of(ALL_ROLES.split(",")))
@@ -91,8 +91,24 @@ final class LimitedNetwork {
           ContractDefinitions.create(
               configuration.getContractsCount(), contract.getDescriptor(), List.of()));
     }
-    snapshot.configuration = NetworkConfiguration.fromGenesis(genesis.build().toByteString());
+    chain = new TestChain(genesis.build().toByteString(), TestChain::getKey);
+    snapshot.configuration = chain.getConfiguration();
     runtime = new BundledContracts(contracts);
+  }
+
+  void changeConfiguration(Consumer<Configuration.Builder> change) {
+    chain.appendUpdate(
+        next -> {
+          change.accept(next);
+          return next;
+        });
+    snapshot.configuration = chain.getConfiguration();
+  }
+
+  /** Rotates the key of member 1. */
+  void addEncryptionKey() {
+    changeConfiguration(
+        next -> next.getOrganizationsBuilder(0).addEncryptionKeys(createKey(-1).getPublicKey()));
   }
 
   /** Omits the argument {@code limits} if it is empty. */
@@ -180,7 +196,7 @@ final class LimitedNetwork {
     return new FunctionRunner(
         runtime,
         new MemberSecrets(
-            new Keyring(memberId, List.of(createKey(memberId))),
+            new Keyring(memberId, List.of(createKey(memberId), createKey(-memberId))),
             (_, _) -> Optional.of(BigInteger.TEN.pow(15))));
   }
 

@@ -3,6 +3,7 @@ package org.wuhollow.peer.reference;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -45,8 +46,12 @@ final class HolderDescriber {
     this.blocks = blocks;
   }
 
-  /** {@code repeat} has the plain text of its secret arguments. */
-  Failure describeHolder(Holder holder, boolean isOfVersion1, Proposal repeat) {
+  /**
+   * {@code repeat} has the plain text of its secret arguments. {@code customer} is present if its
+   * identity is confined.
+   */
+  Failure describeHolder(
+      Holder holder, boolean isOfVersion1, Proposal repeat, Optional<String> customer) {
     int index = Versions.getTransactionIndex(holder.position());
     var status =
         TransactionStatus.newBuilder()
@@ -93,7 +98,7 @@ final class HolderDescriber {
     try {
       return failure
           .setReferenceHolder(status)
-          .setIsOtherRequest(!isSameRequest(requestHash, isOfVersion1, repeat))
+          .setIsOtherRequest(!isSameRequest(requestHash, isOfVersion1, repeat, customer))
           .build();
     } catch (MissingKeyException e) {
       return Failure.newBuilder()
@@ -117,28 +122,36 @@ final class HolderDescriber {
     }
   }
 
-  private boolean isSameRequest(long storedHash, boolean isOfVersion1, Proposal repeat) {
+  private boolean isSameRequest(
+      long storedHash, boolean isOfVersion1, Proposal repeat, Optional<String> customer) {
     Hash plainHash = repeat.computeRequestHash();
+    // A tag that was endorsed before rules version 5 does not cover the customer.
+    List<Hash> taggedHashes =
+        customer
+            .map(id -> List.of(repeat.computeRequestHash(id), plainHash))
+            .orElse(List.of(plainHash));
     return storedHash == plainHash.word0()
         || (isOfVersion1
             ? storedHash == Version1Text.convertArguments(repeat).computeRequestHash().word0()
-            : isTagOf(storedHash, repeat.reference(), plainHash));
+            : isTagOf(storedHash, repeat.reference(), taggedHashes));
   }
 
   /**
    * A tag does not name its key, so only a peer with every private key can tell that none matches.
    */
-  private boolean isTagOf(long storedHash, ByteString reference, Hash plainHash) {
+  private boolean isTagOf(long storedHash, ByteString reference, List<Hash> requestHashes) {
     NetworkConfiguration configuration = latestConfiguration.get();
     MissingKeyException missingKey = null;
     for (int number = configuration.getEncryptionKeys(keyring.getOrganizationId()).size() - 1;
         number >= 0;
         number--) {
       try {
-        if (storedHash
-            == Holder.convertTag(
-                keyring.computeRequestTag(configuration, number, reference, plainHash))) {
-          return true;
+        for (Hash requestHash : requestHashes) {
+          if (storedHash
+              == Holder.convertTag(
+                  keyring.computeRequestTag(configuration, number, reference, requestHash))) {
+            return true;
+          }
         }
       } catch (MissingKeyException e) {
         missingKey = e;

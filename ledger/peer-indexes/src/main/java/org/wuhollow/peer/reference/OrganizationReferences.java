@@ -106,12 +106,13 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   }
 
   private Failure describeHolder(Holder holder, Proposal repeat) {
-    Failure failure = describer.describeHolder(holder, isOfVersion1(holder), repeat);
+    Optional<String> customer = customers.findCustomer(repeat.identity());
+    Failure failure = describer.describeHolder(holder, isOfVersion1(holder), repeat, customer);
     boolean canBeOfOtherCustomer =
         isShared(holder.getHeight())
             && !TokenRevocations.isRevocationCall(repeat)
             && (!isBelowFeature(holder.getHeight(), RulesFeature.IDENTITY_LIMITS)
-                || customers.findCustomer(repeat.identity()).isPresent());
+                || customer.isPresent());
     return canBeOfOtherCustomer
         ? new SharedReferences(customers).restrictFailure(failure, repeat)
         : failure;

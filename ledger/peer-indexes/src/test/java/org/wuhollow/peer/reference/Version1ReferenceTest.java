@@ -103,10 +103,10 @@ class Version1ReferenceTest {
             chain.getGenesis().getNetworkId());
     var describer = new HolderDescriber(_ -> Optional.empty(), keyring, chain::getConfiguration);
 
-    assertThat(describer.describeHolder(holder, true, repeat).getCode())
+    assertThat(describer.describeHolder(holder, true, repeat, Optional.empty()).getCode())
         .isEqualTo(Failure.Code.UNAVAILABLE);
     Proposal lookup = Proposal.createReferenceCall(1, "admin", repeat.reference(), 0, 0, 0);
-    assertThat(describer.describeHolder(holder, true, lookup).getCode())
+    assertThat(describer.describeHolder(holder, true, lookup, Optional.empty()).getCode())
         .isEqualTo(Failure.Code.REFERENCE_COMMITTED);
   }
 

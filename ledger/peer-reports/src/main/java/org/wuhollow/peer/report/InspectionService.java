@@ -151,11 +151,16 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
 
   @Override
   public void findReference(ReferenceRequest request, StreamObserver<ReferenceResponse> responses) {
+    // All identities that are not confined have the admin's references.
+    String identity =
+        AccessPolicy.findCurrentConfinement()
+            .map(Confinement::identity)
+            .orElse(Proposal.ADMIN_IDENTITY);
     startCall(
         lookupExecutor,
         request.getSerializedSize(),
         responses,
-        snapshot -> readReference(snapshot, request));
+        snapshot -> readReference(snapshot, identity, request));
   }
 
   @Override
@@ -217,7 +222,8 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     }
   }
 
-  private ReferenceResponse readReference(LedgerSnapshot snapshot, ReferenceRequest request) {
+  private ReferenceResponse readReference(
+      LedgerSnapshot snapshot, String identity, ReferenceRequest request) {
     int length = request.getReference().size();
     if (length < 1 || length > Proposal.MAX_REFERENCE_BYTES) {
       throw Status.INVALID_ARGUMENT
@@ -234,11 +240,17 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
         ReferenceResponse.newBuilder().setHeight(snapshot.getHeight());
     Failure failure =
         references.checkReference(
-            Proposal.createReferenceCall(
-                organizationId, Proposal.ADMIN_IDENTITY, request.getReference(), 0, 0, 0),
+            Proposal.createReferenceCall(organizationId, identity, request.getReference(), 0, 0, 0),
             snapshot.getHeight());
     if (failure != null && !failure.hasReferenceHolder()) {
       throw Status.UNAVAILABLE.withDescription(failure.getMessage()).asRuntimeException();
+    } else if (failure != null && failure.getIsOtherRequest()) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription(
+              "another identity took the reference at height "
+                  + failure.getReferenceHolder().getHeight()
+                  + ", and one of the two is confined to a customer")
+          .asRuntimeException();
     } else if (failure != null) {
       response.setStatus(failure.getReferenceHolder());
     }

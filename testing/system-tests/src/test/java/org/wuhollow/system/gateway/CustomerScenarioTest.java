@@ -214,6 +214,9 @@ class CustomerScenarioTest {
         .submitCall(WITHDRAW + MEMBER_OVERDRAFT, "Idempotency-Key", "own")
         .join()
         .assertProblem(422, "rejected", MEMBER_DEPOSIT);
+    String status = "status --as trader1 --reference own --identity ";
+    assertThat(cluster.runCommand(status + "farmer").assertSuccess().output()).contains("VALID");
+    assertThat(cluster.runCommand(status + "admin").assertSuccess().output()).contains("REJECTED");
   }
 
   private void controlAccounts() {
