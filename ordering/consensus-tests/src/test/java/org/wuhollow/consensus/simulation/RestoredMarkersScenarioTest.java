@@ -84,6 +84,23 @@ class RestoredMarkersScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void copyIsVerifiedOnDiskWhenItsOrdererBecomesCurrent() {
+    startNetwork(4, Topology.Change.NONE);
+    Machine moved = machines.getFirst();
+    stopOrderers(List.of(moved));
+    moved.takeBackup();
+    moved.restoreBackupFiles();
+    moved.start();
+    waitUntil(moved::isCurrent);
+
+    stopOrderers(machines);
+    stopOwnPeers(4);
+    startOrderers(1);
+
+    moved.call(orderer -> assertThat(orderer.vouchForDisk()).isTrue());
+  }
+
+  @Test
   void peerThatInventsAnUpdateDoesNotKeepIntactDisksWaiting() {
     startNetwork(4, Topology.Change.NONE);
     stopOrderers(machines);
@@ -126,6 +143,7 @@ class RestoredMarkersScenarioTest extends ScriptedScenario {
   void quorumResumesAfterAShortPowerLossWithoutTwoOrderersAndTheirPeers() {
     startNetwork(7, Topology.Change.NONE);
     stopOrderers(machines);
+    stopOwnPeers(6);
     stopOwnPeers(7);
     events.runFor(DirectoryStamp.LONG_OUTAGE_MS - TimeUnit.MINUTES.toMillis(1));
 

@@ -7,7 +7,9 @@ public interface Scheduler {
   /** Returns milliseconds since an arbitrary origin. The value never decreases. Thread-safe. */
   long getMonotonicTimeMs();
 
-  /** Returns milliseconds since the Unix epoch by the local clock, which can be wrong. */
+  /**
+   * Returns milliseconds since the Unix epoch by the local clock, which can be wrong. Thread-safe.
+   */
   long getWallTimeMs();
 
   /** Queues {@code task} on the event loop. Thread-safe. */

@@ -3,11 +3,9 @@ package org.wuhollow.orderer.marker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.orderer.consensus.Scheduler;
-import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.storage.DirectoryStamp;
 import org.wuhollow.storage.FileSystem;
@@ -28,20 +26,16 @@ final class DiskAge {
   private final FileSystem fileSystem;
   private final Scheduler scheduler;
   private final DirectoryStamp stamp;
-  private final CoalescingTimer writeTimer;
   private final long startTimeMs;
 
   /** The wall time until which an earlier process had this disk after its catch-up, if positive. */
   private final long verifiedTimeMs;
 
-  private boolean hasCaughtUp;
-  private boolean isVerifiedDurably;
-  private boolean isWriting;
+  private volatile boolean hasCaughtUp;
 
   DiskAge(OrdererEnvironment environment) {
     fileSystem = environment.fileSystem();
     scheduler = environment.scheduler();
-    writeTimer = new CoalescingTimer(scheduler, this::writeStamp);
     startTimeMs = scheduler.getMonotonicTimeMs();
     Path directory = environment.dataDirectory();
     try {
@@ -86,20 +80,19 @@ final class DiskAge {
   /** Erases the evidence of a copy, so the copied markers must be gone before. */
   void startWriting() {
     stamp.write(scheduler.getWallTimeMs(), verifiedTimeMs);
-    isVerifiedDurably = verifiedTimeMs > 0;
-    writeTimer.scheduleWithin(DirectoryStamp.WRITE_INTERVAL_MS);
+    scheduleWrite();
   }
 
+  /**
+   * Blocks for one write if the stamp would make the next start wait, since a power loss can follow
+   * as soon as the orderer reports that it is ready.
+   */
   void recordCatchUp() {
-    if (!hasCaughtUp) {
-      hasCaughtUp = true;
-      writeTimer.scheduleWithin(0);
+    boolean isStampOutdated = getOutageMs() > DirectoryStamp.LONG_OUTAGE_MS;
+    hasCaughtUp = true;
+    if (isStampOutdated) {
+      writeStamp();
     }
-  }
-
-  /** Returns whether the next start would know its outage. */
-  boolean isVerifiedDurably() {
-    return isVerifiedDurably;
   }
 
   /** Returns the time from the disk's last verified use to this start. */
@@ -118,32 +111,19 @@ final class DiskAge {
     return stamp.getContinuousMs(scheduler.getWallTimeMs());
   }
 
-  private void writeStamp() {
-    if (isWriting) {
-      return;
-    }
-    isWriting = true;
-    boolean isVerified = hasCaughtUp;
-    long nowMs = scheduler.getWallTimeMs();
-    var isWritten = new AtomicBoolean();
-    scheduler.executeBlocking(
-        () -> isWritten.set(tryWrite(nowMs, isVerified ? nowMs : verifiedTimeMs)),
-        () -> {
-          isWriting = false;
-          isVerifiedDurably |= isVerified && isWritten.get();
-          writeTimer.scheduleWithin(
-              isVerified == hasCaughtUp ? DirectoryStamp.WRITE_INTERVAL_MS : 0);
-        });
+  private void scheduleWrite() {
+    scheduler.schedule(
+        DirectoryStamp.WRITE_INTERVAL_MS,
+        () -> scheduler.executeBlocking(this::writeStamp, this::scheduleWrite));
   }
 
   /** A lack of file descriptors must not stop the orderer, and an older stamp is safe. */
-  private boolean tryWrite(long nowMs, long writtenVerifiedTimeMs) {
+  private synchronized void writeStamp() {
+    long nowMs = scheduler.getWallTimeMs();
     try {
-      stamp.write(nowMs, writtenVerifiedTimeMs);
-      return true;
+      stamp.write(nowMs, hasCaughtUp ? nowMs : verifiedTimeMs);
     } catch (UncheckedIOException e) {
       LOG.warn("{}", e.getMessage());
-      return false;
     }
   }
 }

@@ -43,10 +43,7 @@ public final class MarkerProtocol implements DiskAttestor {
   }
 
   public MarkerState getState() {
-    MarkerState state = gate.getMarkerState();
-    return state == MarkerState.ACTIVE && !exchange.getDiskAge().isVerifiedDurably()
-        ? MarkerState.SUSPENDED
-        : state;
+    return gate.getMarkerState();
   }
 
   public static List<Integer> listHolderPeerIds(NetworkConfiguration configuration, int ordererId) {
