@@ -129,6 +129,20 @@ class BlockTimeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, 9})
+  void leaderWhoseClockIsAheadProposesNoFutureTime(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster("bft", 4, seed, limits -> limits).startAll();
+    cluster.crash(4);
+    cluster.clockOffsetsMs.put(1, THIRTY_DAYS_MS);
+    cluster.events.runFor(120_000);
+
+    long proposedTimeMs = cluster.createUndecidedValue().getTimeMs();
+
+    assertThat(proposedTimeMs - SimulatedCluster.WALL_TIME_MS - cluster.events.getTimeMs())
+        .isBetween(-MAX_ERROR_MS, 0L);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"raft", "bft"})
   void delayedStatusesOfOrderersDoNotBackdateABlock(String plugin) {
     SimulatedCluster cluster = new SimulatedCluster(plugin, 4, 1, limits -> limits).startAll();

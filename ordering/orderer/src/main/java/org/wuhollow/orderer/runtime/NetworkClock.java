@@ -37,8 +37,14 @@ public final class NetworkClock {
 
   /** The bounds of a node's wall clock now. */
   private record Bounds(long minMs, long maxMs) {
+    /**
+     * The upper bound is up to a round trip in the future. So narrow bounds correct a time that is
+     * far ahead to the lower one, as they do a time that is behind.
+     */
     long selectNearest(long timeMs) {
-      return Math.max(minMs, Math.min(timeMs, maxMs));
+      boolean isFarAhead =
+          timeMs - maxMs > MAX_UNCERTAINTY_MS && maxMs - minMs <= MAX_UNCERTAINTY_MS;
+      return isFarAhead ? minMs : Math.max(minMs, Math.min(timeMs, maxMs));
     }
   }
 
