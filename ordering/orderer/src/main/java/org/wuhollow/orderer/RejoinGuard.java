@@ -173,20 +173,27 @@ final class RejoinGuard {
         Stream.concat(survey.listSilentPeerIds().stream(), verdict.silentPeerIds().stream())
             .distinct()
             .toList();
-    // A holder without a marker proves nothing: a new network looks like one whose disks are lost.
+    // The fetching of blocks and the wait for the last peers overlap the holders' confirmations.
     acceptTimeMs =
-        (verdict.isCurrent() || isVouchedByOperator()) ? Math.min(acceptTimeMs, nowMs) : NEVER;
+        (verdict.isUnrefuted() || isVouchedByOperator()) ? Math.min(acceptTimeMs, nowMs) : NEVER;
     wait = describeWait(verdict, silentIds);
     boolean isSurveyComplete =
-        (haveAllAnswered(silentIds) || hasSurveyTimedOut(verdict))
+        (haveAllAnswered(verdict, silentIds) || hasSurveyTimedOut(verdict))
             && survey.getRunTimeMs() >= getAnnouncementTimeoutMs(verdict);
     if (isSurveyComplete && (hasPeerBlocks() || (verdict.isCurrent() && areBlocksOverdue()))) {
       permitVoting(verdict);
     }
   }
 
+  /**
+   * A holder without a marker proves nothing: a new network looks like one whose disks are lost.
+   */
+  private boolean isDiskConfirmed(DiskVerdict verdict) {
+    return verdict.isCurrent() || isVouchedByOperator();
+  }
+
   private boolean hasSurveyTimedOut(DiskVerdict verdict) {
-    return acceptTimeMs != NEVER
+    return isDiskConfirmed(verdict)
         && context.getTimeMs() - acceptTimeMs >= getSurveyTimeoutMs(verdict);
   }
 
@@ -230,10 +237,10 @@ final class RejoinGuard {
   }
 
   /** Without markers or a vouch the plugin needs all orderers, and any may know a later update. */
-  private boolean haveAllAnswered(List<Integer> silentIds) {
+  private boolean haveAllAnswered(DiskVerdict verdict, List<Integer> silentIds) {
     return silentIds.isEmpty()
         && !isUpdateBlockMissing()
-        && (isDiskAccepted() || statusExchange.haveAllReported());
+        && (isDiskConfirmed(verdict) || statusExchange.haveAllReported());
   }
 
   private void permitVoting(DiskVerdict verdict) {
@@ -264,7 +271,7 @@ final class RejoinGuard {
     if (!isDiskAccepted() && !verdict.refutingHolderIds().isEmpty()) {
       return new OrdererWait(Reason.OLD_DISK, silentIds);
     }
-    if (!isDiskAccepted() && !silentIds.isEmpty()) {
+    if (!isDiskConfirmed(verdict) && !silentIds.isEmpty()) {
       return new OrdererWait(Reason.MARKER_PEERS, silentIds);
     }
     if (!silentIds.isEmpty()
@@ -278,7 +285,7 @@ final class RejoinGuard {
     if (hasPeerBlocks() && isUpdateBlockMissing() && !hasSurveyTimedOut(verdict)) {
       return new OrdererWait(Reason.UPDATE_BLOCK, survey.listPeerIdsWithLaterUpdate());
     }
-    return verdict.isCurrent() || isVouchedByOperator()
+    return isDiskConfirmed(verdict)
         ? new OrdererWait(Reason.QUORUM, List.of())
         : new OrdererWait(Reason.ORDERERS, verdict.silentPeerIds());
   }

@@ -94,7 +94,7 @@ class RestoredMarkerHoldersTest {
 
   private boolean isAnyDiskAccepted() {
     List<DiskVerdict> verdicts = VOTER_IDS.stream().map(id -> getMarkers(id).checkDisk()).toList();
-    return verdicts.stream().anyMatch(DiskVerdict::isCurrent);
+    return verdicts.stream().anyMatch(verdict -> verdict.isCurrent() || verdict.isUnrefuted());
   }
 
   private MarkerProtocol getMarkers(int ordererId) {

@@ -38,6 +38,12 @@ record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalM
         && quorums.hasPeerReadQuorum(this::coversMarker);
   }
 
+  /** Like {@link #isDiskCurrent}, but orderers without a confirmed marker count. */
+  boolean isUnrefuted() {
+    return coversPeerMarkers()
+        && quorums.hasReadQuorum(id -> answers.containsKey(id) && !hasLaterMarker(id));
+  }
+
   List<Integer> listRefutingHolderIds() {
     return quorums.listHolderIds().stream().filter(this::hasLaterMarker).toList();
   }

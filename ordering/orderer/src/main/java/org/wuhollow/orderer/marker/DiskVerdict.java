@@ -6,6 +6,8 @@ import java.util.List;
  * What the markers show so far about the state with which the plugin started.
  *
  * @param isCurrent whether it covers every vote that this orderer has sent
+ * @param isUnrefuted whether the peers confirm it, and enough other orderers have answered without
+ *     a later marker. That is no proof, since they may have lost theirs
  * @param snapshotAgeMs how old the disk could be if it and the holders that confirm it were
  *     restored together; 0 after a short outage, and {@link Long#MAX_VALUE} for a copy or a new
  *     disk
@@ -14,6 +16,7 @@ import java.util.List;
  */
 public record DiskVerdict(
     boolean isCurrent,
+    boolean isUnrefuted,
     long snapshotAgeMs,
     List<Integer> refutingHolderIds,
     List<Integer> silentPeerIds) {}

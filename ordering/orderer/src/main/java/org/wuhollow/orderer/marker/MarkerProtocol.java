@@ -72,6 +72,7 @@ public final class MarkerProtocol implements DiskAttestor {
     DiskCheck check = exchange.getReader().checkDisk(quorums, recoveredState);
     return new DiskVerdict(
         isDiskCurrent(check),
+        isDiskCurrent(check) || check.isUnrefuted(),
         computeSnapshotAgeMs(check),
         exchange.listRefutingHolderIds(check),
         check.listSilentPeerIds());
