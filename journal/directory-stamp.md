@@ -35,7 +35,7 @@ A first draft looked only at the orderer's own outage. An orderer that returned 
 in use, and those that ran throughout cannot be old snapshots.
 
 The model then finds a second block only if an orderer and a holder of its marker both return from snapshots and the peer with the block outstays the wait, or if the orderers know nothing of
-an [added peer](bugs/restored-orderers-ignore-added-peer.md) that is down. It enumerates one restore of 3 `raft` orderers and up to 4 peers (5.3 million states), without liars or timing.
+an [added peer](bugs/restored-orderers-ignore-added-peer.md) that is down. It enumerates one restore of 3 `raft` orderers and up to 4 peers, without liars or timing.
 
 ## The waits that these fixes add
 
@@ -50,5 +50,9 @@ Each applies only to an orderer that too few established orderers can confirm. `
 | The orderer's disk is a copy, and a peer is down | 1 to 5 s | Until that peer runs |
 | Its marker nodes are copies | None | Until all orderers and peers run |
 | It and its marker nodes were down for over 10 minutes, and a peer is down | 1 to 5 s | As long as the outage |
+
+A quorum of intact disks still resumes without two of seven orderers and their members' peers. Under `bft` it waits, as it did in 0.4.0, if instead the peers of one of the five
+*running* orderers stay away: only they hold that orderer's last marker. Making every vote wait for foreign peers would end that wait, at a wide-area round trip per decision. Trusting the stamp would too,
+but a snapshot would then count against f although no holder was restored. I built neither; `quorumResumesWithoutTwoOrderersAndThePeersOfAThirdMember` is expected to fail.
 
 Each node also writes a file of under 100 bytes every 5 s, with two fsyncs, outside the path of a vote. I did not measure an effect on latency.

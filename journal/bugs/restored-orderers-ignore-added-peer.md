@@ -28,4 +28,4 @@ of a quorum took 1.5 s before. With blocks and without confirming markers it is 
 **What stays.** The added peer must be reachable, or some running node's `updates.bin` must list it. A member that joined after the backup is unknown to the restored
 nodes, which refuse its TLS handshake. Nothing authenticates it, so trusting it would let anyone stop the orderers.
 
-**Tests.** `AddedPeerRestoreScenarioTest`, `RestoredNetworkTest`, and `restored-nodes.pml` with `ADDED_PEER`.
+**Tests.** `AddedPeerRestoreScenarioTest`, `RestoredNetworkTest`, and `restored-nodes.pml` with `ADDED_PEER`. `orderersWaitAlthoughNoRunningNodeKnowsTheUpdate` is expected to fail.

@@ -13,4 +13,4 @@ still works, because there the operator states that the absent nodes' blocks are
 
 **What stays.** A false vouch for a snapshot or an empty disk, which look like an intact disk and a new network.
 
-**Test.** `RestoredMarkersScenarioTest.copyRefusesAVouchAtEveryStartUntilItHasCaughtUp`.
+**Test.** `RestoredMarkersScenarioTest.copyRefusesAVouchAtEveryStartUntilItHasCaughtUp`. `snapshotRefusesAVouch` is expected to fail.

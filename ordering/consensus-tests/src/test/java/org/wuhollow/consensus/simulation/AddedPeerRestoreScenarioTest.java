@@ -11,6 +11,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.OrdererWait.Reason;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.UpdateAnnouncement;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** All founding nodes are restored to before the update that added a peer. */
 class AddedPeerRestoreScenarioTest extends ScriptedScenario {
@@ -82,6 +83,17 @@ class AddedPeerRestoreScenarioTest extends ScriptedScenario {
     assertWaiting(Reason.UPDATE_BLOCK, List.of());
     peers.startAllPeers();
     assertChainIsContinued();
+  }
+
+  /** A peer of a member that joined later is unreachable too, since TLS refuses it. */
+  @Test
+  @ExpectedFailure("restored orderers replace the blocks of a stopped peer that no node knows of")
+  void orderersWaitAlthoughNoRunningNodeKnowsTheUpdate() {
+    peers.stopPeer(addedPeerId, FOREVER_MS);
+
+    machines.forEach(Machine::start);
+
+    assertThat(events.runUntil(machines.getFirst()::isCurrent, TIMEOUT_MS)).isFalse();
   }
 
   /** The header is that of the update's block, or a later one of a peer that lacks that block. */

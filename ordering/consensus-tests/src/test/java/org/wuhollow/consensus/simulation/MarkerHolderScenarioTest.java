@@ -14,6 +14,7 @@ import org.wuhollow.orderer.VouchOutcome;
 import org.wuhollow.orderer.marker.MarkerProtocol;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VouchRequest;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Orderers whose marker holders are absent, replaced or lying. */
 class MarkerHolderScenarioTest extends ScriptedScenario {
@@ -128,6 +129,34 @@ class MarkerHolderScenarioTest extends ScriptedScenario {
 
     startOrderers(1);
     machines.getFirst().call(Orderer::vouchForDisk);
+
+    orderBlocks(1);
+  }
+
+  /** rejoin-epochs.pml forks if a provisional marker counts in a later epoch. */
+  @Test
+  @ExpectedFailure("an orderer that missed an update with provisional markers needs a vouch")
+  void bareQuorumResumesWithAnOrdererWhoseMarkersWereProvisionalAtAMissedUpdate() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    orderUpdateWithoutOrderer1();
+    stopOrderers(selectMachines(4));
+    OptionalMarker.Builder provisional = createMarker(0).toBuilder();
+    provisional.getMarkerBuilder().setIsProvisional(true);
+    listPeerIds().forEach(id -> peers.setFalseMarker(id, provisional.build()));
+
+    startOrderers(1);
+
+    orderBlocks(1);
+  }
+
+  @Test
+  @ExpectedFailure("a bare bft quorum waits while all peers of one of its orderers are down")
+  void quorumResumesWithoutTwoOrderersAndThePeersOfAThirdMember() {
+    startNetwork(7, Topology.Change.NONE);
+    stopOrderers(machines);
+    stopOwnPeers(5);
+
+    startOrderers(1, 2, 3, 4, 5);
 
     orderBlocks(1);
   }

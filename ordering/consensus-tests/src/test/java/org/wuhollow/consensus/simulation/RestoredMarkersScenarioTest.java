@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +82,20 @@ class RestoredMarkersScenarioTest extends ScriptedScenario {
     startOrderers(1);
 
     machines.getFirst().call(orderer -> assertThat(orderer.vouchForDisk()).isTrue());
+  }
+
+  @Test
+  @ExpectedFailure("a false vouch for a snapshot is accepted if no running node has a later marker")
+  void snapshotRefusesAVouch() {
+    voteWithoutPeersAfterBackups();
+    machines.forEach(Machine::restoreBackup);
+    startOrderers(1);
+    events.runFor(TIMEOUT_MS);
+    var isAccepted = new AtomicBoolean();
+
+    machines.getFirst().call(orderer -> isAccepted.set(orderer.vouchForDisk()));
+
+    assertThat(isAccepted).isFalse();
   }
 
   @Test
