@@ -25,3 +25,6 @@ and a cancellation has no writes. The validator remembers each member's last cha
 
 **Cost.** A withdrawal makes the member's transactions in flight run again, once. Withdrawals in every block would use up their 10 attempts, and end them as `CONFLICT`; only the admin can cause that.
 A client whose height is older than the last withdrawal signs once more. The own endorser reads up to three keys for each identity of a request, and looks up each token once.
+
+**Measured.** `bench validate` on 3 million generated transactions with references and no withdrawal, 4 cores of an idle AMD EPYC, alternating: stage 2 took 1.02, 1.08 and 1.07 µs for each before,
+and 1.11, 0.89 and 1.19 µs after, which does not resolve a difference. In a promise check of about 4 minutes with 139 enrollments and 2 revocations, 382 attempts were `IDENTITY_CHANGED` beside 7,170 valid ones.
