@@ -11,6 +11,8 @@ Ending the first request instead was rejected, since its approval could be in fl
 The key now lists all pending IDs, and is looked up under each of the member's keys. Requests from before the activation are found at the head of the queue, up to the first listed one, so a client's clock
 that was ahead of another's can hide one from the last minutes before the activation.
 
+A repeat with a newer preview and another amount also left both requests pending. It now takes the place of the earlier one in that list.
+
 **Cost.** One more key for each request. For 72 hours after the activation, each new request decrypts those from before it.
 
 **Test.** `LimitCheckTest`, `IdentityLimitsTest`.

@@ -35,7 +35,9 @@ public record ApprovalRequest(
     SUPERSEDED,
     /** A repeat of the operation renews the request. */
     EXPIRED,
-    /** The requester was revoked or enrolled again. */
+    /**
+     * The requester was revoked or enrolled again, or has repeated the request with another amount.
+     */
     VOID
   }
 

@@ -6,8 +6,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
+import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.Operation;
+import org.wuhollow.client.Outcome;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.PolicyText;
@@ -94,6 +98,7 @@ final class GovernanceRoutes {
         caller,
         () -> {
           UpdateProposal proposal = parseProposal(body);
+          confirmTokenInLedger(caller);
           NetworkConfiguration current = client.refreshConfiguration().join();
           SigningKey key = caller.identity().selectSigningKey(current, client.getOrganizationId());
           return ProposalDocuments.describeProposal(
@@ -112,6 +117,32 @@ final class GovernanceRoutes {
               .put("configuration_number", Long.toString(proposal.getNext().getNumber()))
               .put("height", Long.toString(height));
         });
+  }
+
+  /**
+   * No validator can refuse the admin key's signature, and a peer that is cut off can have missed
+   * the token's revocation. An ordered cancellation of an unused reference shows that it has not.
+   */
+  private void confirmTokenInLedger(Caller caller) {
+    AttemptListener token =
+        new AttemptListener() {
+          @Override
+          public String getTokenId() {
+            return caller.tokenId();
+          }
+        };
+    switch (client
+        .cancel(caller.identity(), UUID.randomUUID().toString(), Operation.DEFAULT_TIMEOUT, token)
+        .join()) {
+      case Outcome.Settled _ -> {}
+      case Outcome.Failed failed ->
+          throw new Problem(ProblemCode.fromErrorCode(failed.code()), failed.message());
+      case Outcome.Unsettled unsettled ->
+          throw new Problem(
+              ProblemCode.UNAVAILABLE,
+              "the ledger has not confirmed that the token is valid; repeat the request, or run 'wuhollow config sign'. Cause: "
+                  + unsettled.message());
+    }
   }
 
   private void applyChange(ConfigurationDraft draft, Map<String, String> fields) {

@@ -118,10 +118,9 @@ final class ApprovalFunctions {
             .flatMap(entry -> requests.decryptRequest(entry.value()))
             .filter(stored -> !stored.request().isReplacedBy(identified.request(), timeMs))
             .isPresent();
-    if (!isStored) {
-      byte[] queueValue =
-          new RequestedReferences(requests, identified.request(), timeMs)
-              .addRequest(context, identified.id());
+    var reference = new RequestedReferences(requests, identified.request(), timeMs);
+    if (!isStored || reference.isReplaced(identified.id())) {
+      byte[] queueValue = reference.addRequest(context, identified.id());
       context.put(key, encrypted);
       context.put(
           requests.buildQueueKey(identified.request().expiryMs()) + identified.id(), queueValue);
@@ -184,8 +183,12 @@ final class ApprovalFunctions {
       putDecision(json, holder.get());
     } else if (requests.hasRequesterChanged(request)) {
       json.put("status", "void");
+    } else if (request.isExpiredAt(timeMs)) {
+      json.put("status", "expired");
     } else {
-      json.put("status", request.isExpiredAt(timeMs) ? "expired" : PENDING);
+      json.put(
+          "status",
+          new RequestedReferences(requests, request, timeMs).isReplaced(id) ? "void" : PENDING);
     }
     putCalls(json.putArray("calls"), proposal);
     return json;

@@ -186,13 +186,15 @@ final class LimitCheck {
             proposal.timestampMs() + REQUEST_LIFETIME.toMillis(),
             signed.getPreviewDigest());
     String id = requests.computeId(request);
-    if (requests
-        .findRequest(id)
-        .filter(found -> !found.isReplacedBy(request, proposal.timestampMs()))
-        .isPresent()) {
+    var requested = new RequestedReferences(requests, request, proposal.timestampMs());
+    if (!requested.isReplaced(id)
+        && requests
+            .findRequest(id)
+            .filter(found -> !found.isReplacedBy(request, proposal.timestampMs()))
+            .isPresent()) {
       return new ApprovalNotice(id, reason, "");
     }
-    new RequestedReferences(requests, request, proposal.timestampMs())
+    requested
         .describeRival()
         .ifPresent(
             message -> {
@@ -225,6 +227,10 @@ final class LimitCheck {
     if (requests.hasRequesterChanged(request)) {
       throw refuseProposal(
           "the request is void: identity " + requested.identity() + " was revoked or changed");
+    }
+    if (new RequestedReferences(requests, request, proposal.timestampMs())
+        .isReplaced(signed.getApprovalId())) {
+      throw refuseProposal("the request is void: a later one has replaced it");
     }
     return request;
   }

@@ -22,7 +22,7 @@ import org.wuhollow.peer.state.StateRow;
  * Gives a reference the pending requests of only one operation. With two, an approver could apply
  * the outdated one, and a decline would end both. A state key lists the IDs of its requests.
  *
- * @param request the one that is being issued or stored at {@code timeMs}
+ * @param request the one that is being issued, stored or examined at {@code timeMs}
  */
 record RequestedReferences(ApprovalRequests requests, ApprovalRequest request, long timeMs) {
   private static final int SCAN_ROWS = 64;
@@ -47,9 +47,21 @@ record RequestedReferences(ApprovalRequests requests, ApprovalRequest request, l
     if (rival.isPresent()) {
       throw new ContractRejection(rival.get());
     }
+    // The requester's earlier request is of the same operation, with an outdated amount.
+    String requester = request.proposal().identity();
+    ids.removeIf(
+        other -> requests.findRequest(other).orElseThrow().proposal().identity().equals(requester));
     ids.add(id);
     context.put(buildKey(requests.getNewestKeyNumber()), String.join(",", ids).getBytes(UTF_8));
     return new byte[] {1};
+  }
+
+  /**
+   * Returns whether a later request of its requester has replaced the stored one with {@code id}.
+   */
+  boolean isReplaced(String id) {
+    return isActive()
+        && findListedIds(requests::findValue).filter(ids -> !ids.contains(id)).isPresent();
   }
 
   private boolean isActive() {
@@ -75,18 +87,25 @@ record RequestedReferences(ApprovalRequests requests, ApprovalRequest request, l
 
   /** The reference is unused, so a request is pending unless it has expired or is void. */
   private Set<String> listPendingIds(Function<String, Optional<byte[]>> valueReader) {
-    Set<String> ids = new LinkedHashSet<>(scanUnlistedIds());
-    for (int keyNumber = 0; keyNumber <= requests.getNewestKeyNumber(); keyNumber++) {
+    Set<String> ids =
+        new LinkedHashSet<>(findListedIds(valueReader).orElseGet(this::scanUnlistedIds));
+    ids.removeIf(id -> !isPendingUnderReference(id));
+    return ids;
+  }
+
+  /** The list under the newest key counts, since each has taken over the pending requests. */
+  private Optional<List<String>> findListedIds(Function<String, Optional<byte[]>> valueReader) {
+    for (int keyNumber = requests.getNewestKeyNumber(); keyNumber >= 0; keyNumber--) {
       try {
-        valueReader
-            .apply(buildKey(keyNumber))
-            .ifPresent(value -> ids.addAll(Splitter.on(',').splitToList(new String(value, UTF_8))));
+        Optional<byte[]> value = valueReader.apply(buildKey(keyNumber));
+        if (value.isPresent()) {
+          return Optional.of(Splitter.on(',').splitToList(new String(value.get(), UTF_8)));
+        }
       } catch (MissingKeyException _) {
         // A lost key must not stop new requests, and nobody can approve those that it encrypts.
       }
     }
-    ids.removeIf(id -> !isPendingUnderReference(id));
-    return ids;
+    return Optional.empty();
   }
 
   private boolean isPendingUnderReference(String id) {

@@ -459,7 +459,7 @@ class LimitCheckTest {
   }
 
   @Test
-  void approvalAppliesOnlyThePreviewedEffects() {
+  void approvalAppliesOnlyThePreviewedEffects() throws IOException {
     String staleDigest = previewOffer();
     String id = fileOffer(staleDigest);
     approveRequest("1/admin", id, "r", OFFER);
@@ -470,7 +470,10 @@ class LimitCheckTest {
             () -> approveRequest("1/admin", id, "r", OFFER), () -> fileOffer(staleDigest))) {
       assertRefusal(call, Failure.Code.EFFECTS_CHANGED, "preview");
     }
-    approveRequest("1/admin", fileOffer(previewOffer()), "r", OFFER);
+    String newId = fileOffer(previewOffer());
+    assertThat(listPendingIds(MANAGER)).containsExactly(newId).doesNotContain(id);
+    assertNotPermitted(() -> approveRequest("1/admin", id, "r", OFFER), "replaced");
+    approveRequest("1/admin", newId, "r", OFFER);
   }
 
   @Test

@@ -73,6 +73,13 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
           Failure.Code.BEHIND,
           "checked_height " + proposal.checkedHeight() + " is above the peer's height " + height);
     }
+    if (TokenRevocations.namesToken(proposal.reference())
+        && !proposal.isReferenceCall()
+        && customers.findCustomer(proposal.identity()).isPresent()) {
+      // Its look-up and its cancellation would be in the member's scope, and miss the operation.
+      return createFailure(
+          Failure.Code.INVALID_REQUEST, "the reference is reserved for the revocation of a token");
+    }
     try {
       return findHolder(proposal, height)
           .map(holder -> describeHolder(holder, proposal))

@@ -50,6 +50,8 @@ class CustomerReferencesTest {
           assertThat(repeatOperation(references, "farmer0", "cancelled"))
               .isEqualTo("REFERENCE_CANCELLED");
           assertThat(repeatOperation(references, "admin", "cancelled")).isEqualTo("VALID");
+          assertThat(repeatOperation(references, "farmer0", TokenRevocations.formatReference("2")))
+              .isEqualTo("INVALID_REQUEST");
           for (String identity : List.of("admin", "farmer0")) {
             assertThat(lookUpReference(references, identity, TokenRevocations.formatReference("1")))
                 .isEqualTo("REFERENCE_CANCELLED");

@@ -38,6 +38,7 @@ class GovernanceApiTest {
             member, TestGateway.createToken(cluster, "--governance --as " + member));
       }
       refuseBadRequests();
+      refuseSignatureWithoutOrdering();
       ObjectNode overtaken = addApprovals(draftProposal("bank1", "suspend", "trader1"), MAJORITY);
       nameSuccessorWithAnOfflineKey();
       assertState(overtaken, "stale");
@@ -79,6 +80,25 @@ class GovernanceApiTest {
       for (String step : List.of("draft", "review", "submit")) {
         postStep(step, TestGateway.parseJson(body)).assertProblem(400, "invalid_request", "");
       }
+    }
+  }
+
+  /** To its gateway, a peer that is cut off from a token's revocation looks like this. */
+  private void refuseSignatureWithoutOrdering() throws Exception {
+    ObjectNode files = draftProposal("bank1", "suspend", "shipper1");
+    cluster.signalNode("orderer1", "STOP");
+    try {
+      Curl.sendRequest(
+              "--oauth2-bearer",
+              governanceTokens.get("bank1"),
+              "--header",
+              "Timeout-Seconds: 3",
+              "--json",
+              files.toString(),
+              gateways.get("bank1").getUrl() + "/v1/governance/approve")
+          .assertProblem(503, "unavailable", "");
+    } finally {
+      cluster.signalNode("orderer1", "CONT");
     }
   }
 

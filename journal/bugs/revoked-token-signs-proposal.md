@@ -1,0 +1,11 @@
+# A revoked governance token got the admin key's signature
+
+**Found** by a tester, which is a model, on real processes. A gateway was cut off together with one peer. Seven seconds after `token revoke`, the token had it sign a proposal, which later took effect.
+
+**Cause.** The only peer that answered had missed the revocation. [Authority keys](../authority-keys.md) cover transactions, and a signature is none.
+
+**Fix.** The gateway first orders the cancellation of a random reference under the token, so validators decide.
+
+**Cost.** One transaction for each signature. While nothing is ordered, only `config sign` can sign.
+
+**Test.** `GovernanceApiTest`.
