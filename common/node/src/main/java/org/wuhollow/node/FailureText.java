@@ -53,7 +53,7 @@ public final class FailureText {
 
   private static String getRemedy(FileSystemException diskError) {
     Path path = diskError.getFile() == null ? null : Path.of(diskError.getFile());
-    if (path != null && Files.isSymbolicLink(path) && !Files.exists(path)) {
+    if (path != null && Files.isSymbolicLink(path) && Files.notExists(path)) {
       return "That path is a link whose target is absent. Mount its disk";
     }
     if ("Read-only file system".equals(diskError.getReason())) {
