@@ -8,4 +8,6 @@ Found by a tester, which is a model. After its member had left and returned, a r
 
 **Cost.** A returning member creates its tokens anew. A readmission from before this release is not noticed.
 
+**A first version** always wrote the file. A second tester found that a gateway with `--config-dir` thus created its own `tokens/`, and did not start again. A gateway now binds only a real, existing directory.
+
 **Test.** `AuthenticatorTest.tokensEndWithTheMembershipInWhichTheyWereCreated`.

@@ -88,6 +88,7 @@ final class TokenCommand {
       ClientIdentity signer = clientOptions.loadIdentity(identity);
       Duration validity = Duration.ofDays(validityDays);
       TokenStore store = openStore(clientOptions);
+      store.createDirectory();
       store.bindTokensToMembership(clientOptions.loadOrganization());
       TokenStore.CreatedToken token =
           mayApprove

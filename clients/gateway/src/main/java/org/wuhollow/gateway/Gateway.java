@@ -56,6 +56,8 @@ public final class Gateway implements AutoCloseable {
         closers.push(provider::close);
       }
       bindOldTokens(organization);
+      new TokenStore(organization.getPath(), InstantSource.system())
+          .bindTokensToMembership(organization);
       // Callbacks only encode a response and queue it, so they need no thread of their own.
       LedgerClient client = LedgerClient.open(organization.getPath(), Runnable::run);
       closers.push(client::close);
@@ -139,9 +141,7 @@ public final class Gateway implements AutoCloseable {
   /** A directory that is read-only, or has a damaged token, must not stop the other tokens. */
   private static void bindOldTokens(OrganizationDirectory organization) {
     try {
-      var tokens = new TokenStore(organization.getPath(), InstantSource.system());
-      tokens.bindTokensToKeys(organization);
-      tokens.bindTokensToMembership(organization);
+      new TokenStore(organization.getPath(), InstantSource.system()).bindTokensToKeys(organization);
     } catch (IOException | IllegalArgumentException e) {
       LOGGER.warn(
           "Cannot bind the tokens of an earlier release to their identities' keys; replace any such token: {}",

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -96,6 +97,10 @@ public final class TokenStore {
     return new CreatedToken(text, stored);
   }
 
+  public void createDirectory() throws IOException {
+    Files.createDirectories(directory);
+  }
+
   private void writeRecord(TokenRecord stored) throws IOException {
     Path temporaryFile = Files.createTempFile(Files.createDirectories(directory), ".", ".tmp");
     Files.write(temporaryFile, Json.encode(stored), StandardOpenOption.SYNC);
@@ -148,6 +153,10 @@ public final class TokenStore {
     }
     if (boundId != 0) {
       revokeTokens(listTokens().stream().map(TokenRecord::id).toList());
+    } else if (!Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)
+        || !Files.isWritable(directory)) {
+      // The tokens of a configuration directory are bound where they are created.
+      return;
     }
     PublicFiles.writeFile(file, (organizationId + "\n").getBytes(StandardCharsets.US_ASCII));
   }

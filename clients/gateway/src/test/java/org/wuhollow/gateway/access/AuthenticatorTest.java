@@ -53,6 +53,17 @@ class AuthenticatorTest {
   }
 
   @Test
+  void gatewayLeavesTheTokensOfAConfigurationDirectoryAlone() throws IOException {
+    Path state = Files.createDirectory(directory.resolve("state"));
+    new TokenStore(state, () -> now).bindTokensToMembership(1);
+    assertThat(state).isEmptyDirectory();
+
+    Files.createSymbolicLink(state.resolve("tokens"), directory.resolve("tokens"));
+    new TokenStore(state, () -> now).bindTokensToMembership(1);
+    assertThat(directory.resolve("tokens/organization-id")).doesNotExist();
+  }
+
+  @Test
   void absentSigningDeviceMakesItsIdentityUnavailable() throws IOException {
     String token =
         store.createToken(new ClientIdentity("clerk", key), false, Duration.ofDays(1)).text();
