@@ -21,20 +21,20 @@ final class SpreadsheetText {
   private static final String SHORT_MONTH =
       "(janv?|jän|ene|gen|feb|févr|fev|mars?|mär|mrz|mrt|apr|avr|abr|may|mai|mei|mag|jun|juin|giu|jul|juil|lug|aug|août|ago|sept?|set|oct|okt|out|ott|nov|dec|déc|dez|dic)\\.?";
 
+  /** A spreadsheet writes no month in capitals, so codes such as OUT-2001 and 2-SET are safe. */
   private static final Pattern CONVERSION_RESULT =
       Pattern.compile(
           String.join(
               "|",
-              "\\d{1,2}(-|\\. ?)" + SHORT_MONTH + "([- ]\\d{2,4})?",
-              SHORT_MONTH + "[- ](19|20)?\\d{2}",
-              "\\d{1,2}([./])\\d{1,2}[./](19|20)\\d{2}",
+              "\\d{1,2}(-|\\. ?)(?=\\p{L}\\p{Ll})(?iu:" + SHORT_MONTH + ")([- ]\\d{2,4})?",
+              "(Jan|Feb|Mar|Mrz|Apr|May|Mai|Jun|Jul|Aug|Sept?|Oct|Okt|Nov|Dec|Dez)[- ](19|20)?\\d{2}",
+              "\\d{1,2}[./]\\d{1,2}[./](19|20)\\d{2}",
               "\\d([.,]\\d+)?E[+-]\\d{2,3}",
-              "#(N/A|NV|#+|[A-Z/0]+[!?])"),
-          Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
+              "#(N/A|NV|#+|[A-Z/0]+[!?])"));
 
+  /** The ledger itself refuses an account, a site or a member that does not exist. */
   private static final Set<String> IDENTIFIER_COLUMNS =
-      Set.of(
-          "ticket", "grade", "customer", "to_customer", "buyer_customer", "account", "to_account");
+      Set.of("ticket", "grade", "customer", "to_customer", "buyer_customer");
 
   private SpreadsheetText() {}
 

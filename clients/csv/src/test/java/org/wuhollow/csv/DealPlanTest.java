@@ -55,11 +55,11 @@ final class DealPlanTest {
     DealPlan plan =
         createPlan(
             ImportKind.DEALS,
-            "reference;function;to_customer;grade;account\nA;f;Oct-42;;\nB;f;;#N/A;\nC;f;;;1-Feb\nD;f;F-42;2;1-2");
+            "reference;function;to_customer;grade;account\nA;f;Oct-42;;\nB;f;;#N/A;\nC;f;1-Feb;;\nD;f;OUT-2001;2-SET;dec-26\nE;f;gen-01;;");
 
     assertThat(plan.errors().stream().map(RowError::column))
-        .containsExactly("to_customer", "grade", "account");
-    assertThat(plan.deals().stream().map(PlannedDeal::reference)).containsExactly("D");
+        .containsExactly("to_customer", "grade", "to_customer");
+    assertThat(plan.deals().stream().map(PlannedDeal::reference)).containsExactly("D", "E");
   }
 
   @Test
