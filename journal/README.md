@@ -3,8 +3,8 @@
 Each file records one design decision: the problem, the options with their numbers, and what failed. An entry describes
 the code of its time; the [manual](../docs/README.md) describes today's.
 
-[bugs/](bugs/) has one record for each bug. [known-bugs-status](known-bugs-status.md) lists the settled cases, and
-[open-leads](open-leads.md) the unsettled ones.
+[bugs/](bugs/) has one record for each bug. [known-bugs-status](known-bugs-status.md) lists the settled cases, [open-bugs](open-bugs.md) the open ones without a test, and
+[open-leads](open-leads.md) the unconfirmed ones.
 
 ## Ordering
 
@@ -24,9 +24,11 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [The rejoin rule](rejoin-rule.md)
 - [Markers at other organizations' peers](foreign-markers.md)
 - [Restarts without an operator or a new leader](unattended-restart.md)
+- [Telling a restored disk from an intact one](directory-stamp.md)
 
 ## Validation and storage
 
+- [Rules version 5](rules-version-5.md)
 - [The peer's pipeline and its first state store](peer-pipeline.md)
 - [Validation without values](validation-without-values.md)
 - [A hash table of versions, and stage 2 on reused memory](version-cache.md)
@@ -77,6 +79,9 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Submissions in the console](console-submissions.md)
 - [CSV import: duplicates and ambiguous numbers](csv-import.md)
 - [Encryption keys and secrets at the clients](confidential-clients.md)
+- [Delay is not overload](delay-is-not-overload.md)
+- [Authority as a validated condition](authority-keys.md)
+- [Each customer has its own references](customer-references.md)
 
 ## Contracts and members
 

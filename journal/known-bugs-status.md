@@ -2,7 +2,7 @@
 
 A model listed these entries by reading the manual and the journal of release 0.2.0. The status comes from the
 journal and the tests; "not examined" means that nobody has rerun or analyzed the case. "Speed only" rests on the
-earlier measurements. A test marked (EF) shows an open bug and has `@ExpectedFailure`.
+earlier measurements. The status is that of release 0.3.0. A test marked (EF) had `@ExpectedFailure` then; the [README](../README.md#known-issues) lists the bugs that are open now, with their tests.
 
 | # | Entry | Status | Journal or test |
 |---|---|---|---|
