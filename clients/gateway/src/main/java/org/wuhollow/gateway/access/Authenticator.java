@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.Query;
@@ -45,9 +46,12 @@ public final class Authenticator {
       try {
         return loadIdentity(name);
       } catch (IOException e) {
+        // The cause names paths on this host.
+        LoggerFactory.getLogger(Authenticator.class)
+            .warn("Cannot load the key of identity {}: {}", name, e.getMessage());
         throw new Problem(
             ProblemCode.UNAVAILABLE,
-            "the gateway cannot load the key of identity " + name + ": " + e.getMessage());
+            "the gateway cannot load the key of identity " + name + "; its log names the cause");
       }
     }
   }
