@@ -8,4 +8,7 @@
 
 **Fix.** The history renames the file to `initial-state.bin.damaged`. **Cost:** that copy's disk space.
 
+The first version recognized the damaged file by its modification time alone. Its test failed once under load, when the replacement had the same millisecond. The inode now counts too,
+and a contract that finds the damage late leaves the replacement alone.
+
 **Test.** `HistoryRecoveryTest.damagedInitialStateIsNeverServed`.

@@ -9,6 +9,7 @@
 **Fix.** The replica stores each member's name. When one changes, it updates the member columns of records, postings and transactions, and loads the types without a sum again, for names in text and JSON.
 Events show the former member's ID as the caller too.
 
-**Cost.** A load of most tables at each reuse of a name. A replica that release 0.4.0 has already merged is loaded again, which cannot separate its postings and transactions.
+**Cost.** A load of most tables at each reuse of a name. A replica that release 0.4.0 wrote is loaded again, and its postings and transactions are separated at the height of the later member's admission,
+at its first start with an upgraded peer. The first version of the fix left those merged, as a tester showed.
 
 **Tests.** `ReplicatorTest.rowsOfTwoMembersWithOneNameStayApart`, `ScriptedNodeReaderTest.filterMatchesAMemberThatWasRemovedLater`.

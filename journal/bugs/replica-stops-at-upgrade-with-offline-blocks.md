@@ -6,7 +6,7 @@
 
 **Cause.** It loaded a changed type only at its own height.
 
-**Fix.** If no peer serves that height, it applies the blocks up to the ledger's height with the load still pending, and loads there.
+**Fix.** If no peer serves that height, it applies the blocks up to the ledger's height with the load still pending, and loads there. Only the opening state is never postponed. The first version excluded every replica that had applied no block yet, as a tester showed.
 
 **Cost.** The changed tables are incomplete for longer, as `pending_loads` shows. A load starts again from its first page.
 

@@ -17,6 +17,9 @@ import org.wuhollow.core.crypto.Hash;
 interface LedgerSource {
   record ContractVersion(String name, int version) {}
 
+  /** A former member's name, and the height at which a later member took it. */
+  record NameReuse(String name, long height) {}
+
   /** The methods are those of the SDK's event stream. */
   interface Events extends AutoCloseable {
     Optional<LedgerEvent> pollEvent(Duration timeout);
@@ -40,6 +43,9 @@ interface LedgerSource {
 
   /** Returns the names by which records show present and former members. Does not block. */
   Map<Integer, String> getMemberNames();
+
+  /** For a member that is shown by its ID. Returns empty from a peer of release 0.4.0. */
+  Optional<NameReuse> fetchNameReuse(int memberId);
 
   List<RecordType> listRecordTypes(String contract);
 

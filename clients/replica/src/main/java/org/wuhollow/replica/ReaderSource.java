@@ -107,6 +107,18 @@ final class ReaderSource implements LedgerSource {
   }
 
   @Override
+  public Optional<NameReuse> fetchNameReuse(int memberId) {
+    NetworkConfiguration earlier = reader.getConfiguration();
+    while (earlier.getLastOrganizationName(memberId).equals(Integer.toString(memberId))) {
+      earlier = earlier.rewindTo(earlier.getNumber() - 1);
+    }
+    String name = earlier.getLastOrganizationName(memberId);
+    return reader.fetchConfigurationHeight(earlier.getNumber() + 1).stream()
+        .mapToObj(height -> new NameReuse(name, height))
+        .findFirst();
+  }
+
+  @Override
   public List<RecordType> listRecordTypes(String contract) {
     return reader.listRecordTypes(contract);
   }

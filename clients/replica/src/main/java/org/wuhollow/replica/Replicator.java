@@ -136,7 +136,7 @@ public final class Replicator {
     for (ContractVersion contract : contracts) {
       tablesByContract.put(contract.name(), updateSchema(database, loader, contract));
     }
-    new MemberNameUpdater(database, loader)
+    new MemberNameUpdater(database, loader, ledger)
         .updateNames(
             memberNames,
             tablesByContract.values().stream().flatMap(List::stream).toList(),

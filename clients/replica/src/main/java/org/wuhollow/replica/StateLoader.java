@@ -26,13 +26,14 @@ record StateLoader(
   }
 
   /**
-   * Returns whether the pending loads can be made at a later height. The first one cannot, since
-   * only the opening state has the balances of other members' accounts.
+   * Returns whether the pending loads can be made at a later height. That of the opening state
+   * cannot, since only it has the balances of other members' accounts.
    */
   boolean canPostponeLoads() throws SQLException {
     return database
         .executeQuery(
-            "SELECT height > start_height FROM wuhollow.replica", row -> row.getBoolean(1))
+            "SELECT height > 0 OR NOT EXISTS (SELECT FROM wuhollow.pending_loads WHERE key_prefix = '') FROM wuhollow.replica",
+            row -> row.getBoolean(1))
         .getFirst();
   }
 

@@ -141,6 +141,12 @@ final class FakeLedger implements LedgerSource {
     return memberNames;
   }
 
+  /** Member 1 loses its name at height 2. */
+  @Override
+  public Optional<NameReuse> fetchNameReuse(int memberId) {
+    return Optional.of(new NameReuse("bank1", 2));
+  }
+
   @Override
   public Hash fetchBlockHash(long height, long ledgerHeight) {
     return new Hash(height << 8 | chainId, 0, 0, 0);

@@ -438,6 +438,45 @@ class ReplicatorTest {
   }
 
   @Test
+  void separatesTwoMembersThatThePreviousReleaseHasMerged() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS.withFields(RecordType.FieldType.MEMBER, "owner")));
+    var payment =
+        new KeyChange(
+            "shop",
+            "account/1",
+            KeyChange.Kind.ADD,
+            ByteString.EMPTY,
+            3L,
+            "{\"delta\":3,\"owner\":\"bank1\"}");
+    ledger.addBlock(payment);
+    ledger.addBlock();
+    ledger.addBlock(payment);
+    replicate(ledger);
+    PostgresServer.executeSql(url, "DROP TABLE wuhollow.members");
+    ledger.setMemberNames(Map.of(1, "1", 2, "bank1"));
+
+    replicate(ledger);
+
+    assertThat(select("owner FROM shop.postings ORDER BY height")).containsExactly("1", "bank1");
+    assertThat(select("organization FROM wuhollow.transactions ORDER BY height"))
+        .containsExactly("1", "bank1");
+  }
+
+  @Test
+  void replicaThatHasAppliedNoBlockAlsoLoadsAnUpgradeAtALaterHeight() throws Exception {
+    var ledger = new FakeLedger(List.of(ITEMS), createWrite("item/1", "{\"name\":\"a\"}"));
+    replicate(ledger);
+    ledger.installVersion(
+        2, List.of(ITEMS.withFields(INTEGER, "grade")), json -> json.replace("}", ",\"grade\":2}"));
+    ledger.addBlock();
+    ledger.setFirstStateHeight(1);
+
+    replicate(ledger);
+
+    assertThat(select("name, grade FROM shop.items")).containsExactly("a|2");
+  }
+
+  @Test
   void upgradeLoadsAtALaterHeightIfNoPeerHasTheReplicas() throws Exception {
     var ledger = new FakeLedger(List.of(ITEMS));
     ledger.addBlock(

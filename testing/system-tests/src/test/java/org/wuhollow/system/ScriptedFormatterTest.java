@@ -81,11 +81,18 @@ final class ScriptedFormatterTest {
   private volatile Function<FormatRecordsRequest, Status> formatterStatus = _ -> Status.OK;
   private volatile ReplacedValuesResponse.Value replacedValue =
       ReplacedValuesResponse.Value.getDefaultInstance();
+  @TempDir private Path directory;
+  private ClusterDirectory cluster;
   private NodeContext peer;
   private LedgerReader reader;
 
   @BeforeEach
-  void startPeer(@TempDir Path directory) throws IOException {
+  void startSolePeer() throws IOException {
+    startPeer(1);
+  }
+
+  /** Of four peers, 2 and 3 are the default ones. Only the first runs. */
+  private void startPeer(int peerCount) throws IOException {
     List<ContractDefinition> contracts = new ArrayList<>(BundledDefinitions.createDefinitions());
     contracts.add(
         contracts.getLast().toBuilder()
@@ -93,12 +100,12 @@ final class ScriptedFormatterTest {
             .setName("notes")
             .setCodeHash(new Hash(1, 2, 3, 4).toByteString())
             .build());
-    ClusterDirectory cluster =
+    cluster =
         NetworkGenerator.generate(
-            directory,
+            directory.resolve("peers-" + peerCount),
             new NetworkSpecification()
                 .setOrganizationCount(4)
-                .setPeersPerOrganization(1)
+                .setPeersPerOrganization(peerCount)
                 .setOrdererCount(1)
                 .setContracts(contracts));
     reader = LedgerReader.open(cluster.getOrganizationPath("bank1"));
@@ -234,6 +241,49 @@ final class ScriptedFormatterTest {
     addWrite("shipper1", Versions.INITIAL);
 
     assertThat(listMatches(TRADER)).containsExactly(0);
+  }
+
+  @Test
+  void partyFilterGoesOnWhileTheOtherDefaultPeerStaysDown() throws IOException {
+    closePeer();
+    startPeer(2);
+    replacedValue = ReplacedValuesResponse.Value.newBuilder().setIsUnknown(true).build();
+    addWrite("shipper1", Versions.INITIAL);
+
+    try (EventStream stream = reader.openEvents(EventCursor.START, TRADER)) {
+      assertThat(stream.pollEvent(TestCluster.TIMEOUT)).isPresent();
+    }
+  }
+
+  @Test
+  void partyFilterWaitsForADefaultPeerThatLagsAlthoughOthersHaveNoHistory() throws IOException {
+    closePeer();
+    startPeer(4);
+    replacedValue = ReplacedValuesResponse.Value.newBuilder().setIsUnknown(true).build();
+    addWrite("shipper1", Versions.INITIAL);
+    var callCount = new AtomicInteger();
+    try (NodeContext keeper = NodeContext.open(cluster.getNode("bank1-peer2"));
+        NodeContext other = NodeContext.open(cluster.getNode("bank1-peer4"))) {
+      other.startServer(List.of(new Formatter(), new Inspection(), new Delivery()));
+      keeper.startServer(
+          List.of(
+              new InspectionServiceGrpc.InspectionServiceImplBase() {
+                @Override
+                public void findReplacedValues(
+                    ReplacedValuesRequest request,
+                    StreamObserver<ReplacedValuesResponse> responses) {
+                  if (callCount.incrementAndGet() < 3) {
+                    responses.onError(Status.ABORTED.asException());
+                    return;
+                  }
+                  var response = ReplacedValuesResponse.newBuilder();
+                  response.addValuesBuilder().setValue(ByteString.copyFromUtf8("warehouse1"));
+                  sendResponse(responses, response.build());
+                }
+              }));
+
+      assertThat(listMatches(TRADER)).isEmpty();
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -33,6 +34,8 @@ import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.protocol.ApiAnnotationsRequest;
 import org.wuhollow.protocol.AttestationRequest;
+import org.wuhollow.protocol.ConfigurationRequest;
+import org.wuhollow.protocol.ConfigurationResponse;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.ContractServiceGrpc;
 import org.wuhollow.protocol.DeliverRequest;
@@ -200,6 +203,29 @@ public final class LedgerReader implements AutoCloseable {
   /** Returns the latest configuration verified so far, which covers every block that was read. */
   public NetworkConfiguration getConfiguration() {
     return client.getConfiguration();
+  }
+
+  /**
+   * Returns the height of the update that made configuration {@code number}, which must exist.
+   * Returns empty from a peer of release 0.4.0.
+   */
+  public OptionalLong fetchConfigurationHeight(long number) {
+    ConfigurationRequest request =
+        ConfigurationRequest.newBuilder().setKnownNumber(number - 1).build();
+    return caller.callOwnPeer(
+        DEFAULT_TIMEOUT,
+        (unusedPeer, channel, timeout) -> {
+          ConfigurationResponse response =
+              PeerCaller.createStub(channel, timeout).listConfigurationUpdates(request);
+          if (response.getUpdatesCount() == 0) {
+            throw Status.UNAVAILABLE
+                .withDescription("it lacks configuration " + number)
+                .asRuntimeException();
+          }
+          return response.hasFirstHeight()
+              ? OptionalLong.of(response.getFirstHeight())
+              : OptionalLong.empty();
+        });
   }
 
   public Hash getGenesisHash() {

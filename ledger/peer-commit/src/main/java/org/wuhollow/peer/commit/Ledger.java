@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -411,6 +412,13 @@ public final class Ledger implements LedgerView, AutoCloseable {
     return storage
         .configurations()
         .readUpdates(knownNumber + 1, Math.min(maxCount, number - knownNumber));
+  }
+
+  @Override
+  public OptionalLong findConfigurationHeight(long number) {
+    return number < 1 || number > getConfiguration().getNumber()
+        ? OptionalLong.empty()
+        : OptionalLong.of(listOrderedUpdates(number).getLast().getHeight());
   }
 
   @Override

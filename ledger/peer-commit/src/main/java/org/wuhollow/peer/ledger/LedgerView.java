@@ -3,6 +3,7 @@ package org.wuhollow.peer.ledger;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.SignedHeader;
@@ -43,6 +44,11 @@ public interface LedgerView {
 
   /** Returns the header of the block that installed a configuration, if that block is readable. */
   Optional<SignedHeader> findConfigurationHeader(long number);
+
+  /** Returns the height of the update that made configuration {@code number}, if that is known. */
+  default OptionalLong findConfigurationHeight(long number) {
+    return OptionalLong.empty();
+  }
 
   /** Returns whether the peer has caught up with the network, and so may answer and endorse. */
   boolean isReady();

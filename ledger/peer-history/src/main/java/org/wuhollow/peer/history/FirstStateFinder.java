@@ -5,6 +5,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +23,11 @@ final class FirstStateFinder {
   private final HistoryEnvironment environment;
   private final int contractId;
 
-  /** The modification time of an initial state file that was found damaged. */
-  private long damagedFileTimeMs = -1;
+  /** Tells a file from one that the peer has fetched in its place. */
+  private record FileVersion(@Nullable Object key, FileTime modificationTime) {}
+
+  private @Nullable FileVersion openedFile;
+  private @Nullable FileVersion damagedFile;
 
   FirstStateFinder(HistoryEnvironment environment, int contractId) {
     this.environment = environment;
@@ -41,7 +47,8 @@ final class FirstStateFinder {
     if (firstHeight > 1 || hash.isEmpty()) {
       return firstHeight > 1 ? null : new BaseState.Empty(0);
     }
-    if (!Files.exists(file) || file.toFile().lastModified() == damagedFileTimeMs) {
+    openedFile = findFileVersion();
+    if (openedFile == null || openedFile.equals(damagedFile)) {
       return null;
     }
     try {
@@ -58,7 +65,11 @@ final class FirstStateFinder {
         "The history cannot start at height 0 until another peer's file replaces this one: {}",
         damage.getMessage());
     Path file = environment.initialStateFile();
-    damagedFileTimeMs = file.toFile().lastModified();
+    damagedFile = openedFile;
+    // Another contract's history can have found the damage first.
+    if (!Objects.equals(findFileVersion(), damagedFile)) {
+      return;
+    }
     try {
       Files.move(
           file,
@@ -66,6 +77,16 @@ final class FirstStateFinder {
           StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       LOG.warn("Cannot rename {}: {}", file, e.toString());
+    }
+  }
+
+  private @Nullable FileVersion findFileVersion() {
+    try {
+      BasicFileAttributes file =
+          Files.readAttributes(environment.initialStateFile(), BasicFileAttributes.class);
+      return new FileVersion(file.fileKey(), file.lastModifiedTime());
+    } catch (IOException _) {
+      return null;
     }
   }
 

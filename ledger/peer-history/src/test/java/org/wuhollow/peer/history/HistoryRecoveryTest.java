@@ -388,6 +388,7 @@ class HistoryRecoveryTest {
     bytes[bytes.length - Integer.BYTES - 1] ^= 1;
     Path intact = Files.copy(file, directory.resolve("intact.bin"));
     Files.write(file, bytes);
+    Files.setLastModifiedTime(intact, Files.getLastModifiedTime(file));
 
     assertAllHeights(20);
     assertRefusedBelow(20);

@@ -183,12 +183,17 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
         lookupExecutor,
         request.getSerializedSize(),
         responses,
-        _ ->
-            ConfigurationResponse.newBuilder()
-                .addAllUpdates(
-                    ledger.getConfigurationUpdates(
-                        request.getKnownNumber(), MAX_UPDATES_PER_RESPONSE))
-                .build());
+        _ -> {
+          ConfigurationResponse.Builder response =
+              ConfigurationResponse.newBuilder()
+                  .addAllUpdates(
+                      ledger.getConfigurationUpdates(
+                          request.getKnownNumber(), MAX_UPDATES_PER_RESPONSE));
+          ledger
+              .findConfigurationHeight(request.getKnownNumber() + 1)
+              .ifPresent(response::setFirstHeight);
+          return response.build();
+        });
   }
 
   /** Returns once no thread uses the ledger. */
