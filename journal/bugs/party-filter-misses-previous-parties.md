@@ -11,6 +11,7 @@ which needs only the height of the replaced version. An unknown record matches e
 
 **A wrong first version.** It accepted "unknown" once any two peers had answered. A tester showed that a stream then hung while one of two peers was down, and that with four peers
 the two without a history added unrelated events. Only a default peer's "unknown" counts now, and only when no peer is building its history and any failed default peer has had 10 s.
+It also gave a confined identity any key's stored value. That now gets only a value that the named transaction replaced, and so waits for the history to reach it.
 
 **Rejected.** Events from grain for each former party: they cost every transaction bytes, and cover neither stored blocks nor installed contracts. Reading the replaced version's block: a whole block for each record.
 

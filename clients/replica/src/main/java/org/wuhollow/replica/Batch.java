@@ -27,6 +27,7 @@ final class Batch {
   private final CopyBuffer transactions = new CopyBuffer();
   private final CopyBuffer operations = new CopyBuffer();
   private final CopyBuffer contractEvents = new CopyBuffer();
+  private final Set<IncompleteRecords.Key> incompleteKeys = new HashSet<>();
   private long changeBytes;
   private long blockTimeMs = Long.MIN_VALUE;
   private String blockTime = "";
@@ -66,6 +67,20 @@ final class Batch {
     }
   }
 
+  /** Has the event's written records read again later, but no sums, which a read can lose. */
+  void markIncomplete(LedgerEvent event) {
+    for (TransactionContent.KeyChange change : event.content().changes()) {
+      if (change.kind() == TransactionContent.KeyChange.Kind.WRITE
+          && tablesByContract.getOrDefault(change.contract(), List.of()).stream()
+              .anyMatch(
+                  table ->
+                      table.getSumIndex() < 0
+                          && change.key().startsWith(table.getType().keyPrefix()))) {
+        incompleteKeys.add(new IncompleteRecords.Key(change.contract(), change.key()));
+      }
+    }
+  }
+
   void addPage(String contract, StatePage page) {
     ContractChanges target = findChanges(contract);
     if (target != null) {
@@ -96,6 +111,9 @@ final class Batch {
         contractEvents);
     for (ContractChanges changes : changesByContract.values()) {
       changes.writeChanges(database);
+    }
+    for (IncompleteRecords.Key key : incompleteKeys) {
+      IncompleteRecords.addKey(database, key);
     }
   }
 

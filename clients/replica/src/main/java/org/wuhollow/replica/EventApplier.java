@@ -28,6 +28,7 @@ final class EventApplier {
   private final ReplicaPosition position;
   private final ProgressReporter progress;
   private final Map<String, List<RecordTable>> tablesByContract;
+  private final IncompleteRecords incompleteRecords;
   private Batch batch;
   private long commitNanos = System.nanoTime();
 
@@ -40,11 +41,13 @@ final class EventApplier {
       Database database,
       ReplicaPosition position,
       ProgressReporter progress,
+      LedgerSource ledger,
       Map<String, List<RecordTable>> tablesByContract) {
     this.database = database;
     this.position = position;
     this.progress = progress;
     this.tablesByContract = tablesByContract;
+    incompleteRecords = new IncompleteRecords(database, ledger, tablesByContract);
     batch = new Batch(tablesByContract);
   }
 
@@ -89,6 +92,9 @@ final class EventApplier {
       return;
     }
     batch.addEvent(event.get());
+    if (events.hasUnrevealedSecret()) {
+      batch.markIncomplete(event.get());
+    }
     if (uncommittedCount++ == 0) {
       oldestTimeMs = OptionalLong.of(event.get().timeMs());
     }
@@ -119,6 +125,7 @@ final class EventApplier {
     commitNanos = System.nanoTime();
     return () -> {
       rows.run();
+      incompleteRecords.retryIfDue(cursor.height());
       position.commitHeight(cursor, blockTimeMs, progress.getLedgerHeight());
       progress.recordCommit(cursor.height(), transactionCount, firstTimeMs);
     };

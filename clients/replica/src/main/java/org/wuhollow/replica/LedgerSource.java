@@ -28,6 +28,8 @@ interface LedgerSource {
 
     OptionalLong findBlockTimeMs();
 
+    boolean hasUnrevealedSecret();
+
     Optional<Hash> findBlockHash();
 
     Optional<String> findFailure();

@@ -48,6 +48,11 @@ final class ReaderSource implements LedgerSource {
     }
 
     @Override
+    public boolean hasUnrevealedSecret() {
+      return stream.hasUnrevealedSecret();
+    }
+
+    @Override
     public Optional<Hash> findBlockHash() {
       return stream.findBlockHash();
     }

@@ -136,6 +136,7 @@ public final class Replicator {
     for (ContractVersion contract : contracts) {
       tablesByContract.put(contract.name(), updateSchema(database, loader, contract));
     }
+    IncompleteRecords.createTable(database);
     new MemberNameUpdater(database, loader, ledger)
         .updateNames(
             memberNames,
@@ -153,7 +154,7 @@ public final class Replicator {
     long startHeight = position.getHeight();
     try (LedgerSource.Events events = ledger.openEvents(position.getCursor())) {
       boolean isDone =
-          new EventApplier(database, position, progress, tablesByContract)
+          new EventApplier(database, position, progress, ledger, tablesByContract)
               .applyEvents(
                   events,
                   loadHeight.orElse(range.endHeight()),

@@ -40,6 +40,7 @@ final class FakeLedger implements LedgerSource {
   private volatile Runnable readListener = () -> {};
   private volatile Map<Integer, String> memberNames = Map.of(1, "bank1");
   private volatile long chainId;
+  private volatile boolean isKeyMissing;
   private volatile long firstStateHeight;
 
   FakeLedger(List<RecordType> types, KeyChange... openingState) {
@@ -111,6 +112,11 @@ final class FakeLedger implements LedgerSource {
     firstStateHeight = height;
   }
 
+  /** Events then report an unrevealed secret, and the state is unavailable. */
+  void setKeyMissing(boolean isMissing) {
+    isKeyMissing = isMissing;
+  }
+
   void setOwner(ReplicaPosition.Owner newOwner) {
     owner = newOwner;
   }
@@ -165,8 +171,8 @@ final class FakeLedger implements LedgerSource {
     readListener.run();
     NavigableMap<String, KeyChange> state = new TreeMap<>();
     long height = query.height().orElseThrow();
-    if (height < firstStateHeight) {
-      throw new LedgerException(ErrorCode.UNAVAILABLE, "the history starts later");
+    if (height < firstStateHeight || isKeyMissing) {
+      throw new LedgerException(ErrorCode.UNAVAILABLE, "no peer serves that state");
     }
     blocks.stream()
         .limit(height + 1)
@@ -223,6 +229,11 @@ final class FakeLedger implements LedgerSource {
       @Override
       public OptionalLong findBlockTimeMs() {
         return OptionalLong.of(1_000 * cursor.height());
+      }
+
+      @Override
+      public boolean hasUnrevealedSecret() {
+        return isKeyMissing;
       }
 
       @Override

@@ -495,6 +495,26 @@ class ReplicatorTest {
   }
 
   @Test
+  void recordIsReadAgainOnceAMissingKeyIsBack() throws Exception {
+    List<RecordType> types = List.of(ITEMS.withFields(DECIMAL, "price"));
+    var ledger = new FakeLedger(types);
+    replicate(ledger);
+    ledger.setKeyMissing(true);
+    ledger.installVersion(1, types, json -> json.replace("45", "null"));
+    ledger.addBlock(createWrite("item/1", "{\"price\":45}"));
+    replicate(ledger);
+    assertThat(select("price FROM shop.items")).containsExactly("null");
+
+    ledger.setKeyMissing(false);
+    ledger.installVersion(1, types, json -> json);
+    ledger.addBlock();
+    replicate(ledger);
+
+    assertThat(select("price FROM shop.items")).containsExactly("45");
+    assertThat(select("key FROM wuhollow.incomplete_records")).isEmpty();
+  }
+
+  @Test
   void partlyReadablePaymentsOfAnAccountMakeNoPosting() throws Exception {
     var ledger = new FakeLedger(List.of(ACCOUNTS));
     ledger.addBlock(

@@ -66,7 +66,9 @@ final class DecodedSegment {
         }
         transactions.add(transaction);
         publicEvents.add(
-            new SharedEvent(new LedgerEvent(cursor, part.timeMs(), transaction.content())));
+            new SharedEvent(
+                new LedgerEvent(cursor, part.timeMs(), transaction.content()),
+                transaction.hasSecrets()));
       }
       ranges.add(new PartRange(part.decoder(), startOffset, transactions.size()));
     }
@@ -156,7 +158,13 @@ final class DecodedSegment {
           LedgerEvent event = events.get(selected.get(index)).getEvent();
           events.set(
               selected.get(index),
-              new SharedEvent(new LedgerEvent(event.cursor(), event.timeMs(), content)));
+              new SharedEvent(
+                  new LedgerEvent(event.cursor(), event.timeMs(), content),
+                  !content
+                      .secrets()
+                      .getValueKeys()
+                      .keySet()
+                      .containsAll(transactions.get(selected.get(index)).secrets().secrets())));
         }
       }
     }

@@ -60,6 +60,7 @@ public final class EventStream implements AutoCloseable {
   /** That of the cursor's block, once the stream has reached one. */
   private @Nullable Hash blockHash;
 
+  private boolean hasUnrevealedSecret;
   private OptionalLong blockTimeMs = OptionalLong.empty();
   private Optional<String> failure = Optional.empty();
 
@@ -125,6 +126,14 @@ public final class EventStream implements AutoCloseable {
   /** Returns the time of the last block that the stream has reached, if there is one. */
   public OptionalLong findBlockTimeMs() {
     return blockTimeMs;
+  }
+
+  /**
+   * Returns whether the last event has a secret of the organization that no peer revealed. If a
+   * private key was missing, a later read of the state can show it.
+   */
+  public boolean hasUnrevealedSecret() {
+    return hasUnrevealedSecret;
   }
 
   /** Returns the hash of the block at the cursor's height, once the cursor has advanced. */
@@ -256,6 +265,7 @@ public final class EventStream implements AutoCloseable {
     }
     SharedEvent event = current.events.get(current.eventOffset++);
     cursor = event.getEvent().cursor();
+    hasUnrevealedSecret = event.hasUnrevealedSecret();
     blockHash = current.blocks.getHash(cursor.height());
     try {
       if (current.hasEvent()

@@ -9,10 +9,16 @@ final class SharedEvent {
   private record Encoding(Function<LedgerEvent, ByteString> encoder, ByteString bytes) {}
 
   private final LedgerEvent event;
+  private final boolean hasUnrevealedSecret;
   private volatile @Nullable Encoding encoding;
 
-  SharedEvent(LedgerEvent event) {
+  SharedEvent(LedgerEvent event, boolean hasUnrevealedSecret) {
     this.event = event;
+    this.hasUnrevealedSecret = hasUnrevealedSecret;
+  }
+
+  boolean hasUnrevealedSecret() {
+    return hasUnrevealedSecret;
   }
 
   LedgerEvent getEvent() {

@@ -125,12 +125,13 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   @Override
   public void findReplacedValues(
       ReplacedValuesRequest request, StreamObserver<ReplacedValuesResponse> responses) {
+    boolean isConfined = AccessPolicy.findCurrentConfinement().isPresent();
     // Its keys can be as large as a block's, so only the transport limits its size.
     startCall(
         replacedValueExecutor,
         0,
         responses,
-        snapshot -> replacedValues.findValues(snapshot, request));
+        snapshot -> replacedValues.findValues(snapshot, request, isConfined));
   }
 
   @Override

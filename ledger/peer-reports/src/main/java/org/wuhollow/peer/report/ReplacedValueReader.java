@@ -18,13 +18,17 @@ record ReplacedValueReader(History history) {
   private static final int MAX_RESPONSE_BYTES = 2 << 20;
   private static final Value UNKNOWN = Value.newBuilder().setIsUnknown(true).build();
 
-  ReplacedValuesResponse findValues(LedgerSnapshot snapshot, ReplacedValuesRequest request) {
+  /** A caller that {@code isConfined} may not read the state, so it gets only replaced values. */
+  ReplacedValuesResponse findValues(
+      LedgerSnapshot snapshot, ReplacedValuesRequest request, boolean isConfined) {
     ReplacedValuesResponse.Builder response = ReplacedValuesResponse.newBuilder();
     List<Change> changes = request.getChangesList();
     changes.forEach(change -> checkChange(snapshot, change));
     int sizeBytes = 0;
     while (response.getValuesCount() < changes.size() && sizeBytes <= MAX_RESPONSE_BYTES) {
-      sizeBytes += addValues(snapshot, selectGroup(changes, response.getValuesCount()), response);
+      sizeBytes +=
+          addValues(
+              snapshot, selectGroup(changes, response.getValuesCount()), isConfined, response);
     }
     return response.build();
   }
@@ -43,13 +47,16 @@ record ReplacedValueReader(History history) {
 
   /** Returns the size of the added values. A value that was read needs only its own height. */
   private int addValues(
-      LedgerSnapshot snapshot, List<Change> group, ReplacedValuesResponse.Builder response) {
+      LedgerSnapshot snapshot,
+      List<Change> group,
+      boolean isConfined,
+      ReplacedValuesResponse.Builder response) {
     long height = Versions.getHeight(group.getFirst().getVersion());
     long minHeight =
         group.stream()
             .mapToLong(
                 change ->
-                    change.getReadVersion() == Versions.ABSENT
+                    isConfined || change.getReadVersion() == Versions.ABSENT
                         ? height
                         : Math.min(height, Versions.getHeight(change.getReadVersion())))
             .max()
@@ -63,7 +70,7 @@ record ReplacedValueReader(History history) {
         HistoryRow row =
             view.findRowBefore(StateKeys.getContractKey(change.getStateKey()), change.getVersion());
         Value value =
-            row == null
+            row == null || (isConfined && !isReplaced(view, change))
                 ? Value.getDefaultInstance()
                 : Value.newBuilder().setValue(row.value()).build();
         response.addValues(value);
@@ -75,6 +82,12 @@ record ReplacedValueReader(History history) {
       }
     }
     return sizeBytes;
+  }
+
+  private static boolean isReplaced(HistoryView view, Change change) {
+    HistoryRow after =
+        view.findRowBefore(StateKeys.getContractKey(change.getStateKey()), change.getVersion() + 1);
+    return after == null || after.version() == change.getVersion();
   }
 
   private static void checkChange(LedgerSnapshot snapshot, Change change) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.wuhollow.protocol.ReplacedValuesResponse.Value;
 class ReplacedValueReaderTest {
   private RandomLedger model;
   private TestHistory history;
+  private boolean isConfined;
 
   @BeforeEach
   void createLedger(@TempDir Path directory) throws Exception {
@@ -56,6 +58,20 @@ class ReplacedValueReaderTest {
   }
 
   @Test
+  void confinedIdentityGetsOnlyValuesThatTheTransactionReplaced() throws Exception {
+    isConfined = true;
+    model.commitEmptyBlocks(1);
+    history.awaitHead();
+
+    assertThat(findValuesBefore(11, HistoryRow::version)).isNotEmpty().noneMatch(Value::hasValue);
+    assertThat(
+            LongStream.rangeClosed(1, 10)
+                .mapToObj(height -> findValuesBefore(height, HistoryRow::version))
+                .flatMap(List::stream))
+        .anyMatch(Value::hasValue);
+  }
+
+  @Test
   void valueBelowTheHistoryIsUnknown() {
     history.setFirstHeight(5);
     history.awaitHead();
@@ -81,7 +97,7 @@ class ReplacedValueReaderTest {
     }
     try (LedgerSnapshot snapshot = model.getLedger().get().acquireSnapshot()) {
       return new ReplacedValueReader(history.get())
-          .findValues(snapshot, request.build())
+          .findValues(snapshot, request.build(), isConfined)
           .getValuesList();
     }
   }
