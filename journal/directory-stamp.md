@@ -19,7 +19,7 @@ All verdicts are by reasoning; `DirectoryStampTest` runs the chosen one on the l
 
 A holder deletes copied markers, in place of flagging them. They could still refute a vouch, but a lost marker is a state that the models and 0.4.0 already know.
 
-Data of 0.4.0 has no stamp. Its markers count unless a file was created after its last change, which exposes the usual tools. A copy of such data that did not keep modification times passes once.
+Data of 0.4.0 has no stamp. Its files count only if they were written after their creation; [my first rule](bugs/backups-of-the-previous-release-pass-for-originals.md) was weaker.
 
 ## Snapshots
 

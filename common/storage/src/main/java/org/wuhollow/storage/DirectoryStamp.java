@@ -82,15 +82,18 @@ public final class DirectoryStamp {
   }
 
   /**
-   * Returns whether {@code path}, an existing file of the directory, is a copy. Without a stamp,
-   * only a copy that has kept its modification time shows that: it was created after that time.
+   * Returns whether {@code path}, an existing file that its owner overwrites in place, may be a
+   * copy. Without a stamp, only a write since the file's creation shows that it is none.
    */
   public boolean isCopy(Path path) throws IOException {
-    if (origin != Origin.UNSTAMPED) {
-      return origin == Origin.COPY;
-    }
-    FileMetadata metadata = fileSystem.readMetadata(path);
-    return metadata.creationTime().isAfter(metadata.modificationTime());
+    return origin == Origin.UNSTAMPED
+        ? !fileSystem.readMetadata(path).isWrittenAfterCreation()
+        : origin == Origin.COPY;
+  }
+
+  /** Returns the time of the last write, or without an original stamp that of {@link #open}. */
+  public long getUseTimeMs() {
+    return times.useTimeMs();
   }
 
   /** Returns for how long the directory has been in use without a long outage. */

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.block.VoteMarkers;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.storage.DirectoryStamp;
@@ -44,15 +46,18 @@ class MarkerDirectoryTest {
   @Test
   void markerOfAReleaseWithoutStampsIsKeptAndThenProtected() throws IOException {
     writeUnstampedMarker();
+    disk.setModificationTime(DIRECTORY.resolve("orderer-1"), Instant.EPOCH.plusSeconds(2));
 
     assertThat(exchangeMarker(disk, NO_MARKER)).isEqualTo(MARKER);
     assertThat(exchangeMarker(disk.copyFiles(), NO_MARKER)).isEqualTo(NO_MARKER);
   }
 
-  @Test
-  void unstampedMarkerThatWasCreatedAfterItsLastChangeIsACopy() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {-60, 0})
+  void unstampedMarkerWithoutAWriteSinceItsCreationIsACopy(int writeDelayS) throws IOException {
     writeUnstampedMarker();
-    disk.setModificationTime(DIRECTORY.resolve("orderer-1"), Instant.EPOCH.minusSeconds(1));
+    disk.setModificationTime(
+        DIRECTORY.resolve("orderer-1"), Instant.EPOCH.plusSeconds(writeDelayS));
 
     assertThat(exchangeMarker(disk, NO_MARKER)).isEqualTo(NO_MARKER);
   }

@@ -23,6 +23,8 @@ class RestoredMarkersScenarioTest extends ScriptedScenario {
   private static final long OUTAGE_MS =
       DirectoryStamp.LONG_OUTAGE_MS + TimeUnit.MINUTES.toMillis(1);
 
+  private static final Path STAMP_FILE = Path.of("/data", DirectoryStamp.FILE_NAME);
+
   private int silentPeerId;
 
   @Test
@@ -209,17 +211,73 @@ class RestoredMarkersScenarioTest extends ScriptedScenario {
     startNetwork(4, Topology.Change.NONE);
     stopOrderers(machines);
     stopOwnPeers(4);
-    Path probeFile = Path.of("/data/disk_probe");
     for (Machine machine : machines) {
-      InMemoryFileSystem disk = machine.getDisk();
-      disk.deleteIfExists(Path.of("/data", DirectoryStamp.FILE_NAME));
-      disk.openForWriting(probeFile).close();
-      disk.setModificationTime(probeFile, Instant.ofEpochMilli(Machine.WALL_CLOCK_ORIGIN_MS));
+      machine.getDisk().deleteIfExists(STAMP_FILE);
+      writeProbe(machine.getDisk(), getWallTime());
     }
 
     startOrderers(1, 2, 3);
 
     orderBlocks(3);
+  }
+
+  @Test
+  void timeUnderAReleaseWithoutStampsIsNoOutage() throws IOException {
+    startNetwork(4, Topology.Change.NONE);
+    stopOrderers(machines);
+    stopOwnPeers(4);
+    events.runFor(OUTAGE_MS);
+    peers.recordLongOutage();
+    for (Machine machine : machines) {
+      writeProbe(machine.getDisk(), getWallTime());
+    }
+
+    startOrderers(1, 2, 3);
+
+    orderBlocks(3);
+  }
+
+  /** The simulated files are created at {@link Instant#EPOCH}. */
+  @ParameterizedTest
+  @ValueSource(ints = {-60, 0})
+  void copiesOfAReleaseWithoutStampsDoNotConfirmEachOther(int writeDelayS) throws IOException {
+    voteWithoutPeersAfterBackups();
+    for (Machine machine : machines) {
+      machine.restoreBackupFiles();
+      machine.getDisk().deleteIfExists(STAMP_FILE);
+      writeProbe(machine.getDisk(), Instant.EPOCH.plusSeconds(writeDelayS));
+    }
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.MARKER_PEERS, List.of(silentPeerId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-60, 60})
+  void backupThatOverwritesAllFilesButTheStampIsACopy(int writeDelayS) throws IOException {
+    voteWithoutPeersAfterBackups();
+    for (Machine machine : machines) {
+      machine.restoreBackup();
+      machine
+          .getDisk()
+          .setModificationTime(
+              Path.of("/data/orderer_markers"), Instant.EPOCH.plusSeconds(writeDelayS));
+    }
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.MARKER_PEERS, List.of(silentPeerId));
+  }
+
+  private Instant getWallTime() {
+    return Instant.ofEpochMilli(Machine.WALL_CLOCK_ORIGIN_MS + events.getTimeMs());
+  }
+
+  private static void writeProbe(InMemoryFileSystem disk, Instant time) throws IOException {
+    Path file = Path.of("/data/disk_probe");
+    disk.openForWriting(file).close();
+    disk.setModificationTime(file, time);
   }
 
   /** Only the orderers get markers of the later votes, and only the silent peer their blocks. */

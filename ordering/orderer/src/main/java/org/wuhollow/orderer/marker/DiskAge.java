@@ -3,11 +3,13 @@ package org.wuhollow.orderer.marker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.storage.DirectoryStamp;
+import org.wuhollow.storage.FileMetadata;
 import org.wuhollow.storage.FileSystem;
 
 /** Keeps the {@link DirectoryStamp} of this disk, and tells how old a backup the disk could be. */
@@ -20,6 +22,9 @@ final class DiskAge {
   /** Release 0.4.0 has no stamp, but overwrites this file every 5 s. */
   private static final String PROBE_FILE_NAME = "disk_probe";
 
+  /** This release writes the probe and the stamp at the same interval. */
+  private static final long MAX_PROBE_LEAD_MS = 12 * DirectoryStamp.WRITE_INTERVAL_MS;
+
   /** The verified time of a copy. A new disk has 0. */
   private static final long COPY_TIME_MS = -1;
 
@@ -27,6 +32,7 @@ final class DiskAge {
   private final Scheduler scheduler;
   private final DirectoryStamp stamp;
   private final long startTimeMs;
+  private final boolean isNewCopy;
 
   /** The wall time until which an earlier process had this disk after its catch-up, if positive. */
   private final long verifiedTimeMs;
@@ -40,41 +46,53 @@ final class DiskAge {
     Path directory = environment.dataDirectory();
     try {
       stamp = DirectoryStamp.open(fileSystem, directory, scheduler.getWallTimeMs());
-      verifiedTimeMs = readVerifiedTimeMs(directory.resolve(PROBE_FILE_NAME));
+      FileMetadata probe = findUnstampedProbe(directory);
+      isNewCopy =
+          stamp.getOrigin() == DirectoryStamp.Origin.COPY
+              || isOverwritten(findMetadata(directory.resolve(MarkerRegistryFile.FILE_NAME)))
+              || (probe != null && !probe.isWrittenAfterCreation());
+      long lastTimeMs =
+          probe == null ? stamp.getVerifiedTimeMs() : probe.modificationTime().toEpochMilli();
+      verifiedTimeMs = isNewCopy ? COPY_TIME_MS : lastTimeMs;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read " + directory + ": " + e.getMessage(), e);
     }
-    if (stamp.getOrigin() == DirectoryStamp.Origin.COPY) {
+    if (isNewCopy) {
       LOG.warn("{} is a copy, so it confirms no orderer's disk until it is current", directory);
     }
   }
 
-  private long readVerifiedTimeMs(Path probeFile) throws IOException {
-    return switch (stamp.getOrigin()) {
-      case ORIGINAL -> stamp.getVerifiedTimeMs();
-      case COPY -> COPY_TIME_MS;
-      case UNSTAMPED -> {
-        if (!fileSystem.exists(probeFile)) {
-          yield 0;
-        }
-        yield stamp.isCopy(probeFile)
-            ? COPY_TIME_MS
-            : fileSystem.readMetadata(probeFile).modificationTime().toEpochMilli();
-      }
-    };
+  /**
+   * A backup of release 0.4.0 that is copied over the directory leaves the stamp as it is. But it
+   * overwrites the registry's file, which an orderer writes only once, at its creation.
+   */
+  private static boolean isOverwritten(@Nullable FileMetadata registryFile) {
+    return registryFile != null
+        && (registryFile.isBackdated() || registryFile.isWrittenAfterCreation());
+  }
+
+  /** Returns the probe if a release without stamps has used the disk last, as after a rollback. */
+  private @Nullable FileMetadata findUnstampedProbe(Path directory) throws IOException {
+    FileMetadata probe = findMetadata(directory.resolve(PROBE_FILE_NAME));
+    return probe != null
+            && (stamp.getOrigin() == DirectoryStamp.Origin.UNSTAMPED
+                || probe.modificationTime().toEpochMilli() - stamp.getUseTimeMs()
+                    > MAX_PROBE_LEAD_MS)
+        ? probe
+        : null;
+  }
+
+  private @Nullable FileMetadata findMetadata(Path file) throws IOException {
+    return fileSystem.exists(file) ? fileSystem.readMetadata(file) : null;
+  }
+
+  /** Returns whether the files were copied since the last start. */
+  boolean isNewCopy() {
+    return isNewCopy;
   }
 
   boolean isUnverifiedCopy() {
     return verifiedTimeMs == COPY_TIME_MS && !hasCaughtUp;
-  }
-
-  /** Returns false if {@code file} is absent. */
-  boolean isCopy(Path file) {
-    try {
-      return fileSystem.exists(file) && stamp.isCopy(file);
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read " + file + ": " + e.getMessage(), e);
-    }
   }
 
   /** Erases the evidence of a copy, so the copied markers must be gone before. */

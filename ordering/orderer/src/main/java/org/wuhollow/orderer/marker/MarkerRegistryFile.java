@@ -18,6 +18,8 @@ import org.wuhollow.storage.FileSystem;
 
 /** The file of a {@link MarkerRegistry}. A damaged file yields no marker, which is safe. */
 final class MarkerRegistryFile {
+  static final String FILE_NAME = "orderer_markers";
+
   private static final Logger LOG = LoggerFactory.getLogger(MarkerRegistryFile.class);
 
   /**
@@ -30,7 +32,6 @@ final class MarkerRegistryFile {
   record Entry(int ordererId, VoteMarker marker, @Nullable VoteMarker startState) {}
 
   private final FileSystem fileSystem;
-  private final Path path;
   private final AtomicFile file;
 
   /** Release 0.2.0 listed there the orderers whose votes depended on no marker at this one. */
@@ -38,14 +39,13 @@ final class MarkerRegistryFile {
 
   MarkerRegistryFile(FileSystem fileSystem, Path directory) {
     this.fileSystem = fileSystem;
-    path = directory.resolve("orderer_markers");
-    file = new AtomicFile(fileSystem, path);
+    file = new AtomicFile(fileSystem, directory.resolve(FILE_NAME));
     legacyPath = directory.resolve("marking_orderers");
   }
 
   /** A copy yields no marker either, since this orderer may have stored later ones. */
   List<Entry> readEntries(DiskAge diskAge) {
-    if (diskAge.isCopy(path) || diskAge.isCopy(legacyPath)) {
+    if (diskAge.isNewCopy()) {
       return List.of();
     }
     try {
