@@ -37,8 +37,11 @@ public final class AtomicFile {
     replaceFile((_, handle) -> handle.write(0, encodeContent(payload)));
   }
 
-  /** Like {@link #write}, for a payload that states the inode and creation time of its own file. */
-  void writeWithMetadata(Function<FileMetadata, byte[]> encoder) {
+  /**
+   * Like {@link #write}, for a payload that may state the inode and creation time of its own file.
+   * The modification time then equals the creation time, however long the write has taken.
+   */
+  public void writeWithMetadata(Function<FileMetadata, byte[]> encoder) {
     replaceFile(
         (path, handle) -> {
           FileMetadata metadata = fileSystem.readMetadata(path);

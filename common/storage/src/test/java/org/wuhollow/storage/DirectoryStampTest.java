@@ -65,6 +65,17 @@ class DirectoryStampTest {
   }
 
   @Test
+  void temporaryFileOfAnInterruptedWriteLeavesNoSignOfACopy() throws IOException {
+    Files.createFile(directory.resolve(DirectoryStamp.FILE_NAME + ".tmp"));
+
+    openStamp(directory, 1_000).write(START_TIME_MS + 1_000, 0);
+
+    FileMetadata metadata = LocalFileSystem.INSTANCE.readMetadata(file);
+    assertThat(metadata.modificationTime()).isEqualTo(metadata.creationTime());
+    assertThat(openStamp(directory, 2_000).getOrigin()).isEqualTo(Origin.ORIGINAL);
+  }
+
+  @Test
   void damagedStampIsACopy() throws IOException {
     Files.write(file, new byte[] {1, 2, 3});
 

@@ -67,7 +67,9 @@ final class MarkerRegistryFile {
   }
 
   void writeEntries(List<Entry> entries) {
-    file.write(new ByteWriter().writeList(entries, MarkerRegistryFile::encodeEntry).toByteArray());
+    // DiskAge takes a later modification time, as of a reused temporary file, for a restore.
+    file.writeWithMetadata(
+        _ -> new ByteWriter().writeList(entries, MarkerRegistryFile::encodeEntry).toByteArray());
     try {
       fileSystem.deleteIfExists(legacyPath);
     } catch (IOException e) {
