@@ -246,6 +246,19 @@ test("the row and the refusal of a delivery name the accepted grade", async () =
   await submitForm(page, { grade: "4" });
 });
 
+test("the row of a shipment that arrives heavier states a gain", async () => {
+  await requestShipment(9025);
+  const key = { shipper: "shipper1", shipment: "B9025" };
+  await commitCalls("shipper1", "accept_shipment", { shipment: key.shipment });
+  await commitCalls("warehouse1", "deliver_shipment", {
+    ...key,
+    ticket: "T9026",
+    serial: "9026",
+    gross: "26000",
+  });
+  await waitForText(await openConsole("trader1", "Shipments"), "Gain 1,320", key.shipment);
+});
+
 test("the review and the row of a presentation show its discrepancies", async () => {
   await issueReceipts([9022], { commodity: "wheat" });
   await commitCalls("bank1", "open_account", { owner: "shipper1", account: "main" });
@@ -924,6 +937,7 @@ test("the reinstatement after that is explained, and its unanswered submission i
     await page.getByText("counts in no policy").innerText(),
     /^Configuration 1 applied this proposal, to suspend shipper1.*later updates/,
   );
+  assert.equal(await page.getByText("nobody", { exact: true }).count(), 0);
 });
 
 test("the network is halted once too few members can endorse", async () => {

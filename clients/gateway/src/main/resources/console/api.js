@@ -14,9 +14,11 @@ const NO_ANSWER = /** @type {const} */ ({
 export const GRAIN_PATH = "/v1/contracts/grain";
 
 export class ApiError extends Error {
-  /** @param {Pick<Schemas["Problem"], "code" | "detail" | "settled">} problem */
+  /** @param {Pick<Schemas["Problem"], "code" | "detail" | "settled" | "approval_id">} problem */
   constructor(problem) {
-    super(problem.detail);
+    // The console repeats a request by itself, so the advice for programs would only confuse.
+    super(problem.detail?.replace(/^not settled: (repeat .*?Cause: )?/, ""));
+    this.approvalId = problem.approval_id;
     this.code = problem.code;
     this.isSettled = problem.settled ?? false;
   }

@@ -1,5 +1,6 @@
 import { fetchJson, isAccessDenied } from "./api.js";
 import { deleteToken, hasToken } from "./credentials.js";
+import { fetchAllowedFunctions } from "./session.js";
 import { createBrand } from "./shell/brand.js";
 import { finishCompanySignIn } from "./shell/company-sign-in.js";
 import { showConsole } from "./shell/layout.js";
@@ -11,7 +12,9 @@ import { createAlert, createPlaceholder } from "./ui/widgets.js";
 async function startSession() {
   document.body.replaceChildren(createPlaceholder("Signing in…"));
   try {
-    showConsole(await fetchJson("/v1/session"), await fetchJson("/openapi.json"));
+    /** @type {Schemas["Session"]} */
+    const session = await fetchJson("/v1/session");
+    showConsole(session, await fetchJson("/openapi.json"), await fetchAllowedFunctions(session));
   } catch (error) {
     if (isAccessDenied(error)) {
       deleteToken();

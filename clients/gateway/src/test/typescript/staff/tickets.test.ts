@@ -179,6 +179,40 @@ test("Enter after the review of rows or of a file issues nothing", async () => {
   assert.deepEqual(await listTickets(9_000_051), []);
 });
 
+test("the columns of an earlier file are remembered, also after a file with other headers", async () => {
+  const page = await openGrid();
+  async function uploadTruck(serial: number, grossHeader: string) {
+    const truck = createTruck(serial);
+    const header = Object.keys(truck).join().replace("gross", grossHeader);
+    const buffer = Buffer.from(`${header}\n${Object.values(truck)}`);
+    await page
+      .getByLabel("CSV file")
+      .setInputFiles({ name: "a.csv", mimeType: "text/csv", buffer });
+  }
+  for (const [index, header] of ["Loaded", "Brutto"].entries()) {
+    await uploadTruck(9_000_055 + index, header);
+    await page.getByLabel(`Column “${header}”`).selectOption({ label: "Gross" });
+    await waitForText(page, "Issue 1 receipt");
+  }
+  await uploadTruck(9_000_057, "Loaded");
+  await waitForText(page, "44,057 lb", "O9000057");
+  assert.equal(await page.getByLabel("Column “Loaded”").inputValue(), "gross");
+});
+
+test("a truck of 80.000 lb gets a warning, and its weights are legible in a window of 1,024 px", async () => {
+  const page = await openGrid();
+  await page.setViewportSize({ width: 1024, height: 768 });
+  await typeTruck(page, 9_000_058);
+  await findCell(page, "gross").fill("80.000");
+  await findCell(page, "tare").fill("26.000");
+  await findCell(page, "gross", 1).focus();
+  await waitForText(page, "80 lb is less than a truck weighs");
+  await saveScreenshot(page, "tickets-narrow");
+  for (const name of ["gross", "tare"]) {
+    assert.ok(await findCell(page, name).evaluate((cell) => cell.scrollWidth <= cell.clientWidth));
+  }
+});
+
 test("of two tabs that have reviewed one file, only one says that it has issued it", async () => {
   const truck = createTruck(9_000_061);
   const buffer = Buffer.from(`${Object.keys(truck)}\n${Object.values(truck)}`);

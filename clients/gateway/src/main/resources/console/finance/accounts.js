@@ -34,7 +34,10 @@ export async function renderAccounts(context) {
   const confirmingBanks = await fetchConfirmingBanks(context);
   /** @type {import("../ui/tables.js").Column<Schemas["Account"]>[]} */
   const columns = [
-    ["Account", (row) => (hasStatements ? createStatementLink(row) : row.account)],
+    [
+      "Account",
+      (row) => (hasStatements ? createStatementLink(row, context.parameters) : row.account),
+    ],
     ["Bank", (row) => row.bank],
     ["Owner", (row) => createParty(row.owner, row.customer)],
     ["Balance", (row) => formatMoney(row.balance, row.currency), "secret"],

@@ -1,4 +1,4 @@
-import { createFilterForm, createReportLoader, getFilters, selectMember } from "../lists/lists.js";
+import { createFilterForm, createReportLoader, getFilters } from "../lists/lists.js";
 import { createStatusColumn, GOODS_COLUMNS } from "../titles/titles.js";
 import { sumDecimals } from "../ui/decimals.js";
 import { createElement, createLink } from "../ui/dom.js";
@@ -110,17 +110,45 @@ export async function renderExposure(context) {
   ];
 }
 
-/** @param {PageContext} context @param {TextValues} filters @returns {import("../ui/tables.js").PageLoader<Schemas["Title"]>} */
+/**
+ * Lists the collateral that the member has taken, and then that which it has given.
+ * @param {PageContext} context @param {TextValues} filters
+ * @returns {import("../ui/tables.js").PageLoader<Schemas["Title"]>}
+ */
 function createShortfallLoader(context, { bank, borrower, ...position }) {
-  const { session } = context;
-  const isBank = selectMember(session, "bank") === session.organization;
-  return createReportLoader(context, "holdings", {
-    ...position,
-    bank: bank ?? (isBank ? session.organization : undefined),
-    holder: borrower ?? (isBank ? undefined : session.organization),
-    pledged: "true",
-    shortfall: "true",
-  });
+  const { organization } = context.session;
+  /** @param {TextValues} parties @returns {import("../ui/tables.js").PageLoader<Schemas["Title"]>} */
+  const createSideLoader = (parties) =>
+    createReportLoader(context, "holdings", {
+      ...position,
+      ...parties,
+      pledged: "true",
+      shortfall: "true",
+    });
+  const loadTaken = createSideLoader({ bank: organization, holder: borrower });
+  const loadGiven = createSideLoader({ bank, holder: organization });
+  const hasTaken = context.operations.actsFor(bank ?? organization);
+  const hasGiven = (borrower ?? organization) === organization;
+  return async (cursor = hasTaken ? "taken/" : "given/") => {
+    const sideCursor = cursor.slice(cursor.indexOf("/") + 1) || undefined;
+    if (cursor.startsWith("taken/")) {
+      const { rows, next } = await loadTaken(sideCursor);
+      if (next) {
+        return { rows, next: `taken/${next}` };
+      }
+      const given = await loadGivenPage(undefined);
+      return { rows: [...rows, ...given.rows], next: given.next };
+    }
+    return loadGivenPage(sideCursor);
+  };
+  /** @param {string | undefined} cursor */
+  async function loadGivenPage(cursor) {
+    const { rows, next } = hasGiven ? await loadGiven(cursor) : { rows: [], next: undefined };
+    return {
+      rows: rows.filter((title) => !hasTaken || title.bank !== organization),
+      next: next && `given/${next}`,
+    };
+  }
 }
 
 /** What a member has lent is never added to what it has borrowed. @param {Exposure[]} rows @param {string} organization */

@@ -102,12 +102,13 @@ function describeCollateral(receipts, currency) {
 }
 
 /** @param {Schemas["Loan"]} loan */
-function describeDispute({ dispute, arbiter }) {
+function describeDispute({ dispute, arbiter, status }) {
+  const hasEnded = status !== "open" && ["pending", "barred"].includes(dispute?.status ?? "");
   return createElement(
     "div",
     { class: "stack" },
     dispute && createElement("small", {}, "Dispute:"),
-    dispute && createBadge(dispute.status),
+    dispute && createBadge(hasEnded ? "ended" : dispute.status),
     dispute?.reason,
     ...(dispute?.votes ?? []).map(({ member, decision }) =>
       createElement("small", {}, `${member}: ${decision}`),

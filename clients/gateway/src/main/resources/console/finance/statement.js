@@ -45,9 +45,13 @@ function describeCounterparty({
   );
 }
 
-/** @param {Schemas["Account"]} account */
-export function createStatementLink({ bank, owner, customer, account, currency }) {
-  return createLink(account, "statement", { bank, owner, customer, account, currency });
+/** The statement ends where the list does. @param {Schemas["Account"]} account @param {TextValues} listParameters */
+export function createStatementLink(
+  { bank, owner, customer, account, currency },
+  { height, as_of },
+) {
+  const end = height ? { height } : as_of && { to: as_of, order: "newest", filtered: "true" };
+  return createLink(account, "statement", { bank, owner, customer, account, currency, ...end });
 }
 
 /** @param {PageContext} context */
@@ -57,6 +61,7 @@ export async function renderStatement(context) {
     path: "reports/account_statement",
     filters: { from: undefined, to: undefined, order: "newest" },
     key: { bank, owner, customer, account, currency, time_zone: TIME_ZONE },
+    exportedValues: { bank, owner, customer, account, currency },
   };
   const [balances, list] = await Promise.all([
     fetchJson(

@@ -328,7 +328,11 @@ function describeProposal(proposal) {
       ["Changes", createCode(proposal.difference.join("\n"))],
       ["Needs", [proposal.governance_policy, ...proposal.required].join(" and ")],
       ["Still needed", proposal.state === "pending" && describeMissingApprovals(proposal)],
-      ["Approved by", proposal.signed.join(", ") || "nobody"],
+      // The gateway checks approvals only against the configuration for which they were given.
+      [
+        "Approved by",
+        proposal.signed.join(", ") || (OPEN_STATES.includes(proposal.state) && "nobody"),
+      ],
       ["Hash", createCode(proposal.proposal_hash)],
     ]),
   ];

@@ -9,8 +9,8 @@ import { exportReports } from "./report-export.js";
 
 /**
  * A report or a list query of the grain contract. It applies `serverDefaults` to omitted filters.
- * `key` has the arguments that the user cannot change.
- * @typedef {{path: string, filters: TextValues, key?: TextValues, serverDefaults?: TextValues, rowsName?: string, cursorNames?: [string, string]}} Source
+ * `key` has the arguments that the user cannot change. Each exported row also gets `exportedValues`.
+ * @typedef {{path: string, filters: TextValues, key?: TextValues, exportedValues?: TextValues, serverDefaults?: TextValues, rowsName?: string, cursorNames?: [string, string]}} Source
  */
 
 /**
@@ -61,9 +61,12 @@ export async function createFilteredList(
   const paths = [source.path, ...otherExportPaths].map((path) => `${GRAIN_PATH}/${path}`);
   const exportButton = createButton("Export CSV", async () => {
     exportButton.disabled = true;
-    await exportReports(context.operations.openApi, paths, filtered.filters).catch((error) =>
-      table.prepend(createAlert(error)),
-    );
+    await exportReports(
+      context.operations.openApi,
+      paths,
+      filtered.filters,
+      source.exportedValues,
+    ).catch((error) => table.prepend(createAlert(error)));
     exportButton.disabled = false;
   });
   form.append(exportButton);

@@ -8,8 +8,9 @@ export const MAX_LOADED_ROW_COUNT = 20_000;
  * Downloads all pages of the reports at `paths` as one file, at one height. With several reports,
  * the column `report` names that of each row.
  * @param {OpenApiDocument} openApi @param {string[]} paths @param {TextValues} filters
+ * @param {TextValues} [constants] the last columns of each row
  */
-export async function exportReports(openApi, paths, filters) {
+export async function exportReports(openApi, paths, filters, constants) {
   /** @type {Record<string, unknown>[]} */
   const rows = [];
   let { height } = filters;
@@ -33,7 +34,12 @@ export async function exportReports(openApi, paths, filters) {
     ...rows.flatMap((row) => listColumnNames(row)),
     ...paths.flatMap((path) => listRowFields(openApi, path)),
   ]);
-  downloadCsv(getLastSegment(paths[0] ?? ""), height ?? "", rows, [...names]);
+  downloadCsv(
+    getLastSegment(paths[0] ?? ""),
+    height ?? "",
+    rows.map((row) => ({ ...row, ...constants })),
+    [...names, ...Object.keys(constants ?? {})],
+  );
 }
 
 /** @param {object} record @returns {string[]} */

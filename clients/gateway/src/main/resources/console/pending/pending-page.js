@@ -4,7 +4,12 @@ import { createLoanColumns } from "../finance/loans.js";
 import { createWithdrawalColumns } from "../finance/withdrawals.js";
 import { createReportLoader } from "../lists/lists.js";
 import { findOwnCustomer } from "../session.js";
-import { createCorrectionColumns, createReversalColumns } from "../titles/corrections.js";
+import {
+  createCorrectionColumns,
+  createReversalColumns,
+  createStaleCorrectionTable,
+  fetchStaleCorrections,
+} from "../titles/corrections.js";
 import { createOfferColumns } from "../titles/offers.js";
 import { createOfferSelection } from "../titles/selection.js";
 import { createShipmentColumns } from "../titles/shipments.js";
@@ -22,6 +27,7 @@ const LABELS_BY_KIND = {
   approval: "Operations to approve",
   offer: "Offers to you",
   correction: "Corrections to approve",
+  stale_correction: "Corrections to withdraw",
   reversal: "Reversals to approve",
   withdrawal: "Withdrawals to confirm",
   shipment_request: "Shipments to accept",
@@ -50,14 +56,17 @@ async function fetchCounts(signal) {
 
 /** Returns "" if nothing waits. @param {PageContext["operations"]} operations */
 export async function fetchPendingTotal(operations) {
-  const [counts, approvals] = await Promise.all([
+  const [counts, approvals, staleCorrections] = await Promise.all([
     fetchCounts(),
     fetchApprovals(operations, MAX_COUNT),
+    fetchStaleCorrections(operations),
   ]);
   const othersCount = approvals.filter(
     ({ requester }) => requester !== operations.session.identity,
   ).length;
-  return formatPendingCount(counts.reduce((sum, [, count]) => sum + count, othersCount));
+  return formatPendingCount(
+    counts.reduce((sum, [, count]) => sum + count, othersCount + staleCorrections.length),
+  );
 }
 
 /** @param {number} count */
@@ -73,10 +82,19 @@ export async function renderPending(context) {
     `What waits for ${formatParty(session.organization, findOwnCustomer(session))}, the earliest deadline first.`,
     operations.hasRole("warehouse") && createLink("Enter scale tickets", "tickets"),
   );
-  const [counts, approvals] = await Promise.all([
+  const [counts, approvals, staleCorrections] = await Promise.all([
     fetchCounts(signal),
     fetchApprovals(operations, MAX_COUNT, signal),
+    fetchStaleCorrections(operations, signal),
   ]);
+  /** The kinds that the report pending_actions lacks. @type {Record<string, Node[]>} */
+  const tablesByKind = {
+    approval: [createApprovalTable(operations, approvals)],
+    stale_correction: [createStaleCorrectionTable(operations, staleCorrections)],
+  };
+  if (staleCorrections.length > 0) {
+    counts.push(["stale_correction", staleCorrections.length]);
+  }
   if (approvals.length > 0) {
     counts.unshift(["approval", approvals.length]);
   }
@@ -88,9 +106,7 @@ export async function renderPending(context) {
       const label = LABELS_BY_KIND[kind] ?? formatLabel(kind);
       const card = createCard(
         label,
-        ...(kind === "approval"
-          ? [createApprovalTable(operations, approvals)]
-          : await createRecordTable(context, kind)),
+        ...(tablesByKind[kind] ?? (await createRecordTable(context, kind))),
       );
       const tile = createTile(
         label,

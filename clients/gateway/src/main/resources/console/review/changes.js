@@ -36,12 +36,23 @@ export function describeChanges({ changes, result }, isPreview) {
     changes
       .filter((change) => !isBookkeeping(change))
       .flatMap((change) => [
-        describeChange(change, changes, provisionalSerials, difference),
+        describeChange(
+          isPreview ? omitDepositId(change) : change,
+          changes,
+          provisionalSerials,
+          difference,
+        ),
         ...describeAcceptedOutturn(change),
       ]),
   );
   table.classList.add("long-list");
   return table;
+}
+
+/** A deposit is named by its transaction's ID, which the submission does not share. @param {Schemas["Change"]} change */
+function omitDepositId(change) {
+  const { deposit: _, ...value } = change.value ?? {};
+  return change.key.startsWith("deposit/") && change.value ? { ...change, value } : change;
 }
 
 /** These records only make concurrent transactions conflict. @param {Schemas["Change"]} change */
@@ -188,7 +199,7 @@ function describeAcceptedOutturn({ value }) {
 }
 
 /** @param {string} loss @param {string} unit */
-function describeLoss(loss, unit) {
+export function describeLoss(loss, unit) {
   return `${loss.startsWith("-") ? "gain" : "loss"} ${formatWeight(removeSign(loss), unit)}`;
 }
 

@@ -7,6 +7,7 @@ import {
   formatCount,
   formatMoney,
   formatNumber,
+  formatParty,
   formatReceiptName,
   getLastSegment,
 } from "../ui/format.js";
@@ -14,20 +15,25 @@ import { createNotice } from "../ui/widgets.js";
 import { describeChanges, summarizeLot } from "./changes.js";
 import { addCustomerAmounts } from "./customer-amounts.js";
 import { isGrainPath } from "./grain-values.js";
-import { listLotWarnings, listPriceWarnings, listSiteWarnings } from "./plausibility.js";
+import {
+  listLotWarnings,
+  listMixedGoodsWarnings,
+  listPriceWarnings,
+  listSiteWarnings,
+} from "./plausibility.js";
 import { listShortfallNotices } from "./shortfalls.js";
 
 /** The functions whose caller pays or lends for receipts. */
 const ACQUISITIONS = ["settle_trade", "open_loan", "approve_collateral_change", "decide_credit"];
-/** The functions whose purpose is to end or to replace an offer. */
-const OFFER_FUNCTIONS = ["settle_trade", "cancel_offer", "offer_trade"];
+/** The functions whose purpose is to end an offer. */
+const OFFER_ENDING_FUNCTIONS = ["settle_trade", "cancel_offer"];
 
 /**
  * Runs a transaction at a peer, and describes what it would do.
  * @param {Schemas["Session"]} session @param {import("../transactions/requests.js").TransactionRequest} request
- * @returns {Promise<{nodes: Node[], review: import("../transactions/submissions.js").Review}>}
+ * @returns {Promise<{nodes: Node[], changes: Schemas["Change"][], review: import("../transactions/submissions.js").Review}>}
  */
-export async function fetchEffects(session, request) {
+export async function fetchEffects(session, request, heading = "If you submit this now") {
   const { path, parts } = request;
   /** @type {Schemas["Preview"]} */
   const preview = await postRequest("previews", request, {
@@ -40,7 +46,7 @@ export async function fetchEffects(session, request) {
     createElement(
       "div",
       { class: "preview" },
-      createElement("h3", {}, "If you submit this now"),
+      createElement("h3", {}, heading),
       dealSummary && createElement("p", { class: "deal-summary" }, `All or none: ${dealSummary}.`),
       describeChanges(preview, true),
     ),
@@ -51,6 +57,7 @@ export async function fetchEffects(session, request) {
   const lots = listRecords(changes, "lot");
   return {
     nodes,
+    changes,
     review: { digest, deltas, subject: dealSummary ?? lots.map(summarizeLot).join("; ") },
   };
 }
@@ -65,9 +72,19 @@ async function listGrainNotices(session, functionName, changes) {
   const sites = listRecords(changes, "site");
   const warnings = [
     ...lots.flatMap(listLotWarnings),
-    ...(OFFER_FUNCTIONS.includes(functionName)
-      ? receipts.flatMap(listPriceWarnings)
-      : await listCancelledOffers(receipts)),
+    ...(functionName === "offer_trade"
+      ? [
+          ...receipts.flatMap(listPriceWarnings),
+          ...listMixedGoodsWarnings(receipts),
+          ...(await listEndedOffers(receipts, "replaces")),
+        ]
+      : []),
+    ...(["offer_trade", ...OFFER_ENDING_FUNCTIONS].includes(functionName)
+      ? []
+      : await listEndedOffers(
+          receipts.filter(({ offer }) => !offer),
+          "cancels",
+        )),
     ...(await Promise.all(sites.map(({ site }) => listSiteWarnings(session, site)))).flat(),
   ];
   return [
@@ -98,13 +115,13 @@ function listRecords(changes, kind) {
   );
 }
 
-/** @param {Schemas["Receipt"][]} receipts as the transaction would leave them */
-async function listCancelledOffers(receipts) {
-  const current = await fetchReceipts(receipts.filter(({ offer }) => !offer));
+/** @param {Schemas["Receipt"][]} receipts @param {"cancels" | "replaces"} verb */
+async function listEndedOffers(receipts, verb) {
+  const current = await fetchReceipts(receipts);
   return current.flatMap((receipt) => {
     const offer = findOpenOffer(receipt);
     return offer
-      ? `This cancels the offer of ${formatReceiptName(receipt)} to ${offer.buyer}.`
+      ? `This ${verb} the offer of ${formatReceiptName(receipt)} to ${formatParty(offer.buyer, offer.buyer_customer)}.`
       : [];
   });
 }

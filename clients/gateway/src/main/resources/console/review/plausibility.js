@@ -6,6 +6,8 @@ import { computePricePerBushel, formatPricePerBushel, formatWeight } from "../ui
 
 /** A loaded rail car weighs up to 286,000 lb, and a truck about 80,000. */
 const MAX_GROSS_POUNDS = 300_000;
+/** An empty pickup weighs more. Below this, a point was probably meant to group digits. */
+const MIN_GROSS_POUNDS = 1_000;
 const MOISTURE_RANGE = { min: 5, max: 35 };
 /** An empty truck or rail car weighs a fifth to a third of a full one. */
 const TARE_SHARE_RANGE = { min: 0.1, max: 0.9 };
@@ -25,6 +27,9 @@ export function listLotWarnings({ gross, tare, moisture, unit, shipment }) {
     !shipment &&
       grossPounds > MAX_GROSS_POUNDS &&
       `Check the gross weight: ${formatWeight(gross, unit)} is more than a truck or a rail car weighs.`,
+    !shipment &&
+      grossPounds < MIN_GROSS_POUNDS &&
+      `Check the gross weight: ${formatWeight(gross, unit)} is less than a truck weighs.`,
     Number(tare) > 0 &&
       !shipment &&
       isOutside(Number(tare) / Number(gross), TARE_SHARE_RANGE) &&
@@ -44,6 +49,14 @@ export function listPriceWarnings(receipt) {
     ? [
         `Check the price: ${formatPricePerBushel(receipt)} is outside the usual ${PRICE_RANGE.min} to ${PRICE_RANGE.max}.`,
       ]
+    : [];
+}
+
+/** @param {Schemas["Receipt"][]} receipts those of one deal, which has one price a bushel */
+export function listMixedGoodsWarnings(receipts) {
+  const commodities = [...new Set(receipts.map(({ commodity }) => commodity))].sort();
+  return commodities.length > 1
+    ? [`Check the receipts: one price a bushel applies to ${commodities.join(" and ")}.`]
     : [];
 }
 

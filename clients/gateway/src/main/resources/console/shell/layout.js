@@ -11,12 +11,12 @@ import { createTopBar } from "./top-bar.js";
 
 const SESSION_INTERVAL_MS = 2_000;
 
-/** @param {Schemas["Session"]} session @param {OpenApiDocument} openApi */
-export function showConsole(session, openApi) {
+/** @param {Schemas["Session"]} session @param {OpenApiDocument} openApi @param {string[] | undefined} allowedFunctions */
+export function showConsole(session, openApi, allowedFunctions) {
   const suspension = createElement("div", { class: "page-notice" });
   const status = createElement("div", { role: "status" });
   const submissions = new Submissions(session);
-  const operations = new Operations(openApi, session, submissions, {
+  const operations = new Operations(openApi, session, allowedFunctions, submissions, {
     // A confirmation must not stand beside the failure of a later operation.
     handleFormOpen: () => status.replaceChildren(),
     handleCommit: (...description) => {

@@ -70,7 +70,10 @@ export class ImportReview {
       this.element.replaceChildren(createAlert(plan));
     } else {
       this.#listener.handlePlan(plan);
-      this.#showPlan(plan, fetchPlan);
+      // The listener can have asked for another plan.
+      if (requestNumber === this.#requestCount) {
+        this.#showPlan(plan, fetchPlan);
+      }
     }
   }
 

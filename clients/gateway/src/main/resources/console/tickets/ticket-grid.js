@@ -52,7 +52,7 @@ export class TicketGrid {
     );
     this.#table.append(createElement("thead", {}, createElement("tr", {}, ...headings)));
     this.#fieldset.append(
-      this.#table,
+      createElement("div", { class: "scroll" }, this.#table),
       createActions(
         createElement(
           "small",

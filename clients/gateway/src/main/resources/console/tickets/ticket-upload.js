@@ -38,8 +38,8 @@ export class TicketUpload {
   /** A copy, since the browser refuses to read a file again that has changed. @type {Blob | undefined} */
   #file;
   #fileName = createElement("strong");
-  /** What the user has selected for each header, also for an earlier file. @type {Map<string, string>} */
-  #columnsByHeader = new Map(JSON.parse(localStorage.getItem(COLUMNS_KEY) ?? "[]"));
+  /** What the user has selected for each header of this file. @type {Map<string, string>} */
+  #columnsByHeader = new Map();
   #session;
 
   /** @param {Schemas["Session"]} session */
@@ -105,6 +105,17 @@ export class TicketUpload {
     const unknownHeaders = headers.filter(
       ({ text, columns }) => columns.length === 0 || this.#columnsByHeader.has(text),
     );
+    const rememberedColumns = [...loadRememberedColumns()].filter(
+      ([header, columns]) =>
+        !this.#columnsByHeader.has(header) &&
+        unknownHeaders.some(({ text }) => text === header) &&
+        ["", TICKET_AND_SERIAL, ...known_columns].includes(columns),
+    );
+    if (rememberedColumns.length > 0) {
+      this.#columnsByHeader = new Map([...this.#columnsByHeader, ...rememberedColumns]);
+      this.#reviewFile();
+      return;
+    }
     this.#columnForm.replaceChildren(
       ...[...new Set(unknownHeaders.map(({ text }) => text))].map((text) =>
         this.#createColumnField(text, known_columns),
@@ -147,7 +158,10 @@ export class TicketUpload {
         : [...select.options].findLastIndex(({ value }) => value === columns);
     select.addEventListener("change", () => {
       this.#columnsByHeader.set(header, select.value);
-      localStorage.setItem(COLUMNS_KEY, JSON.stringify([...this.#columnsByHeader]));
+      localStorage.setItem(
+        COLUMNS_KEY,
+        JSON.stringify([...loadRememberedColumns().set(header, select.value)]),
+      );
     });
     return createElement(
       "label",
@@ -156,4 +170,9 @@ export class TicketUpload {
       select,
     );
   }
+}
+
+/** Returns what the user has selected for the unknown headers of earlier files. @returns {Map<string, string>} */
+function loadRememberedColumns() {
+  return new Map(JSON.parse(localStorage.getItem(COLUMNS_KEY) ?? "[]"));
 }

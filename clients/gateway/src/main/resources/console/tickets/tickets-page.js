@@ -34,8 +34,8 @@ export async function renderTickets({ session, operations, signal }) {
     { name: "commodity", options: commodities, className: "wide" },
     { name: "grade", className: "narrow" },
     { name: "ticket" },
-    { name: "gross", className: "number" },
-    { name: "tare", className: "number" },
+    { name: "gross", className: "number weight" },
+    { name: "tare", className: "number weight" },
     { name: "moisture", className: "number narrow" },
   ];
   const grid = new TicketGrid(

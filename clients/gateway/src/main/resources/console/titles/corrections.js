@@ -1,6 +1,7 @@
+import { runQueries } from "../api.js";
 import { createFilteredList, createLoader, getFilters } from "../lists/lists.js";
 import { formatMoney, formatParty, formatWeight } from "../ui/format.js";
-import { createPagedTable } from "../ui/tables.js";
+import { createPagedTable, createTable, loadAllPages } from "../ui/tables.js";
 import {
   createActions,
   createBadge,
@@ -11,6 +12,11 @@ import {
   createStack,
   createTransactionLink,
 } from "../ui/widgets.js";
+
+/** The most that one batch can look up. */
+const MAX_CHECKED_COUNT = 1_000;
+/** The cancelled corrections that no longer mark their receipt, which is final. @type {Set<string>} */
+const unmarkedNames = new Set();
 
 /** @param {PageContext} context */
 export async function renderCorrections(context) {
@@ -39,6 +45,73 @@ export async function renderCorrections(context) {
       await createPagedTable(createReversalColumns(context), loadReversals, "No reversal matches."),
     ),
   ];
+}
+
+/**
+ * Returns the warehouse's corrections that their holder has declined or can no longer approve, and
+ * that still restrict their receipt. Only the warehouse can lift that.
+ * @param {PageContext["operations"]} operations @param {AbortSignal} [signal]
+ */
+export async function fetchStaleCorrections(operations, signal) {
+  if (!operations.hasRole("warehouse")) {
+    return [];
+  }
+  const party = operations.session.organization;
+  const lists = await Promise.all(
+    ["requested", "cancelled"].map((status) => {
+      /** @type {import("../ui/tables.js").PageLoader<Schemas["Correction"]>} */
+      const loadPage = createLoader(
+        { path: "reports/corrections", filters: { party, status, limit: "1000" } },
+        signal,
+      );
+      return loadAllPages(loadPage);
+    }),
+  );
+  const getName = (/** @type {Schemas["Correction"]} */ row) => `${row.holder}/${row.correction}`;
+  const corrections = lists
+    .flatMap(({ rows }) => rows)
+    .filter((row) => row.warehouse === party && !unmarkedNames.has(getName(row)))
+    .slice(0, MAX_CHECKED_COUNT);
+  /** @type {(Schemas["Receipt"] | undefined)[]} */
+  const receipts = await runQueries(
+    "get_receipt",
+    corrections.map(({ warehouse, serial }) => ({ warehouse, serial })),
+  );
+  return corrections.filter((row, index) => {
+    const receipt = receipts[index];
+    const isMarked = receipt?.correction === row.correction && receipt.status === "live";
+    if (!isMarked && row.status === "cancelled") {
+      unmarkedNames.add(getName(row));
+    }
+    const hasOtherHolder = receipt?.holder !== row.holder || receipt.customer !== row.customer;
+    return isMarked && (row.status === "cancelled" || hasOtherHolder);
+  });
+}
+
+/** @param {PageContext["operations"]} operations @param {Schemas["Correction"][]} corrections from `fetchStaleCorrections` */
+export function createStaleCorrectionTable(operations, corrections) {
+  return createTable(
+    [
+      ["Correction", (row) => row.correction],
+      ["Blocks", createReceiptLink],
+      [
+        "Why",
+        ({ status, holder, customer }) =>
+          `${formatParty(holder, customer)} has ${status === "cancelled" ? "declined it" : "passed the receipt on"}. The receipt cannot be split, merged, pledged or shipped until you withdraw the request.`,
+        "wrap",
+      ],
+      [
+        "",
+        ({ warehouse, holder, correction }) =>
+          operations.createAction(
+            "cancel_correction",
+            { warehouse, holder, correction },
+            "Withdraw",
+          ),
+      ],
+    ],
+    corrections,
+  );
 }
 
 /** @param {Schemas["Correction"]} correction */

@@ -2,6 +2,7 @@ import { fetchJson } from "../api.js";
 import { downloadCsv } from "../lists/csv.js";
 import { createFilterForm, createLoader, getFilters, savePageParameters } from "../lists/lists.js";
 import { MAX_LOADED_ROW_COUNT } from "../lists/report-export.js";
+import { sumDecimals } from "../ui/decimals.js";
 import { createButton, createElement } from "../ui/dom.js";
 import { formatCount, formatNumber, formatParty } from "../ui/format.js";
 import { createTable, loadAllPages } from "../ui/tables.js";
@@ -81,7 +82,7 @@ export async function renderHoldings(context) {
   const filters = getFilters(context, source.filters);
   const [totals, table] = await loadHoldings(filters, signal).then(
     ({ totals, rows, isComplete, height }) => [
-      describeTotals(totals),
+      describeTotals(totals, isComplete ? rows : []),
       createHoldingsTable(context, rows, isComplete, height),
     ],
     (error) => [undefined, createAlert(error)],
@@ -115,11 +116,15 @@ async function loadHoldings(filters, signal) {
   return { totals, height, ...(await loadAllPages(loadPage, MAX_LOADED_ROW_COUNT)) };
 }
 
-/** @param {Schemas["HoldingTotal"][]} totals */
-function describeTotals(totals) {
+/** @param {Schemas["HoldingTotal"][]} totals @param {Title[]} rows */
+function describeTotals(totals, rows) {
   const tiles = totals.map(({ commodity, count, bushels, shortfall_count }) => {
     const hasShortfall = Number(shortfall_count) > 0;
-    const countText = formatCount(count, "title");
+    const rowBushels = rows.flatMap((row) => (row.commodity === commodity ? row.bushels : []));
+    const rowSum = rowBushels.length > 0 ? sumDecimals(rowBushels) : bushels;
+    const roundingNote =
+      rowSum === bushels ? "" : ` (their rounded rows add up to ${formatNumber(rowSum)})`;
+    const countText = formatCount(count, "title") + roundingNote;
     return hasShortfall
       ? createTile(
           commodity,

@@ -17,6 +17,7 @@ import {
   createCard,
   createDetails,
   createHeader,
+  createNotice,
   createParty,
   createSecret,
   createStack,
@@ -84,6 +85,13 @@ export async function renderReceipt(context) {
       ...listReceiptActions(context, receipt),
     ),
     ...shortfalls,
+    ...(receipt.correction && isInForce(receipt)
+      ? [
+          createNotice(
+            `${receipt.warehouse} has requested the correction ${receipt.correction}. The receipt cannot be split, merged, pledged or shipped until that is approved, or ${receipt.warehouse} withdraws it. After a decline or a transfer, that is on its To do page.`,
+          ),
+        ]
+      : []),
     createCard("", describeReceipt(receipt)),
     ...(receipt.documents
       ? [createCard("Documents", createDocumentChecker(receipt.documents))]

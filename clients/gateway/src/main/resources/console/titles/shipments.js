@@ -1,6 +1,7 @@
 import { createFilteredList } from "../lists/lists.js";
+import { describeLoss } from "../review/changes.js";
 import { createElement } from "../ui/dom.js";
-import { formatWeight } from "../ui/format.js";
+import { formatLabel, formatWeight } from "../ui/format.js";
 import { createHeader, createParty, createReceiptLink, createStack } from "../ui/widgets.js";
 import { createDocumentButton } from "./documents.js";
 import { createActionColumn } from "./title-actions.js";
@@ -49,7 +50,7 @@ export function createShipmentColumns(context) {
             `Accepted ${formatWeight(accepted.quantity, accepted.unit)}, grade ${accepted.grade}`,
           tolerance && `Tolerance ${tolerance}%`,
           outturn && `Outturn ${formatWeight(outturn, unit)}`,
-          loss && `Loss ${formatWeight(loss, unit)}`,
+          loss && formatLabel(describeLoss(loss, unit)),
         ),
       "number",
     ],

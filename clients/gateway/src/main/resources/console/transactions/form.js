@@ -1,5 +1,6 @@
 import { ApiError } from "../api.js";
 import { fetchEffects } from "../review/effects.js";
+import { findEqualPosting } from "../review/equal-postings.js";
 import { adaptGrainForm } from "../review/grain-forms.js";
 import { isGrainPath, normalizeGrainValues } from "../review/grain-values.js";
 import { createConfirmationButton } from "../ui/confirmation.js";
@@ -44,6 +45,8 @@ export class TransactionForm {
   #draft;
   /** The fields' texts as the page has prefilled them. */
   #prefill;
+  /** The notice of the current review, from `findEqualPosting`. @type {Content} */
+  #equalPosting;
 
   /**
    * @param {import("./operations.js").Operations} operations @param {string} path
@@ -210,12 +213,20 @@ export class TransactionForm {
   async #showPreview(values, separateKeys) {
     const signal = this.#showState([createPlaceholder("Computing the effects…")], []);
     const effects = await this.#fetchEffects(values).catch((/** @type {Error} */ error) => error);
+    const equalPosting =
+      !(effects instanceof Error) &&
+      (await findEqualPosting(
+        this.#createRequest(values),
+        effects.changes,
+        this.#operations.session.organization,
+      ));
     if (signal.aborted) {
       return;
     }
     if (effects instanceof Error) {
       return this.#showRefusal(effects);
     }
+    this.#equalPosting = equalPosting;
     this.#showEffects(effects, values, separateKeys, false);
   }
 
@@ -238,6 +249,7 @@ export class TransactionForm {
     const signal = this.#showState(
       [
         ...effects.nodes,
+        this.#equalPosting,
         ...foreignDuplicates.map(({ identity, timeMs, key }) =>
           createNotice(
             `${identity} submitted the same values in this browser on ${formatTime(new Date(timeMs).toISOString())}. This is applied in addition. For that outcome, search for `,

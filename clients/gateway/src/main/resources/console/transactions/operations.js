@@ -6,13 +6,17 @@ import { TransactionForm } from "./form.js";
 
 /** The transactions of the OpenAPI document, as forms. */
 export class Operations {
+  #allowedFunctions;
+
   /**
    * @param {OpenApiDocument} openApi
    * @param {Schemas["Session"]} session
+   * @param {string[] | undefined} allowedFunctions from `fetchAllowedFunctions`
    * @param {import("./submissions.js").Submissions} submissions
    * @param {{handleFormOpen: () => void, handleCommit: (...description: Content[]) => void}} listener
    */
-  constructor(openApi, session, submissions, { handleFormOpen, handleCommit }) {
+  constructor(openApi, session, allowedFunctions, submissions, { handleFormOpen, handleCommit }) {
+    this.#allowedFunctions = allowedFunctions;
     this.openApi = openApi;
     this.session = session;
     this.submissions = submissions;
@@ -41,6 +45,10 @@ export class Operations {
 
   /** @param {string} path @param {OpenApiOperation} operation */
   mayCall(path, operation) {
+    const [, , , contract, , name] = path.split("/");
+    if (this.#allowedFunctions?.includes(`${contract}.${name}`) === false) {
+      return false;
+    }
     // A function of grain without a role is open to both parties of a record, of which one is its owner.
     const isOpenToOwner = !operation["x-role"] && isGrainPath(path);
     return this.hasRole(operation["x-role"]) || (isOpenToOwner && this.hasRole("owner"));

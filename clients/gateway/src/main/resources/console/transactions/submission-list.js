@@ -10,14 +10,22 @@ import { createTable } from "../ui/tables.js";
 import { createActions, createBadge, createCode, createTransactionLink } from "../ui/widgets.js";
 
 const MAX_PART_LIST_LENGTH = 200;
+/** @type {Record<string, string>} */
+const TEXTS_BY_APPROVAL_STATUS = {
+  void: "Nobody can approve this request, because your identity was enrolled again. Repeat it, or cancel it.",
+  expired:
+    "The request has expired without an approval. Repeat renews it, and cancelling makes that final.",
+};
 
 /** @typedef {import("./submissions.js").Submission} Submission */
 
 /** @param {Submission} submission @returns {Content[]} */
-export function describeOutcome({ outcome, cause, isCancelling, hasOtherEffects, needsApproval }) {
+export function describeOutcome(submission) {
+  const { outcome, cause, isCancelling, hasOtherEffects, needsApproval, approval } = submission;
   if (!outcome && needsApproval && !isCancelling) {
     return [
-      "Waits for approval: another identity finds it under To do, for 72 hours. Repeat renews the request.",
+      TEXTS_BY_APPROVAL_STATUS[approval?.status ?? ""] ??
+        "Waits for approval: another identity finds it under To do, for 72 hours. Repeat renews the request.",
     ];
   }
   if (!outcome) {
@@ -26,6 +34,14 @@ export function describeOutcome({ outcome, cause, isCancelling, hasOtherEffects,
   }
   if (outcome.state === "cancelled" && hasOtherEffects) {
     return ["Not applied: its effects changed after your review."];
+  }
+  if (outcome.state === "cancelled") {
+    const decider = approval?.decided_by ?? (needsApproval && !isCancelling && "another identity");
+    return [
+      decider && decider !== submission.identity
+        ? `Not applied: ${decider} has declined it.`
+        : "Not applied: it was cancelled.",
+    ];
   }
   if (outcome.state !== "committed") {
     return [`Not applied: ${outcome.detail}`];

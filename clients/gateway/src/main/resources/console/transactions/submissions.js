@@ -12,6 +12,7 @@ const MAX_REPEAT_AGE_MS = 10 * 60_000;
 export const MAX_PROMPT_ACKNOWLEDGEMENT_MS = 2_000;
 /** Applies to the delayed submissions and to the others separately. */
 const MAX_ACKNOWLEDGED_COUNT = 50;
+const APPROVAL_PATH = "/v1/contracts/identity/queries/get_approval";
 const TAB_START_KEY = "wuhollow-tab-start-ms";
 
 /**
@@ -39,6 +40,8 @@ const TAB_START_KEY = "wuhollow-tab-start-ms";
  * @property {Review} [review] absent if release 0.2.0 stored the submission
  * @property {boolean} [hasOtherEffects] than those of its review, which cancels it
  * @property {boolean} [needsApproval] by a second identity, whose decision settles it
+ * @property {string} [approvalId] absent if release 0.4.0 stored the submission
+ * @property {Pick<Schemas["Approval"], "status" | "decided_by">} [approval] as last looked up
  * @property {boolean} [isCancelling]
  * @property {Outcome} [outcome]
  * @property {number} [acknowledgedMs] when the first tab acknowledged the outcome
@@ -218,15 +221,31 @@ export class Submissions extends EventTarget {
   }
 
   /** @param {Submission} submission */
-  #settleSubmission(submission) {
+  async #settleSubmission(submission) {
     const { key, timeMs, isCancelling } = submission;
     const isWritable = !this.#session.read_only;
     if (isWritable && isCancelling) {
       return this.cancelSubmission(key);
     }
+    if (submission.approvalId) {
+      return this.#followApproval(key, submission.approvalId);
+    }
     return isWritable && !submission.needsApproval && Date.now() - timeMs < MAX_REPEAT_AGE_MS
       ? this.sendSubmission(submission)
       : this.#recordAnswer(key, fetchJson("/v1/references", { key }));
+  }
+
+  /** A request that is void or has expired leaves its key unsettled. @param {string} key @param {string} id */
+  async #followApproval(key, id) {
+    /** @type {{result: Schemas["Approval"]} | undefined} */
+    const answer = await fetchJson(APPROVAL_PATH, { id }).catch(() => undefined);
+    if (answer && this.findByKey(key)?.approvalId === id) {
+      const { status, decided_by } = answer.result;
+      this.#updateSubmission(key, { approval: { status, decided_by } });
+    }
+    if (answer?.result.status !== "pending") {
+      await this.#recordAnswer(key, fetchJson("/v1/references", { key }));
+    }
   }
 
   /** @param {string} key @param {Promise<Schemas["Commit"] | Schemas["Settlement"]>} request */
@@ -243,7 +262,7 @@ export class Submissions extends EventTarget {
       if (!(error instanceof ApiError)) {
         throw error;
       }
-      const { code } = error;
+      const { code, approvalId } = error;
       const message = describeFailure(error, this.findByKey(key)?.parts);
       if (code === "effects_changed") {
         this.#updateSubmission(key, { hasOtherEffects: true });
@@ -255,8 +274,8 @@ export class Submissions extends EventTarget {
         error.isSettled
           ? { outcome: { state: code === "cancelled" ? code : "rejected", detail: message } }
           : {
-              cause: message.replace(/^not settled: .*?Cause: /, ""),
-              ...(code === "approval_required" && { needsApproval: true }),
+              cause: message,
+              ...(approvalId && { needsApproval: true, approvalId, approval: undefined }),
             },
       );
     }
@@ -292,12 +311,20 @@ function isDuplicate(submission, { path, values, parts }, review) {
     { ...submission, isSubmitted: true },
   ];
   return (
-    JSON.stringify(parts) === JSON.stringify(submission.parts) &&
+    encodeParts(parts) === encodeParts(submission.parts) &&
     isSameRequest(
       canonicalizeValues(path, request, other),
       canonicalizeValues(path, other, request),
     )
   );
+}
+
+/** The parts are in the order in which the user has selected them. @param {TextValues[] | undefined} parts */
+function encodeParts(parts) {
+  return parts
+    ?.map((part) => JSON.stringify(part))
+    .sort()
+    .join();
 }
 
 /** @param {TextValues} first @param {TextValues} second */

@@ -2,6 +2,7 @@ package org.wuhollow.system.gateway;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -102,6 +103,34 @@ class ConsoleTest {
           enrollIdentity(cluster, tokens, "farmer-1042 --as trader1", "--customer F1042");
           environment.put("WUHOLLOW_STAFF_TOKENS", tokens.toString());
           NodeTests.runScript("test:console-staff", cluster, gateways, environment);
+        });
+  }
+
+  @Test
+  void consoleAppliesOnceAcrossGatewaysAndPeers(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    String nginx = NodeTests.requireProgram("nginx");
+    runOnNetwork(
+        directory.resolve("cluster"),
+        List.of("trader1", "bank1"),
+        2,
+        (cluster, gateways, environment) -> {
+          try (var second = new TestGateway(cluster, "bank1", new AtomicLong());
+              var proxy =
+                  new TlsProxy(
+                      nginx,
+                      directory.resolve("proxy"),
+                      "upstream gateways { server %s; server %s; }"
+                          .formatted(
+                              URI.create(gateways.get("bank1").getUrl()).getAuthority(),
+                              URI.create(second.getUrl()).getAuthority()),
+                      Map.of(
+                          "bank1",
+                          "location / { proxy_pass http://gateways; add_header Upstream $upstream_addr always; }"))) {
+            environment.put(
+                "WUHOLLOW_PROXY_URLS", Json.MAPPER.writeValueAsString(proxy.getUrlsByName()));
+            NodeTests.runScript("test:console-failover", cluster, gateways, environment);
+          }
         });
   }
 
