@@ -17,9 +17,9 @@
 | A clerk got buttons beyond its `--functions` | Only roles were read. | The limits are read at sign-in. In an outage, the buttons stay. |
 
 Also fixed: a repaid loan's "pending" dispute, an applied proposal "approved by nobody", a previewed deposit's ID, the link from a dated list of accounts,
-a statement's export without its account, a negative "loss", advice on `Idempotency-Key` in errors, and a total that differs from its rounded rows without a word.
+a statement's export without its account, a negative "loss", the letter case of a site or a warehouse, advice on `Idempotency-Key` in errors, and a total that differs from its rounded rows without a word.
 
-**Open.** No report has the reason of a freeze, or of a declined loan or credit, so only the transaction shows it. The filter Site and the search for tickets depend on letter case, in the contract.
+**Open.** No report has the reason of a freeze, or of a declined loan or credit, so only the transaction shows it. Without a quorum, the cause of a wait can be an orderer's "queue is full", which the console passes on.
 
 **Cost.** A warehouse's tab reads two more reports every 10 s. Sign-in takes one more query.
 

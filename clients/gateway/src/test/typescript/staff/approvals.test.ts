@@ -54,10 +54,7 @@ test("a clerk is told who has declined its payment", async () => {
   const manager = await openAs("manager", "To do");
   await clickButton(manager, "Review", "2,600.00");
   await manager.getByRole("dialog").getByRole("button", { name: "Decline" }).click();
-  // The decline can commit between the look-ups of the request and of its key.
-  await findSubmissions(clerk)
-    .getByText(/(manager|another identity) has declined it/)
-    .waitFor();
+  await findSubmissions(clerk).getByText("Not applied: manager has declined it.").waitFor();
 });
 
 test("a clerk is told that its request is void, and repeats it", async () => {

@@ -141,6 +141,40 @@ test("a tile says why its bushels differ from the sum of the rows", async () => 
   await waitForText(page, "their rounded rows add up to");
 });
 
+test("the filter Site and the search for a receipt ignore letter case", async () => {
+  const page = await openAs("manager", "Holdings");
+  await applyFilters(page, { site: "Luther" });
+  await page.waitForURL(/site=luther/);
+  await waitForText(page, "warehouse1/201");
+  await searchFor(page, "Warehouse1/201");
+  await waitForText(page, "Receipt warehouse1/201");
+});
+
+// This shows an open bug, and fails once that is fixed. No report has the reason.
+test("expected failure: the row of a frozen account states the reason", async () => {
+  const account = { owner: "trader1", account: "seized" };
+  await openAccount("bank1", account);
+  await commitCalls("bank1", "freeze_account", { ...account, reason: "court order" });
+  const text = await findRow(await openAs("manager", "Accounts"), "seized").innerText();
+  assert.match(text, /frozen/i);
+  assert.throws(() => assert.match(text, /court order/));
+});
+
+// This shows an open bug, and fails once that is fixed. Only the first browser knows the deposit.
+test("expected failure: a deposit that is unsettled in another browser is recognized", async () => {
+  const first = await openConsole("bank1", "Accounts");
+  await first.route("**/transactions/deposit_cash", (route) => route.abort());
+  await clickButton(first, "Deposit", "main");
+  await reviewForm(first, { amount: "43" });
+  await clickButton(first, "Submit");
+  await first.getByRole("dialog").getByText("not known yet").waitFor();
+  const second = await openConsole("bank1", "Accounts");
+  await clickButton(second, "Deposit", "main");
+  const review = await reviewForm(second, { amount: "43" });
+  assert.match(review, /receives 43\.00 USD/);
+  assert.throws(() => assert.match(review, /submitted|equal posting/));
+});
+
 test("an error does not tell the user to repeat a request with a header", async () => {
   const page = await openAs("manager", "To do");
   const detail = "not settled: repeat the request with the same Idempotency-Key. Cause: no peer";

@@ -107,6 +107,8 @@ test("a sent row can be changed once it is cancelled, and its late request issue
   await typeTruck(page, 9_000_011);
   const otherTab = await openGrid(page);
   await clickButton(page, "Review");
+  // This tab is to learn the outcomes from the other one.
+  await page.route("**/v1/references?*", (route) => route.abort());
   const lostRequest = page.waitForRequest("**/v1/batch");
   await page.route("**/v1/batch", (route) => route.abort(), { times: 1 });
   await clickButton(page, "Issue 1 receipt");

@@ -1,5 +1,6 @@
 import { fetchJson, GRAIN_PATH } from "../api.js";
 import { offerCommodities } from "../titles/commodities.js";
+import { resolveSiteName } from "../titles/sites.js";
 import { buildPageUrl, createButton, createElement } from "../ui/dom.js";
 import { createField, listMembers, readFields } from "../ui/fields.js";
 import { createPagedTable } from "../ui/tables.js";
@@ -118,14 +119,23 @@ export function createFilterForm(context, source) {
     createElement("button", {}, "Apply"),
   );
   offerCommodities(form, context.operations);
-  form.addEventListener("submit", (event) => {
+  form.addEventListener("submit", async (event) => {
     event.preventDefault();
+    const values = readFields(form);
+    const { warehouse, site } = values;
+    if (site) {
+      // The list reports an outage.
+      values.site = await resolveSiteName(context.session, warehouse, site).catch(() => site);
+      if (!form.isConnected) {
+        return;
+      }
+    }
     const { sort, descending } = context.parameters;
     const url = buildPageUrl(getPageName(), {
       ...source.key,
       sort,
       descending,
-      ...readFields(form),
+      ...values,
       filtered: "true",
     });
     if (url === location.hash) {

@@ -23,7 +23,11 @@ export async function renderSearch(context) {
     parameters: { text = "" },
     signal,
   } = context;
-  const [, warehouse, serial] = /^([^/]+)\/(\d+)$/.exec(text) ?? [];
+  const [, member, serial] = /^([^/]+)\/(\d+)$/.exec(text) ?? [];
+  const names = context.session.members
+    .map(({ name }) => name)
+    .filter((name) => name.toLowerCase() === member?.toLowerCase());
+  const warehouse = names.length === 1 ? names[0] : member;
   const height = /^[1-9][\d,]*$/.test(text) && text.replaceAll(",", "");
   /** @type {[Match<RecordPage>, Match<Schemas["Block"]>, Match<Schemas["Transaction"]>, Match<Schemas["Commit"]>, Match<{result: Schemas["Receipt"]}>]} */
   const [firstPage, block, transaction, reference, namedReceipt] = await Promise.all([

@@ -112,7 +112,7 @@ class ConsoleTest {
     String nginx = NodeTests.requireProgram("nginx");
     runOnNetwork(
         directory.resolve("cluster"),
-        List.of("trader1", "bank1"),
+        List.of("trader1", "shipper1", "bank1"),
         2,
         (cluster, gateways, environment) -> {
           try (var second = new TestGateway(cluster, "bank1", new AtomicLong());
