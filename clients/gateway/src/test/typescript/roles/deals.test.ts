@@ -28,6 +28,7 @@ afterEach(closeAllPages);
 test("a trader offers 100 receipts in one transaction", async () => {
   const page = await openConsole("trader1", "Holdings");
   await applyFilters(page, { site: "nevada" });
+  await page.waitForURL(/site=nevada/);
   await waitForText(page, "100 titles");
   await clickButton(page, "Select all shown");
   await waitForText(page, "100 receipts selected, 100,000.00 bu");

@@ -3,6 +3,7 @@ import { afterEach, test } from "node:test";
 import {
   clickButton,
   closeAllPages,
+  confirmForm,
   findSubmissions,
   openPage,
   reviewForm,
@@ -10,7 +11,7 @@ import {
   waitForText,
 } from "../browser.js";
 import { createGatewayClient, expectSuccess } from "../gateways.js";
-import { openAccount } from "../records.js";
+import { fetchBalance, openAccount } from "../records.js";
 import { openAs, recordRequests, requestPayment, switchIdentity } from "./staff.js";
 
 const PAYEE = { to: "shipper1", to_account: "haulage" };
@@ -39,6 +40,24 @@ test("the next user of a browser gets none of the clerk's submissions, which ret
   await findSubmissions(page).getByText("Amount: 1777").waitFor();
   await clickButton(page, "Cancel submission");
   await findSubmissions(page).getByText("Not applied").waitFor();
+});
+
+test("a review that was open before another identity submitted the same payment does not pay again", async () => {
+  await openAccount("bank1", { owner: "trader1", account: "petty" }, "2000");
+  const clerk = await openAs("clerk", "Accounts");
+  const manager = await openAs("manager", "Accounts", clerk);
+  for (const page of [clerk, manager]) {
+    await clickButton(page, "Pay", "petty");
+    await reviewForm(page, { ...PAYEE, amount: "500" });
+  }
+  await clickButton(clerk, "Submit");
+  await clerk.locator(".confirmation").waitFor();
+  await clickButton(manager, "Submit");
+  await manager.getByText("Not submitted: clerk submitted the same values").waitFor();
+  assert.equal(await fetchBalance("petty"), "1500.00");
+  await clickButton(manager, "Make another one");
+  await confirmForm(manager);
+  assert.equal(await fetchBalance("petty"), "1000.00");
 });
 
 test("a submission that release 0.4.0 stored is settled, and only for its identity", async () => {

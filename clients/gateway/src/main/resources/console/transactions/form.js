@@ -207,6 +207,31 @@ export class TransactionForm {
   }
 
   /**
+   * Returns whether another identity has submitted the same values, and then offers no Submit. Only
+   * that identity can repeat its submission.
+   * @param {Record<string, string>} values @param {Review} review @param {string[]} separateKeys
+   */
+  #stopForeignDuplicate(values, review, separateKeys) {
+    const duplicates = this.#operations.submissions
+      .listForeignDuplicates(this.#createRequest(values), this.#openedMs, review)
+      .filter(({ key }) => !separateKeys.includes(key));
+    if (duplicates.length > 0) {
+      const shownKeys = [...separateKeys, ...duplicates.map(({ key }) => key)];
+      this.#showState(
+        duplicates.map(({ identity, timeMs, key }) =>
+          createNotice(
+            `Not submitted: ${identity} submitted the same values in this browser on ${formatTime(new Date(timeMs).toISOString())}. For that outcome, search for `,
+            createCode(key),
+            ".",
+          ),
+        ),
+        [createButton("Make another one", () => this.#showPreview(values, shownKeys))],
+      );
+    }
+    return duplicates.length > 0;
+  }
+
+  /**
    * @param {Record<string, string>} values
    * @param {string[]} separateKeys the duplicates in addition to which the user wants this applied
    */
@@ -241,22 +266,14 @@ export class TransactionForm {
     if (duplicate) {
       return this.#showDuplicate(duplicate, values, review);
     }
+    if (this.#stopForeignDuplicate(values, review, separateKeys)) {
+      return;
+    }
     const similar = this.#operations.submissions.listSimilar(this.#path, this.#openedMs);
-    const foreignDuplicates = this.#operations.submissions.listForeignDuplicates(
-      this.#createRequest(values),
-      review,
-    );
     const signal = this.#showState(
       [
         ...effects.nodes,
         this.#equalPosting,
-        ...foreignDuplicates.map(({ identity, timeMs, key }) =>
-          createNotice(
-            `${identity} submitted the same values in this browser on ${formatTime(new Date(timeMs).toISOString())}. This is applied in addition. For that outcome, search for `,
-            createCode(key),
-            ".",
-          ),
-        ),
         hasChanged && createNotice("The effects have changed since your review. Read them again."),
         similar.length > 0 &&
           createNotice("This is applied in addition to:", ...similar.map(describeRequest)),
@@ -309,7 +326,7 @@ export class TransactionForm {
     const duplicate = this.#findDuplicate(values, review, separateKeys);
     if (duplicate) {
       this.#repeatSubmission(duplicate);
-    } else {
+    } else if (!this.#stopForeignDuplicate(values, review, separateKeys)) {
       const { key } = this.#operations.submissions.addSubmission(
         this.#createRequest(values),
         this.#summary,

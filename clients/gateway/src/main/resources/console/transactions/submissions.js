@@ -35,6 +35,7 @@ const TAB_START_KEY = "wuhollow-tab-start-ms";
  * @property {Record<string, string>} values
  * @property {TextValues[]} [parts] as in a `TransactionRequest`
  * @property {string} identity
+ * @property {string} [customer] to which that identity is confined
  * @property {number} timeMs
  * @property {string} [cause] why the last attempt settled nothing
  * @property {Review} [review] absent if release 0.2.0 stored the submission
@@ -79,11 +80,15 @@ export class Submissions extends EventTarget {
    * @param {number} sinceMs also includes all that another tab has acknowledged since this time
    */
   listAll(sinceMs = Infinity) {
+    return this.#listStored().filter((submission) => this.#isListed(submission, sinceMs));
+  }
+
+  /** @param {Submission} submission @param {number} sinceMs as in `listAll` */
+  #isListed(submission, sinceMs) {
     const tabStartMs = Number(sessionStorage.getItem(TAB_START_KEY));
-    return this.#listStored().filter(
-      (submission) =>
-        sessionStorage.getItem(this.#prefix + submission.key) === null &&
-        (submission.acknowledgedMs ?? Infinity) >= (isDelayed(submission) ? tabStartMs : sinceMs),
+    return (
+      sessionStorage.getItem(this.#prefix + submission.key) === null &&
+      (submission.acknowledgedMs ?? Infinity) >= (isDelayed(submission) ? tabStartMs : sinceMs)
     );
   }
 
@@ -123,18 +128,19 @@ export class Submissions extends EventTarget {
   }
 
   /**
-   * Returns the unacknowledged duplicates of the member's other identities, such as the clerk of the
-   * last shift. A confined identity gets none, since it must not test its guess of an amount.
-   * @param {import("./requests.js").TransactionRequest} request @param {Review} review
+   * Returns the duplicates of the member's other identities, such as the clerk of the last shift. A
+   * confined identity gets only its customer's, since it must not test its guess of another amount.
+   * @param {import("./requests.js").TransactionRequest} request @param {number} sinceMs
+   * @param {Review} review
    */
-  listForeignDuplicates(request, review) {
-    if (!this.#session.roles_known || findOwnCustomer(this.#session)) {
-      return [];
-    }
+  listForeignDuplicates(request, sinceMs, review) {
+    const customer = findOwnCustomer(this.#session);
     return this.#listOfMember().filter(
       (other) =>
+        this.#session.roles_known &&
         other.identity !== this.#session.identity &&
-        other.acknowledgedMs === undefined &&
+        (!customer || other.customer === customer) &&
+        this.#isListed(other, sinceMs) &&
         other.path === request.path &&
         mayBeApplied(other) &&
         isDuplicate(other, request, review),
@@ -153,6 +159,7 @@ export class Submissions extends EventTarget {
       summary,
       review,
       identity: this.#session.identity,
+      customer: findOwnCustomer(this.#session),
       timeMs: Date.now(),
     };
     this.#saveSubmission(submission);
