@@ -7,7 +7,10 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ValidityFlag;
 
 /** The rejection of a call that reads a hot key of organization 2. */
@@ -28,6 +31,16 @@ class ContendedRejectionTest extends SimulatedClientTest {
     }
 
     assertThat(listEndorsersOfRecords()).containsOnly(List.of(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KEY_BUSY, 1", "RESULT_MISMATCH, 2"})
+  void asksTheSecondArbiterOnceTheFirstHoldsItsKeys(Failure.Code code, int expectedRequestCount) {
+    ledger.furtherRequiredOrganizations = OrganizationSet.of(3);
+    network.getPeer(21).scriptedFailures.add(code);
+
+    assertThat(listEndorsersOfRecords()).endsWith(List.of(1, 2, 3));
+    assertThat(network.getPeer(31).proposalCount).isEqualTo(expectedRequestCount);
   }
 
   private List<List<Integer>> listEndorsersOfRecords() {

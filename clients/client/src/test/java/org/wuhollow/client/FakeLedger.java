@@ -62,7 +62,7 @@ final class FakeLedger {
   /** Makes each counter a debit key of its guard. */
   boolean hasDebitKeys;
 
-  /** Must endorse each increment besides the caller and the guard. */
+  /** Must endorse each increment besides the caller and the guard. A rejection reads their keys. */
   OrganizationSet furtherRequiredOrganizations = OrganizationSet.EMPTY;
 
   private final EventLoop loop;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
@@ -502,7 +503,12 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
                   0,
                   ledger.identityVersion,
                   OrganizationSet.of(proposal.organizationId()),
-                  List.of(new KeyEntry(read.stateKey(), read.readVersion(), null)),
+                  Stream.concat(
+                          Stream.of(new KeyEntry(read.stateKey(), read.readVersion(), null)),
+                          ledger.furtherRequiredOrganizations.toList().stream()
+                              .map(id -> StateKeys.create(contract.getId(), "counter/" + id))
+                              .map(key -> new KeyEntry(key, Versions.ABSENT, null)))
+                      .toList(),
                   List.of(),
                   List.of(),
                   ByteString.copyFromUtf8(arguments.get("refusal")),

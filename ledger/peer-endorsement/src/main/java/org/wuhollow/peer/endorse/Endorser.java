@@ -225,12 +225,18 @@ public final class Endorser {
         Hash leafHash =
             BundleEntry.computeLeafHash(
                 id, finished.authorization(), encoded.bytes(), finished.runDigest());
-        checkExpectation(signed.getExpectedLeafHash(), leafHash, encoded.result());
-        claimKeys(
-            signed,
+        var attempt =
             new KeyClaims.Attempt(
-                id, proposal, signed.getOperationNumber(), requester, snapshot.getHeight()),
-            encoded.result());
+                id, proposal, signed.getOperationNumber(), requester, snapshot.getHeight());
+        // A record that reads two hot keys hardly ever matches before both are claimed.
+        boolean isRejection = encoded.result().kind() == ResultKind.REJECTION;
+        if (isRejection) {
+          claimKeys(signed, attempt, encoded.result());
+        }
+        checkExpectation(signed.getExpectedLeafHash(), leafHash, encoded.result());
+        if (!isRejection) {
+          claimKeys(signed, attempt, encoded.result());
+        }
         List<Reservations.Outflow> outflows = finished.run().listOutflows(encoded.result());
         if (!outflows.isEmpty()) {
           debits.reserveOutflows(
@@ -267,12 +273,8 @@ public final class Endorser {
       if (signed.getIsRejectionContended()) {
         claims.claimRejectionKeys(
             attempt,
-            result.keys().stream()
-                .filter(KeyEntry::isRead)
-                .filter(
-                    key ->
-                        mayClaimForRejection(attempt.proposal().organizationId(), key.stateKey()))
-                .toList(),
+            result.keys().stream().filter(KeyEntry::isRead).toList(),
+            stateKey -> mayClaimForRejection(attempt.proposal().organizationId(), stateKey),
             rules);
       }
       claims.withdrawOperation(attempt.proposal(), attempt.operationNumber());

@@ -13,6 +13,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.crypto.Hash;
@@ -121,19 +122,33 @@ public final class KeyClaims {
    * Claims all arbitrated keys that the attempt needs a turn for, or queues it and throws KEY_BUSY.
    */
   void claimKeys(Attempt attempt, List<KeyEntry> entries, IntFunction<GuardRules> rules) {
-    List<Access> accesses = claimArbitratedKeys(attempt, entries, rules);
+    List<Access> accesses =
+        claimArbitratedKeys(attempt, entries, rules, /* holdsUntilVerdict= */ false);
     if (!accesses.isEmpty()) {
       recordChanges(accesses);
     }
   }
 
-  /** Like {@link #claimKeys}, but holds each key of {@code reads} alone, as an update does. */
-  void claimRejectionKeys(Attempt attempt, List<KeyEntry> reads, IntFunction<GuardRules> rules) {
+  /**
+   * Like {@link #claimKeys}, but holds alone, as an update does, each key of {@code reads} that
+   * passes {@code filter}.
+   */
+  void claimRejectionKeys(
+      Attempt attempt,
+      List<KeyEntry> reads,
+      Predicate<ByteString> filter,
+      IntFunction<GuardRules> rules) {
     List<KeyEntry> updates =
         reads.stream()
+            .filter(read -> filter.test(read.stateKey()))
             .map(read -> new KeyEntry(read.stateKey(), read.readVersion(), new Change.Delete()))
             .toList();
-    var _ = claimArbitratedKeys(attempt, updates, rules);
+    // Deltas that resumed while the record waits for its turn at another arbiter would outdate it.
+    boolean hasOtherArbiter =
+        reads.stream()
+            .map(read -> findArbiter(read, rules))
+            .anyMatch(id -> id != 0 && id != organizationId);
+    var _ = claimArbitratedKeys(attempt, updates, rules, /* holdsUntilVerdict= */ hasOtherArbiter);
   }
 
   private synchronized void recordChanges(List<Access> accesses) {
@@ -144,18 +159,27 @@ public final class KeyClaims {
     }
   }
 
+  private static int findArbiter(KeyEntry entry, IntFunction<GuardRules> rules) {
+    return rules.apply(StateKeys.getContractId(entry.stateKey())).findArbiter(entry.stateKey());
+  }
+
   private List<Access> claimArbitratedKeys(
-      Attempt attempt, List<KeyEntry> entries, IntFunction<GuardRules> rules) {
+      Attempt attempt,
+      List<KeyEntry> entries,
+      IntFunction<GuardRules> rules,
+      boolean holdsUntilVerdict) {
     List<Access> accesses = new ArrayList<>(2);
     for (KeyEntry entry : entries) {
-      if (rules.apply(StateKeys.getContractId(entry.stateKey())).findArbiter(entry.stateKey())
-          == organizationId) {
+      if (findArbiter(entry, rules) == organizationId) {
         accesses.add(new Access(new StateKey(entry.stateKey()), entry));
       }
     }
     if (!accesses.isEmpty()) {
       claimAccesses(
-          attempt, identifyOperation(attempt.proposal(), attempt.operationNumber()), accesses);
+          attempt,
+          identifyOperation(attempt.proposal(), attempt.operationNumber()),
+          accesses,
+          holdsUntilVerdict);
     }
     return accesses;
   }
@@ -198,7 +222,7 @@ public final class KeyClaims {
   }
 
   private synchronized void claimAccesses(
-      Attempt attempt, OperationId operation, List<Access> accesses) {
+      Attempt attempt, OperationId operation, List<Access> accesses, boolean holdsUntilVerdict) {
     long nowNanos = nanoTime.getAsLong();
     evictExpired(nowNanos);
     if (transactions.containsKey(attempt.transactionId())) {
@@ -237,7 +261,7 @@ public final class KeyClaims {
             selectMode(access.entry(), keys.get(access.stateKey()), operation) == Mode.UNCLAIMED);
     removeWaiter(waiter);
     if (mayHoldClaims(operation, nowNanos)) {
-      addClaims(attempt.transactionId(), operation, accesses, nowNanos);
+      addClaims(attempt.transactionId(), operation, accesses, holdsUntilVerdict, nowNanos);
     }
   }
 
@@ -259,7 +283,12 @@ public final class KeyClaims {
         && waiter.turn.isLive(nowNanos);
   }
 
-  private void addClaims(Hash id, OperationId operation, List<Access> accesses, long nowNanos) {
+  private void addClaims(
+      Hash id,
+      OperationId operation,
+      List<Access> accesses,
+      boolean holdsUntilVerdict,
+      long nowNanos) {
     List<Claim> claims = new ArrayList<>(accesses.size());
     for (Access access : accesses) {
 
@@ -275,7 +304,7 @@ public final class KeyClaims {
                   key,
                   operation,
                   nowNanos + computeTimeoutNanos(id),
-                  nowNanos + meanCommitNanos / 2)
+                  nowNanos + (holdsUntilVerdict ? computeTimeoutNanos(id) : meanCommitNanos / 2))
               : new Claim(key, operation, earlier.deadlineNanos, earlier.deltaReleaseNanos));
       key.addClaim(claims.getLast(), access.entry().isRead());
       if (operation.organizationId() != organizationId) {

@@ -267,11 +267,28 @@ class KeyClaimsTest {
     claims.claimRejectionKeys(
         new KeyClaims.Attempt(createId(2), createProposal("rival"), 0, requester, snapshotHeight),
         List.of(new KeyEntry(KEY, 1, null)),
+        _ -> true,
         _ -> RULES);
     assertThat(tryClaim(3, "next", UPDATE)).isFalse();
     advanceTime(100);
 
     assertThat(claims.hasRecentChange(KEY)).isFalse();
+  }
+
+  @Test
+  void rejectionHoldsBackDeltasWhileItWaitsForAnotherArbiter() {
+    var requester = new RecordingRequester(2, turns);
+    claims.claimRejectionKeys(
+        new KeyClaims.Attempt(createId(1), createProposal("rival"), 0, requester, snapshotHeight),
+        List.of(
+            new KeyEntry(KEY, 1, null), new KeyEntry(StateKeys.create(1, "balance/3"), 1, null)),
+        _ -> true,
+        _ -> RULES);
+
+    advanceTime(600);
+    assertThat(tryClaim(2, "delta", DELTA)).isFalse();
+    commitTransaction(1);
+    assertTurns(2);
   }
 
   @Test

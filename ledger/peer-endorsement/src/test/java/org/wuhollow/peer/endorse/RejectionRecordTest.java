@@ -363,6 +363,10 @@ class RejectionRecordTest {
 
     assertThat(executeRejection(transaction, true, reads).getFailure().getCode())
         .isEqualTo(Failure.Code.KEY_BUSY);
+    // A record that differs gets its position in the queue too.
+    ByteString otherLeafHash = new Hash(5, 6, 7, 8).toByteString();
+    assertThat(executeRejection(transaction, true, reads, otherLeafHash).getFailure().getCode())
+        .isEqualTo(Failure.Code.KEY_BUSY);
   }
 
   @Test
@@ -564,6 +568,14 @@ class RejectionRecordTest {
 
   private ProposalOutcome executeRejection(
       TestTransaction transaction, boolean isContended, Consumer<ContractContext> accesses) {
+    return executeRejection(transaction, isContended, accesses, ByteString.EMPTY);
+  }
+
+  private ProposalOutcome executeRejection(
+      TestTransaction transaction,
+      boolean isContended,
+      Consumer<ContractContext> accesses,
+      ByteString expectedLeafHash) {
     ContractFunction function =
         ContractFunction.ofTransaction(
             "run",
@@ -573,7 +585,10 @@ class RejectionRecordTest {
             },
             "first",
             "second");
-    var signed = TestEndorser.signProposal(chain, transaction).setIsRejectionContended(isContended);
+    var signed =
+        TestEndorser.signProposal(chain, transaction)
+            .setIsRejectionContended(isContended)
+            .setExpectedLeafHash(expectedLeafHash);
     return new TestEndorser(endorserId, ledger, claims)
         .executeProposals(
             EndorseRequest.newBuilder().addProposals(signed).build(),

@@ -1,6 +1,7 @@
 package org.wuhollow.client.internal.submission;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.Authorization;
+import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.EndorseResponse;
 import org.wuhollow.protocol.Failure;
@@ -57,6 +59,8 @@ final class EndorsementCollector {
   // The trailing organizations are asked once the leading ones have answered.
   private final Set<Integer> leadingIds = new HashSet<>();
   private final Set<Integer> trailingIds = new HashSet<>();
+  // The rejections that will be dropped once all their arbiters have answered.
+  private final Map<Integer, RetryCause> mismatchesByIndex = new LinkedHashMap<>();
   private EventLoop.@Nullable Timer stragglerTimer;
 
   EndorsementCollector(
@@ -92,6 +96,11 @@ final class EndorsementCollector {
       }
       if (hasReservation(attempt) && !prepareReservations(attempt, endorsers.foreignIds())) {
         continue;
+      }
+      if (attempt.result.kind() == ResultKind.REJECTION && endorsers.foreignIds().size() > 1) {
+        // Turns that are requested at once rarely coincide. All clients use the same order.
+        leadingIds.add(Collections.min(endorsers.foreignIds()));
+        trailingIds.addAll(endorsers.foreignIds());
       }
       for (int id : endorsers.foreignIds()) {
         openRequests
@@ -187,6 +196,12 @@ final class EndorsementCollector {
   }
 
   private void advance() {
+    mismatchesByIndex.forEach(
+        (index, cause) -> {
+          if (openRequests.values().stream().noneMatch(request -> request.indexes.get(index))) {
+            dropAttempt(index, cause);
+          }
+        });
     openRequests.values().removeIf(OrganizationRequest::cancelIfUnneeded);
     sendRequests();
     if (complete.isEmpty()) {
@@ -359,7 +374,13 @@ final class EndorsementCollector {
           refusalCount += cause.kind() == RetryCause.Kind.KEY_BUSY ? 0 : 1;
           boolean isReplaced =
               Failures.isPeerFault(outcome.getFailure()) && isReplaceable(selector, index);
-          dropAttempt(index, isReplaced ? cause.toReroute() : cause);
+          if (attempt.result.kind() == ResultKind.REJECTION
+              && outcome.getFailure().getCode() == Failure.Code.RESULT_MISMATCH) {
+            // This arbiter holds its keys, but another's keep changing until that is asked too.
+            mismatchesByIndex.put(index, cause);
+          } else {
+            dropAttempt(index, isReplaced ? cause.toReroute() : cause);
+          }
         } else {
           countEndorsement(index, nowMs);
         }
