@@ -7,6 +7,7 @@ import com.google.common.base.Ticker;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class PacerTest {
   private static final long SLICE_NANOS = 2_000_000;
@@ -22,6 +23,12 @@ class PacerTest {
       int coreCount, double ledgerCores, double expectedCores) {
     assertThat(simulateHistory(createPacer(coreCount), ledgerCores, 10_000))
         .isCloseTo(expectedCores, within(0.01));
+  }
+
+  @Test
+  @ExpectedFailure("the history stops while the ledger takes over 40% of the cores")
+  void historyUsesIdleTimeBesideABusyLedger() {
+    assertThat(simulateHistory(createPacer(1), 0.55, 10_000)).isGreaterThan(0.1);
   }
 
   @Test

@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -32,6 +34,7 @@ import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Runs peer 6, whose parent is orderer 11, against scripted nodes in simulated time. */
 class SynchronizerTest {
@@ -116,6 +119,25 @@ class SynchronizerTest {
     for (long height = 1; height <= chain.getHeight(); height++) {
       assertThat(ledger.get().readBlock(height).getBlock()).isEqualTo(chain.getBlock(height));
     }
+  }
+
+  @Test
+  @ExpectedFailure("a peer on a slow link never gets a block that takes over 4.5 s")
+  void receivesABlockThatTakesSecondsFromAnySource() throws Exception {
+    long transferMs = 15_000;
+    List<ScriptedNetwork.Node> nodes = IntStream.range(0, 100).mapToObj(network::getNode).toList();
+    nodes.forEach(node -> node.maxDeliveredHeight = 0);
+    appendBlocks(1);
+    Map<ScriptedNetwork.Stream, Long> openingTimesMs = new HashMap<>();
+    synchronizer.start(HistorySource.NONE);
+
+    waitUntil(
+        "one stream stays open for the block's transfer",
+        () -> {
+          long nowMs = scheduler.getTimeMs();
+          return nowMs - openingTimesMs.computeIfAbsent(network.findLastStream(), _ -> nowMs)
+              >= transferMs;
+        });
   }
 
   static Stream<Named<UnaryOperator<Block>>> listAlterations() {
