@@ -174,6 +174,18 @@ class OverloadTest extends SimulatedClientTest {
   }
 
   @Test
+  void refusesOverloadInATransitionAfterTenSeconds() {
+    runGuardedLoad("k", 100);
+    network.changeConfiguration(next -> next.getLimitsBuilder().setBlockTimeoutMs(21));
+    ledger.blockCapacity = 10;
+
+    assertThat(network.runLoad(client, 30_000, 1_500, index -> createIncrement("l" + index)))
+        .filteredOn(item -> item.outcome() instanceof Outcome.Refused)
+        .isNotEmpty()
+        .allMatch(item -> item.latencyMs() <= 11_000);
+  }
+
+  @Test
   void memberThatRefusesAndReconnectsDelaysOnlyTheOperationsThatNeedIt() {
     network.getPeers(1).forEach(peer -> peer.serviceTimePerProposalMs = 1);
     network.getPeers(2).forEach(peer -> peer.requestFailure = Failure.Code.OVERLOADED);

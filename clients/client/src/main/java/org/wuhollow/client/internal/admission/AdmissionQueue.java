@@ -4,19 +4,20 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.wuhollow.client.internal.runtime.EventLoop;
 
 /**
  * Holds operations back while their organization's limit is reached. Excess load waits briefly and
- * is then refused here, before it costs a signature. What a stall or a transition has held back is
- * no excess load: it forms a backlog, which gets the capacity that new items leave.
+ * is then refused here, before it costs a signature. What a stall has held back is no excess load:
+ * it forms a backlog, which gets the capacity that new items leave.
  */
 public final class AdmissionQueue<T> {
   private static final long MAX_WAIT_MS = 500;
   // While some are refused, a longer wait would add latency and bursts but no throughput.
   private static final long MAX_WAIT_WHILE_SHEDDING_MS = 100;
+  private static final long DEFERRAL_CHECK_INTERVAL_MS = 100;
 
   private record Waiter<T>(T item, long arrivalTimeMs) {}
 
@@ -25,7 +26,7 @@ public final class AdmissionQueue<T> {
   private final Consumer<T> admitter;
   private final Consumer<T> backlogAdmitter;
   private final Consumer<T> refuser;
-  private final BooleanSupplier transitionCheck;
+  private final LongPredicate defersRefusal;
   private final Deque<Waiter<T>> waiters = new ArrayDeque<>();
   private final SequencedSet<T> backlog = new LinkedHashSet<>();
   private final SequencedSet<T> deferredItems = new LinkedHashSet<>();
@@ -33,8 +34,8 @@ public final class AdmissionQueue<T> {
   private boolean isServing;
 
   /**
-   * Both admitters acquire from {@code limit}, unless their item has ended meanwhile. No item is
-   * refused while {@code transitionCheck} returns true.
+   * Both admitters acquire from {@code limit}, unless their item has ended meanwhile. An overdue
+   * item stays for as long as {@code defersRefusal} accepts its wait in milliseconds.
    */
   public AdmissionQueue(
       EventLoop loop,
@@ -42,13 +43,13 @@ public final class AdmissionQueue<T> {
       Consumer<T> admitter,
       Consumer<T> backlogAdmitter,
       Consumer<T> refuser,
-      BooleanSupplier transitionCheck) {
+      LongPredicate defersRefusal) {
     this.loop = loop;
     this.limit = limit;
     this.admitter = admitter;
     this.backlogAdmitter = backlogAdmitter;
     this.refuser = refuser;
-    this.transitionCheck = transitionCheck;
+    this.defersRefusal = defersRefusal;
   }
 
   public void addItem(T item) {
@@ -82,14 +83,21 @@ public final class AdmissionQueue<T> {
         // While some must be refused, the newest go first: the oldest would all wait in full.
         admitter.accept((limit.isShedding() ? waiters.removeLast() : waiters.remove()).item());
       }
-      // One per call, so that completions pace the backlog.
-      SequencedSet<T> olderItems = backlog.isEmpty() ? deferredItems : backlog;
-      if (!olderItems.isEmpty() && limit.admitsBacklog()) {
-        backlogAdmitter.accept(olderItems.removeFirst());
-      }
+      admitFromBacklog();
       refuseOverdueWaiters();
     } finally {
       isServing = false;
+    }
+  }
+
+  /** Admits one item per call, so that completions pace the backlog. */
+  private void admitFromBacklog() {
+    int inFlightCount = limit.getInFlightCount();
+    // An item that has ended causes no completion, and so no further call.
+    while (limit.getInFlightCount() == inFlightCount
+        && !(backlog.isEmpty() && deferredItems.isEmpty())
+        && limit.admitsBacklog()) {
+      backlogAdmitter.accept((backlog.isEmpty() ? deferredItems : backlog).removeFirst());
     }
   }
 
@@ -101,12 +109,14 @@ public final class AdmissionQueue<T> {
   private void refuseOverdueWaiters() {
     long nowMs = loop.getTimeMs();
     while (!waiters.isEmpty() && nowMs >= getNextDeadlineMs()) {
-      Waiter<T> waiter = waiters.remove();
-      if (limit.hasStalledSince(waiter.arrivalTimeMs()) || transitionCheck.getAsBoolean()) {
-        deferredItems.add(waiter.item());
+      long arrivalTimeMs = waiters.element().arrivalTimeMs();
+      if (limit.hasStalledSince(arrivalTimeMs)) {
+        deferredItems.add(waiters.remove().item());
+      } else if (defersRefusal.test(nowMs - arrivalTimeMs)) {
+        break;
       } else {
         limit.recordShedding();
-        refuser.accept(waiter.item());
+        refuser.accept(waiters.remove().item());
         // Overload leaves no capacity for the deferred items, which would wait for their timeouts.
         if (!deferredItems.isEmpty()) {
           refuser.accept(deferredItems.removeLast());
@@ -116,7 +126,7 @@ public final class AdmissionQueue<T> {
     if (!waiters.isEmpty() && !isTimerSet) {
       isTimerSet = true;
       loop.schedule(
-          getNextDeadlineMs() - nowMs,
+          nowMs < getNextDeadlineMs() ? getNextDeadlineMs() - nowMs : DEFERRAL_CHECK_INTERVAL_MS,
           () -> {
             isTimerSet = false;
             serveWaiters();

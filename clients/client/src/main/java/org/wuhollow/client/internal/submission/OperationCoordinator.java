@@ -100,7 +100,7 @@ public final class OperationCoordinator {
             this::admitOperation,
             this::resumeOperation,
             this::refuseOperation,
-            () -> topology.getOwnGroup().defersRefusal(0));
+            ageMs -> topology.getOwnGroup().defersRefusal(ageMs));
     this.retryScheduler = new RetryScheduler(topology, heightWaiter, random);
     this.tracker = new StatusTracker(topology, follower, this::handleVerdict);
     this.submitter = new BundleSubmitter(topology, tracker, random, this::startCancellations);

@@ -82,7 +82,7 @@ final class SharedValidatorModel {
         new GradientLimit(loop, baseDelayFactory.apply(SharedValidatorModel.this::getQueueTimeMs));
     final AdmissionQueue<Arrival> queue =
         new AdmissionQueue<>(
-            loop, limit, this::admitRequest, this::admitRequest, this::refuseRequest, () -> false);
+            loop, limit, this::admitRequest, this::admitRequest, this::refuseRequest, _ -> false);
 
     Client(Member member) {
       this.member = member;
