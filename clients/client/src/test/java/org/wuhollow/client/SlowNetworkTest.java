@@ -98,6 +98,27 @@ class SlowNetworkTest extends SimulatedClientTest {
   }
 
   @Test
+  void refusesQuicklyIfSaturatedPeersAlsoPause() {
+    FakePeer peer = network.getPeer(11);
+    network.getPeer(12).requestFailure = Failure.Code.OVERLOADED;
+    for (int timeMs = 0; timeMs < 16_000; timeMs += 200) {
+      loop.schedule(timeMs + 100, () -> peer.requestFailure = Failure.Code.OVERLOADED);
+      loop.schedule(timeMs + 200, () -> peer.requestFailure = null);
+    }
+    for (int timeMs = 2_000; timeMs < 16_000; timeMs += 2_000) {
+      loop.schedule(timeMs, () -> ledger.setStalled(true));
+      loop.schedule(timeMs + 1_500, () -> ledger.setStalled(false));
+    }
+
+    List<Completion> completions = runLoad(15);
+
+    assertThat(completions.subList(5 * RATE_PER_SECOND, 15 * RATE_PER_SECOND))
+        .filteredOn(item -> item.outcome() instanceof Outcome.Refused)
+        .hasSizeGreaterThan(RATE_PER_SECOND)
+        .allMatch(item -> item.latencyMs() <= 1_000);
+  }
+
+  @Test
   void refusesQuicklyWhileAnotherPeerStaysUnready() {
     FakePeer unreadyPeer = network.getPeer(11);
     network.runLoad(client, 1_000, 100, index -> createIncrement("a" + index));

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,6 @@ public final class PeerGroup {
   private final List<Peer> peers;
   private final NodeSelector<Peer> selector;
   private final Consumer<Peer> prober;
-  private final BooleanSupplier stallRecoveryCheck;
   private final DebitRouter debitRouter;
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final LatencyEstimator endorsementLatency = new LatencyEstimator();
@@ -51,6 +49,7 @@ public final class PeerGroup {
   private long requestsBeforeSecondConnection;
   private long outageProbeTimeMs;
   private long preferenceEndMs;
+  private long stallRecoveryEndMs;
   private boolean hasExactReaders;
 
   PeerGroup(
@@ -60,9 +59,7 @@ public final class PeerGroup {
       int clientMemberId,
       long rootWindowMs,
       RandomGenerator random,
-      Consumer<Peer> prober,
-      BooleanSupplier stallRecoveryCheck) {
-    this.stallRecoveryCheck = stallRecoveryCheck;
+      Consumer<Peer> prober) {
     this.loop = loop;
     this.name = name;
     this.peers = peers;
@@ -135,7 +132,14 @@ public final class PeerGroup {
    */
   public boolean defersRefusal(long ageMs) {
     return ageMs < MAX_DEFERRED_AGE_MS
-        && (stallRecoveryCheck.getAsBoolean() || peers.stream().anyMatch(Peer::isInTransition));
+        && (loop.getTimeMs() < stallRecoveryEndMs || peers.stream().anyMatch(Peer::isInTransition));
+  }
+
+  /** Saturated peers pause too. Their pauses must not keep deferring the refusals of overload. */
+  void startStallRecovery(long durationMs) {
+    if (!isOverloaded()) {
+      stallRecoveryEndMs = Math.max(stallRecoveryEndMs, loop.getTimeMs() + durationMs);
+    }
   }
 
   /** Records that a peer has refused an endorsement for load. One such peer is no overload. */

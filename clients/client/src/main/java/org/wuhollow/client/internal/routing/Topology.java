@@ -49,7 +49,6 @@ public final class Topology {
   private final HeightSurvey heightSurvey = new HeightSurvey(this);
   private long sessionHeight;
   private long reportedConfigurationNumber;
-  private long stallRecoveryEndMs;
   private long heightAdvanceTimeMs;
 
   public Topology(
@@ -109,7 +108,9 @@ public final class Topology {
 
   /** Defers refusals while the peers validate the blocks that a stall has held back. */
   public void startStallRecovery(long durationMs) {
-    stallRecoveryEndMs = Math.max(stallRecoveryEndMs, loop.getTimeMs() + durationMs);
+    if (durationMs > 0) {
+      groups.values().forEach(group -> group.startStallRecovery(durationMs));
+    }
   }
 
   public OrdererRouter getOrdererRouter() {
@@ -238,8 +239,7 @@ public final class Topology {
         getOrganizationId(),
         RootWindows.computeMaxWindowMs(configuration),
         random,
-        peer -> peer.sendProbe(getHeight(), configuration.getNumber()),
-        () -> loop.getTimeMs() < stallRecoveryEndMs);
+        peer -> peer.sendProbe(getHeight(), configuration.getNumber()));
   }
 
   private Peer createPeer(NodeDefinition definition, Connector.SessionFactory sessionFactory) {
