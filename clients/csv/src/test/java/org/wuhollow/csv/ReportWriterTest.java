@@ -12,6 +12,7 @@ import org.apache.commons.csv.CSVParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 final class ReportWriterTest {
   @ParameterizedTest
@@ -73,6 +74,13 @@ final class ReportWriterTest {
                 DecimalSeparator.POINT,
                 Map.of("gross", "8.000", "tare", "3.000", "quantity", "5.000")))
         .endsWith(",8.000,3.000,5.000,,,,,\r\n");
+  }
+
+  @Test
+  @ExpectedFailure("a spreadsheet rounds an exported serial of 12 digits")
+  void marksALongSerial() throws IOException {
+    assertThat(writeRow("holdings", DecimalSeparator.POINT, Map.of("serial", "943099123456")))
+        .contains("'943099123456");
   }
 
   @Test

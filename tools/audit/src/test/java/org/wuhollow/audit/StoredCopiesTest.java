@@ -23,6 +23,7 @@ import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Which blocks the audit expects in a peer's directories, in a backup and in a summary. */
 class StoredCopiesTest extends AuditTestBase {
@@ -350,6 +351,14 @@ class StoredCopiesTest extends AuditTestBase {
     Files.createSymbolicLink(archiveDirectory, otherHost.resolve("absent"));
 
     assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the audit of a directory without any block passes with a warning")
+  void auditThatComparesNoBlockFails() throws IOException {
+    LocalFileSystem.INSTANCE.deleteRecursively(blockDirectory);
+
+    assertThat(runAudit().failures()).isNotEmpty();
   }
 
   /** An empty mount point looks like a peer that has not started yet. */

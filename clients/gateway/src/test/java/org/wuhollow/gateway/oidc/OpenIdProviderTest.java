@@ -2,6 +2,7 @@ package org.wuhollow.gateway.oidc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.gateway.http.Problem;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** The provider also publishes a key on a curve that the gateway lacks, and a null endpoint. */
 final class OpenIdProviderTest {
@@ -36,7 +38,7 @@ final class OpenIdProviderTest {
   private String issuer;
   private OpenIdProvider provider;
   private volatile RSAKey key;
-  private volatile String idToken;
+  private volatile String tokenResponse;
 
   @BeforeEach
   void startProvider() throws Exception {
@@ -53,7 +55,7 @@ final class OpenIdProviderTest {
                 .formatted(issuer));
     serveDocument(
         "/keys", () -> "{\"keys\": [" + UNSUPPORTED_KEY + ", " + key.toPublicJWK() + "]}");
-    serveDocument("/token", () -> "{\"id_token\": \"" + idToken + "\"}");
+    serveDocument("/token", () -> tokenResponse);
     server.start();
     var rule = new AccessRule("sub", "clerk", null, AccessRule.Access.TRANSACT);
     provider =
@@ -80,7 +82,8 @@ final class OpenIdProviderTest {
   void followsARotationUnderTheSameKeyId() throws Exception {
     String earlierToken = signToken("JWT");
     rotateKey();
-    idToken = signToken("JWT");
+    String idToken = signToken("JWT");
+    tokenResponse = "{\"id_token\": \"" + idToken + "\"}";
 
     assertThat(provider.redeemGrant(Map.of(), (_, _) -> {}).path("token").asText())
         .isEqualTo(idToken);
@@ -89,6 +92,15 @@ final class OpenIdProviderTest {
 
     rotateKey();
     waitUntilAccepted(signToken("JWT"));
+  }
+
+  @Test
+  @ExpectedFailure("a refresh without an ID token ends the session")
+  void renewsASessionWithAnAccessTokenAlone() throws Exception {
+    tokenResponse = "{\"access_token\": \"" + signToken("at+jwt") + "\"}";
+
+    assertThatCode(() -> provider.redeemGrant(Map.of("grant_type", "refresh_token"), (_, _) -> {}))
+        .doesNotThrowAnyException();
   }
 
   private void rotateKey() throws JOSEException {
