@@ -10,6 +10,7 @@ so the new peer replaced a running one. Under `bft`, three own peers need two ac
 **Fix.** From rules version 5, an orderer chooses among the peers of the genesis and those that are older than itself, or else the oldest. The choice must not change
 within an epoch, since a former holder's stale marker would confirm an old disk; so it waits for the activation. For every other change of holders, `config submit` asks the nodes,
 and refuses if a quorum can vote now but could not afterwards (`MarkerHolderCheck`). `MarkerQuorums` moved to `core` for that.
+My first check compared only node IDs. Another tester then stopped ordering with `move-node`, so a moved node now counts as stopped after the update.
 
 **Cost.** In a network whose members grew from one peer each, all orderers keep using the first ones. The check can delay a submission by 5 s if a node is silent, and a refusal takes 15 s.
 

@@ -29,7 +29,7 @@ record MarkerHolderCheck(NetworkConfiguration current, NetworkConfiguration next
 
   /** Waits up to {@code timeout} for the nodes that the update needs. */
   void checkRunningNodes(Member member, Duration timeout) throws IOException, InterruptedException {
-    if (!changesHolders()) {
+    if (!changesHolders() && listNodes().stream().noneMatch(this::isMoved)) {
       return;
     }
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -52,12 +52,28 @@ record MarkerHolderCheck(NetworkConfiguration current, NetworkConfiguration next
   boolean losesQuorum(Set<Integer> runningIds) {
     Set<Integer> allIds =
         listNodes().stream().map(NodeDefinition::getId).collect(Collectors.toSet());
-    return canVote(current, runningIds) && canVote(next, allIds) && !canVote(next, runningIds);
+    return canVote(current, runningIds)
+        && canVote(next, removeMovedIds(allIds))
+        && !canVote(next, removeMovedIds(runningIds));
+  }
+
+  /** A moved node is unreachable from the update until its restart at the new address. */
+  private Set<Integer> removeMovedIds(Set<Integer> nodeIds) {
+    return listNodes().stream()
+        .filter(node -> nodeIds.contains(node.getId()) && !isMoved(node))
+        .map(NodeDefinition::getId)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isMoved(NodeDefinition node) {
+    NodeDefinition updated = next.findNode(node.getName());
+    return updated != null
+        && (!updated.getHost().equals(node.getHost()) || updated.getPort() != node.getPort());
   }
 
   private IOException createRefusal(Set<Integer> runningIds) {
     return new IOException(
-        "the update would lose the quorum: it changes the peers that store the orderers' vote markers, and too few of them would run while %s do not answer; start those first, or add one peer at a time"
+        "the update would lose the quorum: it changes or moves the nodes that store the orderers' vote markers, and too few of them would run while %s do not answer; start those first, or change one node at a time"
             .formatted(
                 listNodes().stream()
                     .filter(node -> !runningIds.contains(node.getId()))

@@ -35,6 +35,19 @@ class MarkerHolderCheckTest {
     assertThat(second.losesQuorum(Set.of(1, 2, 3, 11, 12, 13, 21))).isFalse();
   }
 
+  @Test
+  void movedPeerLosesTheQuorumOnlyWhileAMemberIsDown() {
+    NetworkConfiguration current = createConfiguration(0);
+    Genesis.Builder moved = current.getGenesis().toBuilder();
+    moved.getConfigurationBuilder().getPeersBuilder(0).setHost("moved.example").setPort(7000);
+    var check =
+        new MarkerHolderCheck(
+            current, NetworkConfiguration.fromGenesis(moved.build().toByteString()));
+
+    assertThat(check.losesQuorum(IDS_WITHOUT_MEMBER_4)).isTrue();
+    assertThat(check.losesQuorum(ALL_IDS)).isFalse();
+  }
+
   private static NetworkConfiguration createConfiguration(int addedPeerCount) {
     Configuration.Builder builder =
         ConfigurationDefaults.createBuilder(NetworkConfiguration.BFT)
