@@ -22,8 +22,11 @@ import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.recovery.PeerBackup;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.ConfigurationRequest;
+import org.wuhollow.protocol.ConfigurationResponse;
 import org.wuhollow.protocol.DeliverRequest;
 import org.wuhollow.protocol.DescribeLedgerRequest;
+import org.wuhollow.protocol.InspectionServiceGrpc;
 import org.wuhollow.protocol.LedgerDescription;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.RecoveryServiceGrpc;
@@ -99,6 +102,27 @@ class PeerNodeTest extends PeerNetworkTestBase {
         "the peer reports its removal", () -> getDetail(leaf, "is_in_configuration").equals(false));
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(20));
     assertThat(runningPeers.get(leaf).context().getStatus().height()).isEqualTo(1);
+  }
+
+  @Test
+  void peerThatWaitsForTheOrderersGivesThemTheUpdatesBehindItsHead() throws Exception {
+    SignedConfigurationUpdate update =
+        approveFirstUpdate(chain.getGenesis().getMessage().toBuilder());
+    chain.appendSignedUpdate(update);
+    commitBlocks(1);
+    List.copyOf(runningPeers.keySet()).forEach(this::stopPeer);
+    ordererServer.close();
+    startPeer(leaf);
+
+    ConfigurationResponse response =
+        InspectionServiceGrpc.newBlockingStub(
+                ordererContext.getTransport().getChannel(leaf.getId()))
+            .withWaitForReady()
+            .withDeadlineAfter(Duration.ofMinutes(1))
+            .listConfigurationUpdates(ConfigurationRequest.getDefaultInstance());
+
+    assertThat(response.getUpdatesList()).containsExactly(update.toByteString());
+    assertThat(runningPeers.get(leaf).context().getStatus().isReady()).isFalse();
   }
 
   @Test

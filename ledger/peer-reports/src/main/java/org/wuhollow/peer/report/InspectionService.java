@@ -180,9 +180,15 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   @Override
   public void listConfigurationUpdates(
       ConfigurationRequest request, StreamObserver<ConfigurationResponse> responses) {
+    // A restored orderer needs them to verify this peer's head, and would otherwise take the peer
+    // for absent. A restarted peer is not ready before the orderers are.
+    CallerIdentity caller = CallerIdentity.getCurrent();
+    boolean mayBeOrderer =
+        caller.isRemovedNode() || transport.getConfiguration().findOrderer(caller.nodeId()) != null;
     startCall(
         lookupExecutor,
         request.getSerializedSize(),
+        /* needsReadyPeer= */ !mayBeOrderer,
         responses,
         _ -> {
           ConfigurationResponse.Builder response =
@@ -285,6 +291,15 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
       int requestBytes,
       StreamObserver<T> responses,
       Function<LedgerSnapshot, T> handler) {
+    startCall(executor, requestBytes, /* needsReadyPeer= */ true, responses, handler);
+  }
+
+  private <T> void startCall(
+      Executor executor,
+      int requestBytes,
+      boolean needsReadyPeer,
+      StreamObserver<T> responses,
+      Function<LedgerSnapshot, T> handler) {
     if (requestBytes > MAX_REQUEST_BYTES) {
       sendError(
           responses,
@@ -310,7 +325,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
           () -> {
             try {
               if (!call.isCancelled()) {
-                runCall(responses, handler);
+                runCall(needsReadyPeer, responses, handler);
               }
             } finally {
               permits.release();
@@ -321,8 +336,9 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     }
   }
 
-  private <T> void runCall(StreamObserver<T> responses, Function<LedgerSnapshot, T> handler) {
-    if (isClosed || !ledger.isReady()) {
+  private <T> void runCall(
+      boolean needsReadyPeer, StreamObserver<T> responses, Function<LedgerSnapshot, T> handler) {
+    if (isClosed || (needsReadyPeer && !ledger.isReady())) {
       sendError(
           responses,
           Status.UNAVAILABLE,
