@@ -8,9 +8,13 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -25,6 +29,7 @@ import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class ReservationsTest {
   private static final ByteString DEBIT_KEY = StateKeys.create(1, "cash-debit/1");
@@ -181,6 +186,41 @@ class ReservationsTest {
     reservations.recordBlock(6, List.of(createVerdict(1, ValidityFlag.VALID)));
 
     assertThat(client.turns).containsExactly(2L);
+  }
+
+  /** Each block credits one debit's amount, and three debits arrive. A commit takes two blocks. */
+  @Test
+  @ExpectedFailure(
+      "debits of an account that credits keep refilling time out instead of being rejected")
+  void debitsBeyondTheCreditsAreDecidedWithinTheirTimeout() {
+    var client = new Client(1, null);
+    SequencedMap<Integer, Integer> arrivalHeightsByNumber = new LinkedHashMap<>();
+    Map<Integer, Integer> numbersByCommitHeight = new HashMap<>();
+    long balance = 10;
+    for (int height = 1; height <= 150; height++) {
+      for (int index = 0; index < 3; index++) {
+        arrivalHeightsByNumber.put(10_000 + 3 * height + index, height);
+      }
+      for (int number : List.copyOf(arrivalHeightsByNumber.keySet())) {
+        // Without a balance, the owner's peer would record a rejection.
+        if (balance < 10) {
+          arrivalHeightsByNumber.remove(number);
+        } else if (!numbersByCommitHeight.containsKey(height + 2)
+            && tryReserve(client, number, height, balance, 10)) {
+          arrivalHeightsByNumber.remove(number);
+          numbersByCommitHeight.put(height + 2, number);
+        }
+      }
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(400);
+      Integer committed = numbersByCommitHeight.remove(height + 1);
+      balance += committed == null ? 10 : 0;
+      reservations.recordBlock(
+          height + 1,
+          committed == null ? List.of() : List.of(createVerdict(committed, ValidityFlag.VALID)));
+    }
+
+    // 75 blocks are the default timeout of 30 s.
+    assertThat(arrivalHeightsByNumber.values()).allMatch(arrivalHeight -> arrivalHeight > 75);
   }
 
   @Test
