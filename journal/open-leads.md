@@ -34,7 +34,7 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
 ## Clients and contracts
 - Seen in 1,083 calls of one run: debits of a nearly empty account that is refilled meanwhile time out as `CONFLICT`. No account was overdrawn. By reading, [that follows from the queue](debit-queue.md#an-account-that-credits-keep-refilling).
 - Seen: HTTP 428 names no height, and `token list` still shows a token that another gateway revoked.
-- By reading: after two calls of `requireBlockTime`, a rejection can quote another deadline than the one that fails first at its block time.
+- An atomic transaction's rejection can quote another deadline than the one that fails first at its block time: `CallSequence.convertRejection` omits the time bounds of the earlier operations. `AtomicDeadlineTest` shows it. A fix changes the result's bytes, so it needs a rules version.
 - Seen: a proof cannot disclose a permit's secret argument by name.
 - By reading: under rules version 3, only the SDK and the command refuse a confined identity. A raw `identity enroll` with that role gives one that 0.3.0 does not confine.
 - By reading: a JAR's slow check or report delays other contracts' proofs, and a hanging formatter all of its member's event streams.

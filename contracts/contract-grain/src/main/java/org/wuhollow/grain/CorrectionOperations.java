@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.Organization;
 import org.wuhollow.grain.model.ConsentStatus;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Goods;
@@ -42,19 +43,18 @@ final class CorrectionOperations {
                 : null,
             arguments.getText("reason", GrainArguments.MAX_TEXT_BYTES),
             receipt.holding().customer());
+    String key = GrainKeys.buildCorrectionKey(warehouseId, receipt.holding().holderId(), name);
     state.createRecord(
-        GrainKeys.buildCorrectionKey(warehouseId, receipt.holding().holderId(), name),
-        correction.encode(),
-        () -> state.describeRecord("correction", warehouseId, name));
+        key, correction.encode(), () -> state.describeRecord("correction", warehouseId, name));
     // The receipt names one request, and the withdrawal of a later one must not hide an earlier.
-    if (!receipt.correction().equals(name)
-        && findMarkedCorrection(state, title, receipt)
-            .filter(earlier -> earlier.status() == ConsentStatus.REQUESTED)
-            .isPresent()) {
+    Optional<Integer> pendingHolderId = findPendingHolderId(request, title, receipt, key);
+    if (pendingHolderId.isPresent()) {
       throw new ContractRejection(
           state.describeTitle(title)
               + " has the pending correction "
               + receipt.correction()
+              + " for "
+              + state.getName(pendingHolderId.get())
               + "; cancel that first");
     }
     state.putReceipt(title, receipt.withCorrection(name));
@@ -91,8 +91,9 @@ final class CorrectionOperations {
         closeCorrection(request, warehouseId, holder.memberId(), ConsentStatus.APPROVED);
     requireCustomer(request, warehouseId, holder, correction);
     var title = new Title.OfReceipt(warehouseId, correction.serial());
-    Receipt receipt = state.getOwnLiveReceipt(title);
-    state.requireQuantity(title, receipt, correction.quantity());
+    Receipt receipt =
+        getCorrectableReceipt(
+            state, title, holder, request.arguments().getIdentifier("correction"), correction);
     state.putReceipt(title, receipt.withStatus(TitleStatus.VOIDED), correction.reason());
     Correction.Replacement replacement = correction.replacement();
     if (replacement != null) {
@@ -114,6 +115,25 @@ final class CorrectionOperations {
     state.addStock(warehouseId, receipt.goods(), -receipt.quantity());
   }
 
+  /** Rejects unless {@code holder} can approve {@code correction} for the receipt as it is now. */
+  static Receipt getCorrectableReceipt(
+      GrainState state, Title.OfReceipt title, Party holder, String name, Correction correction) {
+    Receipt receipt = state.getReceipt(title);
+    state.requireLiveHolder(title, receipt.holding(), holder);
+    state.requireQuantity(title, receipt, correction.quantity());
+    // The replacement has no mark, so it would hide the marked request. A request from before
+    // contract version 4 has left no mark.
+    if (!receipt.correction().isEmpty() && !receipt.correction().equals(name)) {
+      throw new ContractRejection(
+          state.describeTitle(title)
+              + " is marked with correction "
+              + receipt.correction()
+              + ", not with "
+              + name);
+    }
+    return receipt;
+  }
+
   static void cancelCorrection(Request request) {
     int warehouseId = request.arguments().getOrganizationId("warehouse");
     int holderId = request.arguments().getOrganizationId("holder");
@@ -127,7 +147,9 @@ final class CorrectionOperations {
     if (correction != null && holder.isEmpty()) {
       var title = new Title.OfReceipt(warehouseId, correction.serial());
       Receipt receipt = state.getReceipt(title);
-      if (receipt.correction().equals(name) && receipt.holding().status() == TitleStatus.LIVE) {
+      if (receipt.correction().equals(name)
+          && receipt.holding().status() == TitleStatus.LIVE
+          && findPendingHolderId(request, title, receipt, key).isEmpty()) {
         state.putReceipt(title, receipt.withCorrection(""));
         request.context().put(key, correction.withStatus(ConsentStatus.CANCELLED).encode());
         return;
@@ -146,6 +168,37 @@ final class CorrectionOperations {
             holder,
             correction.customer(),
             () -> request.state().describeRecord("correction", warehouseId, name));
+  }
+
+  /**
+   * Returns the member for which the marked correction is pending under another key than {@code
+   * ignoredKey}. A transfer leaves the request with the earlier holder, and the mark names no
+   * member. A former member can neither approve nor cancel, so its request does not count.
+   */
+  private static Optional<Integer> findPendingHolderId(
+      Request request, Title.OfReceipt title, Receipt receipt, String ignoredKey) {
+    if (receipt.correction().isEmpty()) {
+      return Optional.empty();
+    }
+    for (Organization member : request.context().listOrganizations()) {
+      String key =
+          GrainKeys.buildCorrectionKey(title.warehouseId(), member.id(), receipt.correction());
+      // Reading the absent keys would add one to the result for each member.
+      if (!key.equals(ignoredKey)
+          && (member.id() == receipt.holding().holderId()
+              || request.context().getSnapshotKeys().containsKey(key))
+          && request
+              .state()
+              .findRecord(key, Correction::decode)
+              .filter(
+                  correction ->
+                      correction.serial() == title.serial()
+                          && correction.status() == ConsentStatus.REQUESTED)
+              .isPresent()) {
+        return Optional.of(member.id());
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns nothing if the receipt has changed its holder since the request. */

@@ -67,6 +67,13 @@ final class DisputeOperations {
       requireDecidable(dispute, vote.decision());
     }
     if (vote.equals(new Ruling.Vote(terms.getProtectionInForce().arbiterId(), Decision.BAR))) {
+      if (request.context().isSuspended(vote.voterId())) {
+        throw new ContractRejection(
+            "the arbiter "
+                + state.getName(vote.voterId())
+                + " is suspended, so only a majority can bar the enforcement of "
+                + id.describeLoan(state));
+      }
       state.createRecord(
           id.buildArbitrationKey(vote.voterId()),
           new byte[0],

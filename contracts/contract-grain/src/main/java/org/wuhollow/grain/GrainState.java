@@ -238,6 +238,19 @@ final class GrainState implements MemberView {
     }
   }
 
+  /** Rejects a {@code status} that a requested correction of the receipt forbids. */
+  void requireMarkAllows(Title.OfReceipt title, Receipt receipt, TitleStatus status) {
+    if (!receipt.correction().isEmpty() && !CORRECTABLE_STATUSES.contains(status)) {
+      throw new ContractRejection(
+          describeTitle(title)
+              + " cannot be "
+              + formatConstant(status)
+              + " until its holder approves correction "
+              + receipt.correction()
+              + ", or its warehouse cancels it");
+    }
+  }
+
   void createReceipt(Title.OfReceipt title, Receipt receipt, String note) {
     requireAbsent(getKey(title), () -> describeTitle(title));
     putReceipt(title, receipt, note);
@@ -249,16 +262,7 @@ final class GrainState implements MemberView {
 
   /** Writes no text but {@code note}; earlier notes remain in the receipt's history. */
   void putReceipt(Title.OfReceipt title, Receipt receipt, String note) {
-    if (!receipt.correction().isEmpty()
-        && !CORRECTABLE_STATUSES.contains(receipt.holding().status())) {
-      throw new ContractRejection(
-          describeTitle(title)
-              + " cannot be "
-              + formatConstant(receipt.holding().status())
-              + " until its holder approves correction "
-              + receipt.correction()
-              + ", or its warehouse cancels it");
-    }
+    requireMarkAllows(title, receipt, receipt.holding().status());
     Receipt stored = receipt.withMemos(getMemos(title, receipt).moveMemo(note));
     putTitle(title, stored.encode(), stored.holding());
   }

@@ -94,8 +94,9 @@ record LoanCollateral(GrainState state, LoanId id, String customer) {
     moveReceipt(item, getReleasedHolding(terms, item));
   }
 
+  /** Only the bank can release a plain pledge, so one to a former member would be permanent. */
   private Holding getReleasedHolding(LoanTerms terms, LoanTerms.Collateral item) {
-    return terms.servicing().priorPledges().contains(item.title())
+    return terms.servicing().priorPledges().contains(item.title()) && state.isMember(id.bankId())
         ? Holding.ofPledge(getBorrower(), id.bankId())
         : Holding.ofHolder(getBorrower());
   }

@@ -76,16 +76,17 @@ record LoanRepayments(Request request, LoanId id, LoanTerms terms) {
 
   /** The share of a very small receipt can round to 0. */
   private void requirePositive(SecretAmount releaseAmount, int releaseCount) {
+    String reason =
+        id.isReleased(request.state())
+            ? "are paid, and a majority has released them; repeat the call without release"
+            : "round to 0; any amount frees them, so pay one with that release";
     request
         .context()
         .getSecrets()
         .requireAtLeast(
             releaseAmount,
             MINOR_UNIT,
-            unused ->
-                "the shares of the first "
-                    + releaseCount
-                    + " receipts round to 0; any amount frees them, so pay one with that release");
+            unused -> "the shares of the first " + releaseCount + " receipts " + reason);
   }
 
   /** Too low a count is rejected too, or the bank could take a receipt whose share is paid. */
@@ -102,6 +103,18 @@ record LoanRepayments(Request request, LoanId id, LoanTerms terms) {
                 + describeAmount(outstanding, reader)
                 + " of "
                 + id.describeLoan(request.state()));
+    if (releaseCount == 0 && id.isReleased(request.state())) {
+      // No receipt is left to free. Only the end of the loan must still be public.
+      secrets.requireAtLeast(
+          outstanding,
+          amount.add(MINOR_UNIT),
+          reader ->
+              "amount "
+                  + describeAmount(amount, reader)
+                  + " is all that is outstanding, which ends the loan; repeat the call without amount and release");
+      checkOverdueMinimum(amount);
+      return;
+    }
     Secrets.Message wrongCount =
         reader ->
             "amount "

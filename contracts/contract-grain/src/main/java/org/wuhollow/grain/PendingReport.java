@@ -4,15 +4,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.report.TermRange;
+import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Offer;
 import org.wuhollow.grain.model.Reversal;
 import org.wuhollow.grain.model.SecretMoney;
+import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.Withdrawal;
 
@@ -99,9 +102,11 @@ final class PendingReport {
     KeySegments key = KeySegments.parse(entry.key());
     Optional<String> ownKey = Optional.of(entry.key());
     return switch (action.kind()) {
-      case CORRECTION, REVERSAL, WITHDRAWAL, LOAN_REQUEST, CREDIT_REQUEST -> ownKey;
+      case CORRECTION -> ownKey.filter(unused -> canApproveCorrection(action, entry));
+      case SHIPMENT_REQUEST -> ownKey.filter(unused -> canAcceptShipment(entry));
+      case REVERSAL, WITHDRAWAL, LOAN_REQUEST, CREDIT_REQUEST -> ownKey;
       case OFFER -> ownKey.filter(unused -> GrainState.decodeReceipt(entry).offer() != null);
-      case SHIPMENT_REQUEST, DELIVERY ->
+      case DELIVERY ->
           ownKey.filter(
               unused ->
                   GrainState.decodeShipment(entry).holding().status() != TitleStatus.UNGUARDED);
@@ -127,6 +132,35 @@ final class PendingReport {
               .map(LoanId::buildTermsKey)
               .filter(rows::isWritable);
     };
+  }
+
+  private boolean canApproveCorrection(PendingAction action, StateEntry entry) {
+    KeySegments key = KeySegments.parse(entry.key());
+    Correction correction = Correction.decode(entry.value());
+    var title = new Title.OfReceipt(key.getOrganizationId(1), correction.serial());
+    return isAccepted(
+        () ->
+            CorrectionOperations.getCorrectableReceipt(
+                request.state(), title, action.waiter(), key.getName(), correction));
+  }
+
+  private boolean canAcceptShipment(StateEntry entry) {
+    return isAccepted(
+        () ->
+            ShippingOperations.getShippableReceipt(
+                request.state(),
+                KeySegments.parse(entry.key()).toShipmentTitle(),
+                GrainState.decodeShipment(entry)));
+  }
+
+  /** Runs the function's own check of its receipt, so that the report cannot disagree with it. */
+  private static boolean isAccepted(Runnable check) {
+    try {
+      check.run();
+      return true;
+    } catch (ContractRejection unused) {
+      return false;
+    }
   }
 
   private boolean isLoanPending(PendingAction action, LoanId id) {

@@ -23,6 +23,7 @@ final class ShippingOperations {
     GrainState state = request.state();
     Title.OfReceipt origin = arguments.getReceiptTitle();
     Receipt receipt = state.getOwnLiveReceipt(origin);
+    state.requireMarkAllows(origin, receipt, TitleStatus.SHIPPED);
     Title.OfShipment title =
         new Title.OfShipment(
             arguments.getOrganizationId("shipper", Roles.SHIPPER),
@@ -58,6 +59,19 @@ final class ShippingOperations {
         new Title.OfShipment(
             request.requireRole(Roles.SHIPPER), request.arguments().getIdentifier("shipment"));
     Shipment shipment = state.getShipment(title);
+    Title.OfReceipt origin = shipment.origin();
+    Receipt receipt = getShippableReceipt(state, title, shipment);
+    state.putShipment(
+        title,
+        shipment
+            .withStatus(TitleStatus.LIVE)
+            .withAddedDocuments(request.arguments().getDocuments()));
+    state.putReceipt(origin, receipt.withStatus(TitleStatus.SHIPPED));
+    state.addStock(origin.warehouseId(), receipt.goods(), -receipt.quantity());
+  }
+
+  /** Rejects unless the shipper can accept {@code shipment} now. */
+  static Receipt getShippableReceipt(GrainState state, Title.OfShipment title, Shipment shipment) {
     state.requireStatus(title, shipment.holding(), TitleStatus.REQUESTED);
     if (!state.hasRole(shipment.destinationId(), Roles.WAREHOUSE)) {
       throw new ContractRejection(
@@ -71,13 +85,8 @@ final class ShippingOperations {
     state.requireLiveHolder(origin, receipt.holding(), shipment.holding().getHolder());
     state.requireQuantity(origin, receipt, shipment.quantity());
     state.requireGoods(origin, receipt, shipment.goods());
-    state.putShipment(
-        title,
-        shipment
-            .withStatus(TitleStatus.LIVE)
-            .withAddedDocuments(request.arguments().getDocuments()));
-    state.putReceipt(origin, receipt.withStatus(TitleStatus.SHIPPED));
-    state.addStock(origin.warehouseId(), receipt.goods(), -receipt.quantity());
+    state.requireMarkAllows(origin, receipt, TitleStatus.SHIPPED);
+    return receipt;
   }
 
   static void cancelShipment(Request request) {

@@ -3,7 +3,10 @@ package org.wuhollow.grain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.StateEntry;
+import org.wuhollow.grain.model.Receipt;
 
 class CorrectionOperationsTest extends GrainTestBase {
   private static final String REQUEST = "request_correction correction=K1 serial=1 reason=typo";
@@ -68,10 +71,10 @@ class CorrectionOperationsTest extends GrainTestBase {
   @Test
   void buyerMustAcknowledgeACorrectionAlsoIfTheHolderDeclinedIt() {
     String settle = "settle_trade account=main price=100" + RECEIPT + GOODS;
-    invoke(seller, "offer_trade buyer=buyer bank=bank account=main price=100" + RECEIPT);
     invoke(
         elevator,
         "request_correction correction=K1 serial=1 reason=typo new_serial=9 quantity=5000");
+    invoke(seller, "offer_trade buyer=buyer bank=bank account=main price=100" + RECEIPT);
 
     assertFields("get_receipt" + RECEIPT, "correction=K1");
     assertRejected(buyer, settle, "asked to substitute 5000.000 of corn");
@@ -113,5 +116,76 @@ class CorrectionOperationsTest extends GrainTestBase {
 
     assertRejected(
         seller, APPROVE, "has 600.000 lb of corn in stock, which cannot change by -279400.000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"K1", "K2"})
+  void requestToAFormerHolderMustBeCancelledBeforeAnother(String name) {
+    String secondRequest = "request_correction serial=1 reason=typo correction=" + name;
+    invoke(elevator, REQUEST);
+    invoke(seller, "transfer_receipt to=buyer" + RECEIPT);
+
+    assertRejected(elevator, secondRequest, "has the pending correction K1 for seller");
+
+    invoke(elevator, "cancel_correction warehouse=elevator holder=seller correction=K1");
+    invoke(elevator, secondRequest);
+    assertFields("get_receipt" + RECEIPT, "correction=" + name);
+  }
+
+  @Test
+  void requestToAFormerMemberBlocksNoOther() {
+    invoke(elevator, REQUEST);
+    invoke(seller, "transfer_receipt to=buyer" + RECEIPT);
+    harness.removeOrganization(seller);
+
+    invoke(elevator, "request_correction correction=K2 serial=1 reason=typo");
+
+    assertFields("get_receipt" + RECEIPT, "correction=K2");
+  }
+
+  /** Contract version 4 accepted a second request after a transfer. */
+  @Test
+  void onlyTheMarkedCorrectionCanBeApproved() {
+    invoke(elevator, REQUEST + " new_serial=2");
+    Receipt receipt = Receipt.decode(harness.findEntry(RECEIPT_KEY).orElseThrow().value());
+    forgeRecord(RECEIPT_KEY, receipt.withCorrection("K2").encode(), seller.organization().id());
+
+    assertRejected(seller, APPROVE, "is marked with correction K2, not with K1");
+    assertThat(runReport(seller, "pending_actions")).doesNotContain("approve_correction");
+  }
+
+  @Test
+  void cancellationKeepsTheMarkOfAnotherHoldersRequestOfThatName() {
+    String cancel = "cancel_correction warehouse=elevator holder=seller correction=K1";
+    invoke(elevator, REQUEST);
+    invoke(seller, cancel);
+    invoke(seller, "transfer_receipt to=buyer" + RECEIPT);
+    invoke(elevator, REQUEST);
+
+    assertRejected(elevator, cancel, "is cancelled");
+
+    assertFields("get_receipt" + RECEIPT, "correction=K1");
+  }
+
+  @Test
+  void changeOfTheMarkRemovesTheOffer() {
+    String offer = "offer_trade buyer=buyer bank=bank account=main price=100" + RECEIPT;
+    invoke(seller, offer);
+    invoke(elevator, REQUEST);
+    assertThat(query("get_receipt" + RECEIPT)).doesNotContain("buyer");
+
+    invoke(seller, offer);
+    invoke(elevator, "cancel_correction warehouse=elevator holder=seller correction=K1");
+    assertThat(query("get_receipt" + RECEIPT)).doesNotContain("buyer");
+  }
+
+  @Test
+  void shipmentOfAMarkedReceiptCannotBeRequested() {
+    invoke(elevator, REQUEST);
+
+    assertRejected(
+        seller,
+        "ship_lot destination=port destination_site=gulf shipper=barge shipment=B1" + RECEIPT,
+        "cannot be shipped until");
   }
 }

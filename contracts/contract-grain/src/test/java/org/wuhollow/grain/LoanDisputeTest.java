@@ -199,4 +199,30 @@ class LoanDisputeTest extends LoanTestBase {
     assertRejected(seller, "tender_repayment bank=bank loan=L1", "dispute_loan");
     assertRejected(bank, "collect_repayment borrower=seller loan=L1", "repay_loan");
   }
+
+  @Test
+  void suspendedArbiterCannotBar() {
+    invoke(seller, DISPUTE);
+    harness.suspendOrganization(barge);
+
+    assertRejected(barge, DECIDE + "bar", "the arbiter barge is suspended");
+
+    harness.setTime(DISPUTE_END);
+    invoke(bank, ENFORCE);
+  }
+
+  @Test
+  void releaseRestoresNoPledgeToABankThatHasLeft() {
+    issueReceipt(2, "corn", "9");
+    invoke(seller, "pledge_receipt bank=bank warehouse=elevator serial=2");
+    invoke(seller, "request_collateral_change bank=bank loan=L1 receipts=elevator/1,elevator/2");
+    invoke(bank, "approve_collateral_change borrower=seller loan=L1 amendment=1");
+    harness.removeOrganization(bank);
+    invoke(seller, DISPUTE);
+
+    voteByMajority("release");
+
+    invoke(seller, "transfer_receipt to=buyer warehouse=elevator serial=2");
+    assertFields("get_receipt warehouse=elevator serial=2", "holder=buyer", "status=live");
+  }
 }

@@ -167,4 +167,32 @@ class LoanRepaymentsTest extends LoanTestBase {
     harness.setTime(deadline.minusMillis(1));
     invoke(bank, OPEN + " loan=L3");
   }
+
+  @Test
+  void partialRepaymentNeedsNoReleaseCountAfterAMajoritysRelease() {
+    invoke(seller, DISPUTE);
+    voteByMajority("release");
+
+    invoke(seller, REPAY + " amount=950");
+    invoke(seller, REPAY + " amount=10");
+
+    assertFields(seller, GET, "status=open", "outstanding=40.00");
+    assertRejected(seller, REPAY + " amount=40", "repeat the call without amount and release");
+    assertRejected(seller, REPAY + " release=1", "repeat the call without release");
+    invoke(seller, REPAY);
+    assertFields(GET, "status=repaid");
+    assertCash("seller", "0.00");
+  }
+
+  @Test
+  @ExpectedFailure("the replica's loans.receipts lists the receipts that a majority has released")
+  void recordOfAReleasedLoanHasNoReceipts() {
+    invoke(seller, DISPUTE);
+    voteByMajority("release");
+    String key = "loan-terms/4/2/L1";
+    byte[] value = harness.findEntry(key).orElseThrow().value();
+
+    assertThat(new GrainRecordFormatter().formatValue(key, value, Integer::toString).orElseThrow())
+        .contains("\"receipts\":[]");
+  }
 }

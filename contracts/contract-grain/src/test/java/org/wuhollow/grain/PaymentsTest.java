@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class PaymentsTest extends LoanTestBase {
   private static final String PAY =
@@ -178,5 +179,14 @@ class PaymentsTest extends LoanTestBase {
     invoke(otherBank, "open_account owner=bank account=nostro");
     invoke(otherBank, "deposit_cash owner=bank account=nostro amount=1000");
     invoke(bank, "set_correspondent bank=other-bank account=nostro bank_account=main limit=500");
+  }
+
+  @Test
+  @ExpectedFailure("a deposit is not checked against the balance, which can exceed 64 bits")
+  void depositThatOverflowsTheBalanceIsRejected() {
+    String deposit = "deposit_cash owner=seller account=main amount=50000000000000000";
+    invoke(bank, deposit);
+
+    assertRejected(bank, deposit, "overflow");
   }
 }

@@ -6,12 +6,17 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.LoanTerms;
 
 class PendingActionsTest extends ReportTestBase {
+  private static final String SHIP =
+      "ship_lot destination=port destination_site=gulf shipper=barge shipment=B1" + RECEIPT;
+
   private List<String> listActions(Caller caller) {
     return listValues(caller, "pending_actions", "action");
   }
@@ -149,5 +154,32 @@ class PendingActionsTest extends ReportTestBase {
       forgeRecord(GrainKeys.buildReceiptKey(1, serial), offered, guard.organization().id());
     }
     assertReport(buyer, "pending_actions kind=dispute", "offer=1000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"transfer_receipt to=buyer", "redeem_receipt", "redeem_receipt quantity=1"})
+  void requestsLapseWhenTheirReceiptChanges(String change) {
+    issueReceipt(2, "corn", "1000");
+    invoke(elevator, "request_correction correction=K1 serial=2 reason=typo");
+    invoke(seller, SHIP);
+
+    invoke(seller, change + RECEIPT);
+    invoke(seller, change + " warehouse=elevator serial=2");
+
+    assertThat(Stream.of(seller, buyer, barge).map(this::listActions)).allMatch(List::isEmpty);
+    assertReport(seller, "pending_actions", "correction=0");
+    assertReport(barge, "pending_actions", "shipment_request=0");
+  }
+
+  @Test
+  void shipmentRequestIsNotListedWhileItsReceiptIsMarked() {
+    invoke(seller, SHIP);
+
+    invoke(elevator, "request_correction correction=K1 serial=1 reason=typo");
+    assertThat(listActions(barge)).isEmpty();
+
+    invoke(elevator, "cancel_correction warehouse=elevator holder=seller correction=K1");
+    assertThat(listActions(barge)).containsExactly("accept_shipment");
   }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.SecretEvaluator.Payment;
@@ -27,6 +28,7 @@ import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Ruling;
+import org.wuhollow.protocol.Configuration;
 
 /** The current contract. A test has no key unless it stores one. */
 class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
@@ -359,6 +361,25 @@ class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
   }
 
   /** Each share is 52.50, and the second receipt was pledged before the loan. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void passesTheReleaseOfAnEarlierPledgeToAFormerBank(int grainVersion) throws IOException {
+    network.selectGrainVersion(grainVersion);
+    commitLoanOfTwoShares();
+    network.commit(SELLER, DISPUTE);
+    Configuration.Builder next =
+        network.genesis.getConfiguration().toBuilder()
+            .removeOrganizations(BANK - 1)
+            .removePeers(BANK - 1);
+    next.getOrderersBuilder(0).setOrganizationId(BARGE);
+    network.commitUpdate(next, TestNetwork.ALL_IDS.toArray(Integer[]::new));
+    network.memberIds = List.of(ELEVATOR, SELLER, BUYER, BARGE);
+    List.of(SELLER, BUYER, BARGE).forEach(id -> network.commit(id, DECIDE + "release"));
+    storePeer("only");
+
+    assertThat(runAudit().failures()).isEmpty();
+  }
+
   private void commitLoanOfTwoShares() {
     network.commit(
         ELEVATOR,
@@ -368,5 +389,19 @@ class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
         SELLER,
         "request_loan bank=bank loan=L2 receipts=elevator/2,elevator/1 principal=100 interest=5 account=main maturity=1000 arbiter=barge");
     network.commit(BANK, "open_loan borrower=seller bank_account=main loan=L2");
+  }
+
+  @Test
+  void passesAPartialRepaymentOfSeveralSharesAfterARelease() throws IOException {
+    commitLoanOfTwoShares();
+    network.commit(SELLER, DISPUTE);
+    List.of(ELEVATOR, BUYER, BARGE).forEach(id -> network.commit(id, DECIDE + "release"));
+    network.commit(SELLER, "repay_loan bank=bank loan=L2 amount=99.99");
+    network.commit(BANK, "deposit_cash owner=seller account=main amount=5");
+    network.commit(SELLER, "repay_loan bank=bank loan=L2");
+    storePeer("only");
+    network.secrets.storePrivateKey(cluster, BANK);
+
+    assertThat(runAudit().failures()).isEmpty();
   }
 }

@@ -208,7 +208,7 @@ final class TestNetwork {
             ByteBuffer.allocate(Digest.BYTES).putLong(1000 * draftCount).array(),
             new OrganizationDirectory(
                 memberIds.stream().map(id -> organizations.get(id - 1)).toList(),
-                List.of(),
+                organizations.stream().filter(member -> !memberIds.contains(member.id())).toList(),
                 List.of(),
                 new MinimumPeriods(1, 10),
                 commodities),
@@ -393,12 +393,24 @@ final class TestNetwork {
         });
     result.writeBytes(draft.returnValue);
     boolean hasSecrets = !draft.secretArguments.isEmpty() || !draft.payments.isEmpty();
-    int trailer = (membersVersion > 0 ? 16 : 0) | (hasSecrets ? 32 : 0);
+    // A majority overrides the guards of former members.
+    List<Integer> overridableIds =
+        ALL_IDS.stream()
+            .filter(
+                id ->
+                    draft.requiredIds.contains(StatefulValidator.MAJORITY_ID)
+                        && !memberIds.contains(id))
+            .toList();
+    int trailer =
+        (membersVersion > 0 ? 16 : 0) | (hasSecrets ? 32 : 0) | (overridableIds.isEmpty() ? 0 : 64);
     IntStream.of(trailer, membersVersion)
         .filter(number -> number > 0)
         .forEach(result::writeNumbers);
     if (hasSecrets) {
       TestSecrets.writeSecrets(draft, result);
+    }
+    if (!overridableIds.isEmpty()) {
+      result.writeList(overridableIds, id -> result.writeNumbers(id));
     }
     return result.toByteString();
   }

@@ -138,12 +138,13 @@ public record Receipt(
         documents);
   }
 
+  /** Returns a copy with the mark {@code name} and no offer. */
   public Receipt withCorrection(String name) {
     return new Receipt(
         goods,
         quantity,
         holding,
-        offer,
+        null,
         isPartlyRedeemed,
         ticket,
         parentSerials,

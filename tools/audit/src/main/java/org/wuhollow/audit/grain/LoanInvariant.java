@@ -213,7 +213,7 @@ final class LoanInvariant {
     }
     List<Collateral> remaining = isPaid ? List.of() : after.collateral();
     new RepaymentInvariant(effects, bankId, borrowerId, before, after)
-        .checkPayment(before.collateral().size() - remaining.size());
+        .checkPayment(before.collateral().size() - remaining.size(), dispute.isReleased());
     checkCollateral(
         dispute.isReleased() ? remaining : before.collateral(), remaining, getBorrower());
   }
@@ -308,7 +308,11 @@ final class LoanInvariant {
           "a receipt is not pledged for the loan");
       require(
           change.after().getHolder().equals(newHolder), "the collateral goes to the wrong holder");
-      boolean staysPledged = priorPledges.contains(key) && !effects.isFunction("enforce_loan");
+      // Before contract version 5, a receipt also stayed pledged to a bank that had left.
+      boolean staysPledged =
+          priorPledges.contains(key)
+              && !effects.isFunction("enforce_loan")
+              && (effects.isMember(bankId) || change.after().bankId() != 0);
       require(
           isAdded
               || (change.after().bankId() == (staysPledged ? bankId : 0)

@@ -18,7 +18,7 @@ record RepaymentInvariant(
       "the borrower does not pay what the loan records as repaid";
 
   /** Without the key of a party, it checks only who pays whom. */
-  void checkPayment(int releaseCount) {
+  void checkPayment(int releaseCount, boolean isReleased) {
     Optional<Long> total =
         findUnits(after.principal().amount())
             .flatMap(
@@ -47,6 +47,11 @@ record RepaymentInvariant(
           (increase.get() > 0 || (increase.get() == 0 && releaseCount > 0)) && outstanding >= 0,
           "the repaid amount does not rise, or exceeds principal and interest");
       require(findUnits(paid).equals(increase), WRONG_PAYMENT);
+      // From contract version 5, a partial repayment need not count the shares of released
+      // receipts.
+      if (isReleased && releaseCount == 0 && outstanding > 0) {
+        return;
+      }
       findUnits(before.shares().repaidBefore())
           .ifPresent(
               earlier ->

@@ -1,0 +1,16 @@
+# A repayment had to free receipts that a majority had released
+
+**Found by** a tester, which is a model. After a `release`, `get_loan` showed no receipts, but `repay_loan amount=A` was rejected with "does not free exactly 0 receipts".
+
+**Cause.** A majority cannot change the terms, which still list the receipts, and the check of the shares ignored the ruling.
+
+**Fix.** In grain version 5, `amount` alone pays any part of such a loan, and the audit accepts that. A transaction cannot branch on a secret amount, so the whole rest as `amount` is still
+rejected, now with the advice to omit it.
+
+**Cost.** None.
+
+**Test.** `LoanRepaymentsTest.partialRepaymentNeedsNoReleaseCountAfterAMajoritysRelease`, and `ConfidentialGrainInvariantsTest.passesAPartialRepaymentOfSeveralSharesAfterARelease`.
+
+**Open.** The replica's `loans` lists the released `receipts` (`recordOfAReleasedLoanHasNoReceipts`), and has no `outstanding` for an open loan (`recordOfAnOpenLoanHasWhatIsOutstanding`). Both have one cause:
+a formatter sees one record, and neither a release nor an enforcement rewrites the terms. An `outstanding` in open terms would stay after an enforcement, which
+`AgreementStatusTest.noRecordContradictsAnEnforcedLoan` forbids. A fix needs computed columns in the replica's views.
