@@ -7,6 +7,9 @@
 **Fix.** A confined identity gets the functions of an owner, including those that either party can call, such as declining a correction. Its review takes
 the amounts from the arguments, or from the loan or reversal. The total of an offer by the bushel is the contract's to compute, so the review states the price of a bushel.
 
+A tester, which is a model, then repaid twice as a customer: the check for a repeat finds the debited account by the preview's amounts, which were
+still null. It now gets them too, and takes an omitted `customer` for the identity's own.
+
 **Cost.** One query for such a review.
 
 **Test.** `staff/customers.test.ts`. The identities of that directory are enrolled with the guide's commands.

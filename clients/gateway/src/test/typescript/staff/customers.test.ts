@@ -85,6 +85,25 @@ test("a customer repays a loan, and sees the amount that it has not typed", asyn
   await waitForText(page, "repaid", "seed");
 });
 
+test("a customer's unsettled repayment is recognized without its account and customer", async () => {
+  await requestLoan("fuel", 104, { customer, account: "farm", principal: "100" });
+  await commitCalls("bank1", "open_loan", {
+    borrower: "trader1",
+    loan: "fuel",
+    bank_account: "lending",
+  });
+  const page = await openAs("farmer-1042", "Operations");
+  await page.route("**/transactions/repay_loan", (route) => route.abort());
+  const values = { bank: "bank1", loan: "fuel", amount: "10" };
+  await clickButton(page, "Repay a loan");
+  await reviewForm(page, { ...values, account: "farm", customer });
+  await clickButton(page, "Submit");
+  await page.getByRole("dialog").getByText("not known yet").waitFor();
+  await clickButton(page, "Close");
+  await clickButton(page, "Repay a loan");
+  assert.match(await reviewForm(page, values), /You have submitted this before/);
+});
+
 test("a customer approves a reversal and declines a correction", async () => {
   await commitCalls("bank1", "request_reversal", {
     ...ACCOUNT,

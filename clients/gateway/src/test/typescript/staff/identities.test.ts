@@ -52,7 +52,6 @@ test("a review that was open before another identity submitted the same payment 
   }
   await clickButton(clerk, "Submit");
   await clerk.locator(".confirmation").waitFor();
-  await clickButton(manager, "Submit");
   await manager.getByText("Not submitted: clerk submitted the same values").waitFor();
   assert.equal(await fetchBalance("petty"), "1500.00");
   await clickButton(manager, "Make another one");

@@ -114,7 +114,10 @@ function findAccount(changes, party, name) {
   return accounts.length === 1 ? accounts[0] : listMatches({ ...party, ...name })[0];
 }
 
-/** @param {Schemas["Change"] | undefined} change @param {string} delta */
+/**
+ * Also sets `amount`, by whose sign a repeat of the submission finds the debited account.
+ * @param {Schemas["Change"] | undefined} change @param {string} delta
+ */
 function setDelta(change, delta) {
-  Object.assign(change?.value ?? {}, { delta });
+  Object.assign(change ?? {}, { amount: delta, value: { ...change?.value, delta } });
 }

@@ -280,6 +280,11 @@ export class TransactionForm {
       ],
       [createConfirmationButton("Submit", () => this.#submitValues(values, review, separateKeys))],
     );
+    this.#operations.submissions.addEventListener(
+      "change",
+      () => this.#stopForeignDuplicate(values, review, separateKeys),
+      { signal },
+    );
     const refreshEffects = async () => {
       if (signal.aborted) {
         return;

@@ -123,7 +123,7 @@ export class Submissions extends EventTarget {
    */
   listDuplicates(request, sinceMs, review) {
     return this.listSimilar(request.path, sinceMs).filter((submission) =>
-      isDuplicate(submission, request, review),
+      isDuplicate(submission, request, findOwnCustomer(this.#session), review),
     );
   }
 
@@ -143,7 +143,7 @@ export class Submissions extends EventTarget {
         this.#isListed(other, sinceMs) &&
         other.path === request.path &&
         mayBeApplied(other) &&
-        isDuplicate(other, request, review),
+        isDuplicate(other, request, customer, review),
     );
   }
 
@@ -310,12 +310,15 @@ function mayBeApplied({ outcome }) {
 
 /**
  * @param {Submission} submission @param {import("./requests.js").TransactionRequest} request
+ * @param {string | undefined} customer of a confined identity, which need not name it
  * @param {Review} [review]
  */
-function isDuplicate(submission, { path, values, parts }, review) {
+function isDuplicate(submission, { path, values, parts }, customer, review) {
+  /** @type {Record<string, string>} */
+  const defaults = customer ? { customer } : {};
   const [request, other] = [
-    { values, review },
-    { ...submission, isSubmitted: true },
+    { values: { ...defaults, ...values }, review },
+    { ...submission, values: { ...defaults, ...submission.values }, isSubmitted: true },
   ];
   return (
     encodeParts(parts) === encodeParts(submission.parts) &&
