@@ -185,7 +185,7 @@ public record Member(OrganizationDirectory organization, ClusterDirectory nodes)
           UpdatesFile.applyUpdates(node.path(), organization.loadGenesisConfiguration());
       if (configuration.getNumber() > knownNumber) {
         knownNumber = configuration.getNumber();
-        UpdatesFile.writeUpdates(getPath(), configuration);
+        UpdatesFile.recordUpdates(getPath(), configuration);
       }
     }
   }

@@ -8,7 +8,8 @@ import org.wuhollow.transport.PublicFiles;
 
 /**
  * Records in a member's directory that an update may have reached an orderer, which keeps it until
- * it is ordered. A check that fails at a repeat is then no refusal.
+ * it is ordered. A check that fails at a repeat is then no refusal. A directory that is read-only,
+ * as a gateway's may be, holds no record.
  */
 record SubmissionRecord(Path memberDirectory, Hash configurationHash) {
   boolean exists() {
@@ -16,11 +17,15 @@ record SubmissionRecord(Path memberDirectory, Hash configurationHash) {
   }
 
   void create() throws IOException {
-    PublicFiles.writeFile(getFile(), new byte[0]);
+    if (Files.isWritable(memberDirectory)) {
+      PublicFiles.writeFile(getFile(), new byte[0]);
+    }
   }
 
   void delete() throws IOException {
-    Files.deleteIfExists(getFile());
+    if (Files.isWritable(memberDirectory)) {
+      Files.deleteIfExists(getFile());
+    }
   }
 
   /** A name with a leading dot is never linked from a read-only configuration directory. */

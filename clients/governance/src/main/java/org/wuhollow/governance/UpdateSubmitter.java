@@ -58,7 +58,7 @@ public final class UpdateSubmitter {
       throws IOException, InterruptedException {
     member.checkNetwork(base);
     NetworkConfiguration next = base.applyUpdate(update);
-    NetworkConfiguration current = member.fetchConfiguration(base.getNumber());
+    NetworkConfiguration current = fetchConfiguration(base.getNumber());
     var record = new SubmissionRecord(member.getPath(), next.getHash());
     if (!next.isReachedBy(current.listUpdates())) {
       NetworkConfiguration updated = current.applyUpdate(update);
@@ -68,18 +68,15 @@ public final class UpdateSubmitter {
         if (!record.exists()) {
           throw refusal;
         }
-        throw new CompletionException(
-            new LedgerException(
-                ErrorCode.UNAVAILABLE,
-                "the update was submitted earlier, but is not sent again: "
-                    + refusal.getMessage()));
+        throw createUnknownOutcome(
+            "the update was submitted earlier, but is not sent again: " + refusal.getMessage());
       }
       record.create();
     }
     long height = orderUpdate(update);
 
     // One orderer's answer does not justify retiring a key.
-    NetworkConfiguration confirmed = member.fetchConfiguration(next.getNumber());
+    NetworkConfiguration confirmed = fetchConfiguration(next.getNumber());
     if (!next.isReachedBy(confirmed.listUpdates())) {
       throw new IOException(
           String.format(
@@ -90,6 +87,19 @@ public final class UpdateSubmitter {
     }
     record.delete();
     return new Result(height, confirmed);
+  }
+
+  /** Without the peers' configuration, it is unknown whether the update is in force. */
+  private NetworkConfiguration fetchConfiguration(long minNumber) throws InterruptedException {
+    try {
+      return member.fetchConfiguration(minNumber);
+    } catch (IOException e) {
+      throw createUnknownOutcome(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static CompletionException createUnknownOutcome(String cause) {
+    return new CompletionException(new LedgerException(ErrorCode.UNAVAILABLE, cause));
   }
 
   private void checkEffects(

@@ -53,6 +53,8 @@ class EncryptionKeyTest {
               .runCommand(submission, proposal)
               .assertUnsettled("submitted earlier", "bank1-peer1 (no answer)");
         }
+        cluster.runCommand("cluster stop trader1-peer1 warehouse1-peer1").assertSuccess();
+        cluster.runCommand(submission, proposal).assertUnsettled("cannot fetch the configuration");
       } finally {
         cluster.signalNode("orderer1", "CONT");
       }
