@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.Release;
@@ -23,6 +26,8 @@ import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.transport.NodeRelease;
 
+@ParameterizedClass
+@ValueSource(ints = {3, 4})
 final class ActivationCheckTest {
   private record Answer(Release release, boolean isStopped) {
     NodeRelease toNodeRelease(NodeDefinition node) {
@@ -35,6 +40,7 @@ final class ActivationCheckTest {
   private static final Answer SILENT = new Answer(null, false);
   private static final Answer STOPPED = new Answer(null, true);
 
+  @Parameter private int rulesVersion;
   @TempDir private Path directory;
   private ClusterDirectory cluster;
   private NetworkConfiguration current;
@@ -123,9 +129,7 @@ final class ActivationCheckTest {
     Genesis.Builder genesis = cluster.loadGenesisConfiguration().getGenesis().toBuilder();
     genesis.getConfigurationBuilder().setContracts(0, ConfigurationDefaults.IDENTITY_CONTRACT);
     next = genesis.getConfiguration();
-    genesis
-        .getConfigurationBuilder()
-        .setRulesVersion(NetworkConfiguration.MIN_ENDORSED_RULES_VERSION);
+    genesis.getConfigurationBuilder().setRulesVersion(rulesVersion);
     current = NetworkConfiguration.fromGenesis(genesis.build().toByteString());
   }
 

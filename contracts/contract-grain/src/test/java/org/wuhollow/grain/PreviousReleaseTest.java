@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
@@ -15,16 +13,21 @@ import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.spi.ContractVersions;
 import org.wuhollow.contract.testing.ContractHarness;
 
-/** The JAR of release 0.3.0 runs on this contract API, with this release's indexer. */
+/** The previous release's JAR runs on this contract API, with this release's indexer. */
 class PreviousReleaseTest extends GrainTestBase {
   private static final Contract CURRENT = new GrainContract();
-  private static final int PREVIOUS_VERSION = 3;
-  private static final Contract PREVIOUS =
-      ContractVersions.selectVersion(CURRENT, PREVIOUS_VERSION);
+
+  int getVersion() {
+    return CURRENT.getDescriptor().version() - 1;
+  }
+
+  String getDisputeFunction() {
+    return "dispute_loan";
+  }
 
   @Override
   Contract createContract() {
-    return PREVIOUS;
+    return ContractVersions.selectVersion(CURRENT, getVersion());
   }
 
   @BeforeEach
@@ -44,24 +47,24 @@ class PreviousReleaseTest extends GrainTestBase {
 
   @Test
   void versionInForceSelectsTheContract() {
-    assertThat(PREVIOUS.getDescriptor().version()).isEqualTo(PREVIOUS_VERSION);
-    assertThat(ContractVersions.selectVersion(CURRENT, 1)).isSameAs(PREVIOUS);
-    assertThat(ContractVersions.selectVersion(CURRENT, 4).getDescriptor().version()).isEqualTo(4);
+    assertThat(createContract().getDescriptor().version()).isEqualTo(getVersion());
+    assertThat(ContractVersions.selectVersion(CURRENT, 1))
+        .isSameAs(ContractVersions.selectVersion(CURRENT, 3));
     assertThat(ContractVersions.selectVersion(CURRENT, 5)).isSameAs(CURRENT);
   }
 
   @Test
   void tenderAndReportsWork() {
-    assertThat(invoke(seller, "tender_repayment bank=bank loan=L1")).containsExactly("seller");
+    assertThat(invoke(seller, getDisputeFunction() + " bank=bank loan=L1"))
+        .containsExactly("seller");
     assertThat(runReport(seller, "accounts")).contains(formatFields("balance=100.00"));
     assertThat(runReport(buyer, "offers")).contains(formatFields("price=10.00"));
     assertThat(runReport(bank, "collateral")).contains(formatFields("serial=2"));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void currentVersionOnlyAppends(int version) {
-    ContractDescriptor previous = ContractVersions.selectVersion(CURRENT, version).getDescriptor();
+  @Test
+  void currentVersionOnlyAppends() {
+    ContractDescriptor previous = createContract().getDescriptor();
     ContractDescriptor current = CURRENT.getDescriptor();
     assertThat(current.guardRules().subList(0, previous.guardRules().size()))
         .isEqualTo(previous.guardRules());
@@ -77,7 +80,7 @@ class PreviousReleaseTest extends GrainTestBase {
 
   @Test
   void currentReportsListAllEarlierRecords() {
-    invoke(seller, "tender_repayment bank=bank loan=L1");
+    invoke(seller, getDisputeFunction() + " bank=bank loan=L1");
     var current = new ContractHarness(CURRENT);
     for (Caller caller : List.of(elevator, seller, buyer, bank, otherBank, port, barge)) {
       current.addOrganization(
@@ -90,8 +93,9 @@ class PreviousReleaseTest extends GrainTestBase {
         .contains(formatFields("serial=1", "serial=2", "shipment=B1"));
     assertThat(current.runReport(buyer, source, "offers")).contains(formatFields("price=10.00"));
     assertThat(current.runReport(bank, source, "collateral")).contains(formatFields("serial=2"));
+    // From version 4 on, payments are not among the copied entries.
     assertThat(current.runReport(seller, source, "accounts"))
-        .contains(formatFields("balance=100.00"));
+        .contains(formatFields(getVersion() < 4 ? "balance=100.00" : "account=main"));
     assertThat(current.runReport(bank, source, "loan_exposure"))
         .contains(formatFields("outstanding=100.00", "disputed_count=1"));
     assertThat(current.runReport(port, source, "pending_actions"))
@@ -101,7 +105,7 @@ class PreviousReleaseTest extends GrainTestBase {
   @Test
   void currentFormatterDecodesAllEarlierRecords() {
     assertThat(harness.listEntries())
-        .filteredOn(entry -> isDecodedBy(PREVIOUS, entry))
+        .filteredOn(entry -> isDecodedBy(createContract(), entry))
         .isNotEmpty()
         .allMatch(entry -> isDecodedBy(CURRENT, entry));
   }

@@ -6,9 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.wuhollow.cli.cluster.NodeProcess;
 import org.wuhollow.system.TestCluster;
 import org.wuhollow.transport.UpdatesFile;
@@ -17,10 +18,11 @@ final class ActivationTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
 
-  @Test
-  void nodesThatAreLeftBehindHaltAndContinueAfterTheirUpgrade() throws Exception {
-    PreviousRelease previous =
-        PreviousRelease.buildFromHistory(PreviousRelease.Version.RELEASE_0_3);
+  @ParameterizedTest
+  @EnumSource
+  void nodesThatAreLeftBehindHaltAndContinueAfterTheirUpgrade(PreviousRelease.Version version)
+      throws Exception {
+    PreviousRelease previous = PreviousRelease.buildFromHistory(version);
     try (var mixed = new MixedCluster(previous, new TestCluster(directory.resolve("cluster")))) {
       TestCluster cluster = mixed.current();
       mixed.startWithPreviousRelease("--ordering bft --orgs 4 --orderers 4 --peers-per-org 1");
@@ -29,14 +31,15 @@ final class ActivationTest {
       upgradedNames.removeAll(outdatedNames);
       mixed.upgradeNodes(upgradedNames);
       assertThat(cluster.startCluster().assertSuccess().error())
-          .contains("not activated yet", "warehouse1-peer1 (0.3.0)");
+          .contains("not activated yet", "warehouse1-peer1 (" + version.releaseName + ")");
 
       String enrollment = "identity enroll clerk --roles bank --amount-limit 5 --as bank1";
-      cluster.runCommand(enrollment).assertFailure("earlier peers would not enforce them");
-
-      cluster
-          .runCommand("token revoke --foreign --as bank1 0123456789abcdef")
-          .assertUnsettled("gateway of release 0.3.0");
+      if (version == PreviousRelease.Version.RELEASE_0_3) {
+        cluster.runCommand(enrollment).assertFailure("earlier peers would not enforce them");
+        cluster
+            .runCommand("token revoke --foreign --as bank1 0123456789abcdef")
+            .assertUnsettled("gateway of release 0.3.0");
+      }
 
       Path proposal = directory.resolve("rules");
       assertThat(
@@ -53,7 +56,7 @@ final class ActivationTest {
       mixed.submitProposal(proposal).assertSuccess();
       cluster.invokeGrain("bank1", "open_account owner=trader1 account=main").assertSuccess();
       for (String name : outdatedNames) {
-        assertHalts(cluster, name);
+        assertHalts(cluster, name, version.rulesVersion);
       }
 
       assertThat(cluster.startCluster().assertSuccess().error()).contains("Upgraded the network");
@@ -97,7 +100,8 @@ final class ActivationTest {
         .isEqualTo("0");
   }
 
-  private static void assertHalts(TestCluster cluster, String name) throws Exception {
+  private static void assertHalts(TestCluster cluster, String name, int rulesVersion)
+      throws Exception {
     long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
     while (cluster.getProcesses().findPid(name).isPresent()) {
       assertThat(System.nanoTime() - deadlineNanos).as("%s halts", name).isNegative();
@@ -105,6 +109,6 @@ final class ActivationTest {
     }
     assertThat(NodeProcess.getLogFile(cluster.getDirectory().getNode(name)))
         .content()
-        .contains("this release implements 3; upgrade");
+        .contains("this release implements " + rulesVersion + "; upgrade");
   }
 }
