@@ -1,1 +1,62 @@
 # Open bugs without a test
+
+The [README](../README.md#known-issues) lists the open bugs that have a test, and [open-leads](open-leads.md) the unconfirmed ones.
+Testers, which are models, found these in 0.4.0 unless stated. "By reading" means that nobody has run the case.
+
+## Ordering and peers
+
+- Restored orderers cannot hear from a peer of a member that joined after their backup, since they refuse its certificate.
+- A false `vouch` for an empty disk forks the chain. With an outdated `updates.bin` too, f + 1 liars can [forge blocks of 0.2.0](bugs/orderer-trusts-too-few-signers.md).
+- By reading: a peer that missed an update accepts blocks from [a quorum of former orderers](bugs/liars-of-a-later-set-sign-headers.md), and removed peer keys can sign an offline proof.
+- By reading: a block that was accepted before a pause [commits long after its time](block-time.md), so an operation can commit after its deadline.
+- An orderer reports `marker_peers` where only a vouch helps. `config show` prints default loan periods as 0.
+- A truncated reference run [is a gap](bugs/damaged-reference-run-is-deleted.md) until its blocks are online. An undecryptable payment makes its account unavailable.
+- The audit passes a backup without `backup-organization` or `keys/genesis.approval`, which `restore` refuses.
+- A kill during a warm-up leaves its temporary files, and can fail the next AOT cache. The log shows the lines of scratch nodes, and "Warmed up" after a failure.
+
+## Load
+
+These need separate machines at full size.
+
+- For 20 s after a lost site returns at peak, the p99 is 6 to 10 s.
+- On a slow one-core peer, the warm-up can take minutes, and outlast the start of real load.
+- With 240 one-core peers at peak, some fall behind for good.
+- A power loss or a site's loss at peak caused lasting refusals. The [likely cause](delay-is-not-overload.md) is fixed, but those runs have not been repeated.
+  The same holds for the lanes that a slow commit limited, and for the history's import after a snapshot at peak.
+- Cold nodes carry 40% of 0.3.0's rate, and are `ready` while they still delay operations by seconds.
+- In 0.5.0, a client that lacks CPU refused after 10 to 21 s in three runs on an overloaded host, against 4 to 13 s with 0.4.0.
+- If each orderer receives at 10 Mbit/s, a burst of large transactions takes up to 18 s, with view changes.
+
+## Contracts
+
+- A function that catches `DeltaRejection` can get a final rejection where a conflict is due.
+- The `operation_index` of a contended atomic rejection can name a later operation than the first that fails.
+- By reading: a sandboxed contract can see whether files exist, and use memory outside its heap and CPU time between calls.
+- Three colluders can write whatever only they guard, such as receipts without grain.
+- A buyer can find a correspondent account's secret balance by repeated attempts, if it is below the `limit`.
+- By reading: records that an expelled member guards [stay frozen](bugs/governance-limits.md), also others' cash at that bank.
+- After a majority's release, `repay_loan amount=` is rejected for the whole rest. Its message says to omit the amount.
+- `pending_actions` offers `settle_trade` for an expelled member's offer, and by reading a loan request whose receipts have changed.
+
+## Clients
+
+- With Logback at its default level, DEBUG, gRPC logs an SDK application's reader credential and the start of each message.
+- By reading: a status call with [too low an expiry height](bugs/wrong-expiry-height.md) says `expired` for a transaction that can still commit.
+- By reading: a proof [accepts an admin key](bugs/audit-accepts-former-admin-key.md) that was replaced before the transaction.
+- A gateway's open event stream outlasts its token's revocation while the gateway reaches no peer.
+- Rotating the encryption key gives a repeated operation a second pending approval request. It applies once.
+- By reading, in 0.5.0: `list_approvals` fails as a whole if the member has confined identities, and a listed request was decided under rules version 4 in a block that is offline.
+- In 0.5.0, a gateway's approval request is bound to its `Preview-Digest` only if the endorsing peer has been upgraded.
+- Cursors from before the activation of rules version 5, and a replica that 0.4.0 wrote last, are not checked against a discarded chain.
+- `import payments` checks each row alone, so a file above the balance is paid in part.
+- Without an ordering quorum, the console can give "queue is full" as the cause of a wait.
+- `bench` with transfers only offers nothing once its member has no receipt left, and exits with 0.
+- Before the activation, a peer that was upgraded from 0.3.0 reports others' public balances as `null`, and `events` of 0.3.0 keeps running without events after it.
+- Totals of imports lack the currency's decimals. `identity enroll` accepts a misspelled role. A report's unknown parameter exits with 1, not 2, and its unknown site gives an empty report.
+- The guide's `report --height 5` shows nothing if the first steps took one block more.
+
+## Gaps in the tests
+
+- No test has a power loss under the history, or reads across a contract's upgrade.
+- `MembershipPartitionTest` no longer has a founder with an unordered update in `updates.bin`, and `OutdatedUpdatesFileTest` no longer heals an orderer through a moved peer.
+- The [stamp of a directory](directory-stamp.md) has run only on ext4, and without a reboot.

@@ -1,6 +1,6 @@
 # Unsettled leads
 
-Testers, which are models, listed these while they tested 0.2.0 and its fixes. Each is from reading, unless stated.
+Testers, which are models, listed these while they tested 0.2.0 and later releases. Each is from reading, unless stated.
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
@@ -15,6 +15,11 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
   Both only make a holder abstain, so they can cost a wait, but accept no old disk.
 - Seen: an orderer that is stopped with [provisional markers](changed-tests-0.4.md#a-founders-provisional-markers) and misses an update reports `marker_peers`, although by reading only a vouch helps.
 - Seen: a bare quorum with one slow orderer [refuses operations at peak](reference-runs-0.4.md#the-releases-figures). The recovery from a power loss got longer, perhaps through the wait for cold peers.
+- On a file system without creation times, a restore in place with `cp -a` could pass for the original. On one whose inodes change at a mount, every start looks like a copy.
+- A restart during the wait after a long outage begins that wait again. Holders of 0.4.0 report no continuous run, so they cause that wait too.
+- `config submit` passes an update that stops the votes with all nodes running, such as replacing two of a single orderer's three marker peers.
+- A peer that was added by an update that a vouch gave up can announce that update, and raise the orderers' highest head.
+- Seen once: after a step of 30 minutes on all clocks, commits returned after 20 s.
 
 ## Peers and tools
 - Seen: a cluster without a warm-up carries [40% of 0.3.0's rate](../docs/reference/performance-single-machine.md#capacity-of-a-new-cluster), and 500,000 signers overload it. Endorsement and the compiler are most of the gap.
@@ -30,20 +35,34 @@ Testers, which are models, listed these while they tested 0.2.0 and its fixes. E
   A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 - Seen: a restarted peer that gets all of its member's load at once [delays operations by 3 to 6 s](transitions.md) at 8,000 tx/s. It is `ready` before its code is compiled.
+- Seen: `config submit` lists every node that was ever removed. A removed peer that runs through its member's readmission reports itself ready, but refuses its member's queries.
+- Seen: `limits max_range_rows=1` is accepted, and `identity list` then fails. `rotate-keys --tls-root` gives no warning if `tls-ca.pem` is offline.
+- Seen: `rotate-keys --encryption` as root writes a key that a peer of another user cannot read.
+- `member kubernetes` puts `updates.bin` into each secret, and so fails after about 55 updates of a network of 14 members.
+- `config sign` and `doctor` do not check that a member holds the private keys of its entry. `member join` with an old export can overwrite a node's newer `updates.bin`.
+- A readmitted member's earlier references are free again. A gateway on read-only tokens cannot end them at a readmission.
+- An update of a backup from a peer that lacks an old encryption key can replace complete balance runs by incomplete ones.
+- With `expiry_window_blocks` near 100,000, a snapshot's manifest may exceed the message limit of a small heap.
+- A policy of 0.4.0 that counts a member twice stays in force after the upgrade.
 
 ## Clients and contracts
-- Seen in 1,083 calls of one run: debits of a nearly empty account that is refilled meanwhile time out as `CONFLICT`. No account was overdrawn. By reading, [that follows from the queue](debit-queue.md#an-account-that-credits-keep-refilling).
-- Seen: HTTP 428 names no height, and `token list` still shows a token that another gateway revoked.
+- Seen: a gateway answers 400 if its member's only peer has a clock that is 400 s off. During `--drain-delay-s`, it ends event streams.
+- Seen in overload with restarts: "the peer cannot tell the balance", while its `/status` names no cause.
+- Operations that wait for a silent member count towards a client's bound of result bytes, so large ones can refuse unrelated operations.
+- `BaseLag` can rise repeatedly if the peers' capacity is near 500 tx/s. A client's check of a collector's stall probes only one other peer. Commits above 5 s can still lock out a payer.
+- A lagging peer can endorse an approval under a request that a repeat with a digest has replaced. Authority keys change without an event.
+- A confined identity's transaction under the reference `revoked-token:X` commits in its customer's scope, but is looked up in the member's.
+- `GET /v1/blocks/H` decodes a whole block, which may exceed the memory of its permit. `events --cursor-file` syncs the cursor, but not the output.
+- `replicate --from-height H` fails if its first peer lags below H. After the reuse of a name, grain's event `customer` matches the newcomer's filters.
+- The console repeats a clerk's unsent submission at a sign-in within 10 minutes, even if another identity has entered it meanwhile. Seen: edited empty ticket rows accumulate.
 - An atomic transaction's rejection can quote another deadline than the one that fails first at its block time: `CallSequence.convertRejection` omits the time bounds of the earlier operations. `AtomicDeadlineTest` shows it. A fix changes the result's bytes, so it needs a rules version.
 - Seen: a proof cannot disclose a permit's secret argument by name.
-- By reading: under rules version 3, only the SDK and the command refuse a confined identity. A raw `identity enroll` with that role gives one that 0.3.0 does not confine.
 - By reading: a JAR's slow check or report delays other contracts' proofs, and a hanging formatter all of its member's event streams.
-- `import payments` checks each row alone, so a file that exceeds the balance is paid in part.
 
 ## History and replicas
 - A history that follows live takes 40 to 80 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try.
 - Seen: `pending_actions` 10 million transactions back takes [up to 1.6 s](history-cost.md#the-cursor). [A change against it](history-cost.md#empty-ranges) has shown no gain yet, and needs a run at full size. The history's present limits were not measured in overload, or on one core.
-- The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that. Postings only have to add up, and block times only have checksums.
+- The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that. Postings only have to add up.
 - A report does not detect a history's file that was changed with a valid checksum. Only the audit does.
 - No test cuts the power under a history's store, which RocksDB writes natively. A copy of a running store and truncated manifests stand for that.
 - A stream or replica that catches up over small blocks of an installed contract makes a blocking call to its formatter for each. That was not timed.
