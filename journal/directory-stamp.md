@@ -29,7 +29,7 @@ A snapshot of age A is an outage of length A, to every running node. `restored-n
 |---|---|
 | Wait 5 s for a silent peer (`NO_OUTAGE_WAIT`) | Forks although the peer returns soon. |
 | Wait for all peers (`UNBOUNDED_OUTAGE_WAIT`) | Intact disks never resume without one member. |
-| Wait for as long as the outage | Chosen. It at most doubles an outage, and last night's snapshot waits for hours, while its operators are present. |
+| Wait for as long as the outage | Chosen. It at most doubles an outage, unless the orderer restarts during the wait, and last night's snapshot waits for hours, while its operators are present. |
 
 A first draft looked only at the orderer's own outage. An orderer that returned to a bare quorum after a day would then have waited another day. Holders now report for how long they have been
 in use, and those that ran throughout cannot be old snapshots.
