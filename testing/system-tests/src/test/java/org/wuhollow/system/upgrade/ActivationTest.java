@@ -59,7 +59,9 @@ final class ActivationTest {
         assertHalts(cluster, name, version.rulesVersion);
       }
 
-      assertThat(cluster.startCluster().assertSuccess().error()).contains("Upgraded the network");
+      // Only a network of 0.3.0 has steps left after the activation.
+      assertThat(cluster.startCluster().assertSuccess().error().contains("Upgraded the network"))
+          .isEqualTo(version == PreviousRelease.Version.RELEASE_0_3);
       cluster
           .invokeGrain("warehouse1", "register_site site=ames location=Iowa license=L1")
           .assertSuccess();
