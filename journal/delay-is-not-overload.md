@@ -85,6 +85,8 @@ These were found in the model at 150% of the capacity, and in the SDK's simulate
 
 ## What remains, for runs at full size
 
+- **Overload that begins with a stall is not bounded.** A tester paused the orderer for 4 s as 1,750 tx/s met a link for 650: the mean latency rose to 10 and 33 s, and refusals took 11 s.
+  0.4.0 then committed nothing for 20 s. By reading, the stall raises the base delay, and the queue that this admits never lowers it. Try taking the raise back if refusals follow.
 - **Repeat the overload on idle machines first.** The measured design had the worst runs when the generator lacked CPU. A client's own pause looks like a stall, and may make it hold more than it can process.
   Compare both designs there: the property needs no new build.
 - Nothing here ran at peak, on a bare quorum, or with a lost site. A slowdown without a gap of 300 ms still causes refusals for 5 to 20 s. If a lost site does that, let reports that show

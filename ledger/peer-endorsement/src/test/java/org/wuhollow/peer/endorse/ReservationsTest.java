@@ -223,6 +223,24 @@ class ReservationsTest {
     assertThat(arrivalHeightsByNumber.values()).allMatch(arrivalHeight -> arrivalHeight > 75);
   }
 
+  /** After each stall, the first block comes from another lane than the payer's debit. */
+  @Test
+  @ExpectedFailure("repeated stalls lock a correct member out of cross-bank payments")
+  void debitsThatAStallDelaysAreNotCharged() {
+    var payer = new Client(2, BigInteger.valueOf(100));
+    var other = new Client(3, BigInteger.valueOf(100));
+    for (int round = 1; round <= 6; round++) {
+      int number = 10 * round;
+      long height = 3L * round;
+      assertThat(tryReserve(payer, number, height, 1_000, 60)).as("round %d", round).isTrue();
+      reserve(reservations, other, number + 1, height, 1_000, 1);
+      nowNanos += TimeUnit.SECONDS.toNanos(1);
+      reservations.recordBlock(height + 1, List.of());
+      var _ = tryReserve(payer, number + 2, height + 1, 1_000, 60);
+      reservations.recordBlock(height + 2, List.of(createVerdict(number + 2, ValidityFlag.VALID)));
+    }
+  }
+
   @Test
   void unusedTurnExpires() {
     var client = new Client(1, null);

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.internal.admission.SharedValidatorModel.Tally;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * Many clients must tell a common queue from a common delay, although none can shorten it alone.
@@ -56,6 +57,18 @@ class SharedDelayTest {
     model.offeredPerMs = CAPACITY_PER_MS / 2.0;
     model.runFor(10_000);
     assertFullGoodput(model);
+  }
+
+  @Test
+  @ExpectedFailure("overload that begins with a stall keeps a queue as long as that stall")
+  void boundsTheQueueOfAnOverloadThatBeginsWithAStall() {
+    SharedValidatorModel model = startHalfLoad(1);
+    model.capacityPerMs = 0;
+    model.runFor(4_000);
+    model.capacityPerMs = CAPACITY_PER_MS / 5;
+    model.runFor(15_000);
+
+    assertThat(model.runFor(10_000).maxLatencyMs).isLessThan(4_000);
   }
 
   @Test
