@@ -16,7 +16,7 @@ Testers, which are models, found these in 0.4.0 unless stated. "By reading" mean
 
 ## Load
 
-These need separate machines at full size.
+Most of these need separate machines at full size.
 
 - For 20 s after a lost site returns at peak, the p99 is 6 to 10 s.
 - On a slow one-core peer, the warm-up can take minutes, and outlast the start of real load.
@@ -25,6 +25,7 @@ These need separate machines at full size.
   The same holds for the lanes that a slow commit limited, and for the history's import after a snapshot at peak.
 - Cold nodes carry 40% of 0.3.0's rate, and are `ready` while they still delay operations by seconds.
 - In 0.5.0, a client that lacks CPU refused after 10 to 21 s in three runs on an overloaded host, against 4 to 13 s with 0.4.0.
+- A new client, such as each command, still abandons a reservation when the payee's bank is absent, and so does any client while that bank is only paused.
 - If each orderer receives at 10 Mbit/s, a burst of large transactions takes up to 18 s, with view changes.
 
 ## Contracts
