@@ -5,6 +5,8 @@ Testers, which are models, found these in 0.4.0 unless stated. "By reading" mean
 
 ## Ordering and peers
 
+- In 0.5.0, with peers of 0.4.0: back up the orderers, order an update, kill all nodes with transactions in flight, restore the orderers, start all, and run `vouch --continue-from-peers`.
+  The chain forks, and the peers halt. `PeerHeadSurvey.verifyHead` needs the peer's `ListConfigurationUpdates`, which a restarted peer of 0.4.0 refuses. It should try the orderer's own `updates.bin` first.
 - Restored orderers cannot hear from a peer of a member that joined after their backup, since they refuse its certificate.
 - A false `vouch` for an empty disk forks the chain. With an outdated `updates.bin` too, f + 1 liars can [forge blocks of 0.2.0](bugs/orderer-trusts-too-few-signers.md).
 - By reading: a peer that missed an update accepts blocks from [a quorum of former orderers](bugs/liars-of-a-later-set-sign-headers.md), and removed peer keys can sign an offline proof.
@@ -37,10 +39,14 @@ Most of these need separate machines at full size.
 - A buyer can find a correspondent account's secret balance by repeated attempts, if it is below the `limit`.
 - By reading: records that an expelled member guards [stay frozen](bugs/governance-limits.md), also others' cash at that bank.
 - After a majority's release, `repay_loan amount=` is rejected for the whole rest. Its message says to omit the amount.
-- `pending_actions` offers `settle_trade` for an expelled member's offer, and by reading a loan request whose receipts have changed.
+- `pending_actions` offers an expelled member's offer or shipment, a correction whose `new_serial` has been issued, and by reading a loan request whose receipts have changed.
+- New in 0.5.0: a [pending correction](bugs/two-pending-corrections.md) to an earlier holder blocks the receipt while that holder's peers are down. If the mark named the holder, a new request could supersede it.
 
 ## Clients
 
+- In 0.5.0 under rules version 4: a gateway and its peer are cut off, a token is revoked, and the links return during its `POST /v1/governance/approve`. It gets the admin key's signature,
+  since the last check accepts a look-up that is 4 s old. That look-up should be at the height of the ordered cancellation.
+- New in 0.5.0: a read-only directory holds no `SubmissionRecord`, so a failed check at a repeated `config submit` exits with 1, although an orderer can have the update.
 - With Logback at its default level, DEBUG, gRPC logs an SDK application's reader credential and the start of each message.
 - By reading: a status call with [too low an expiry height](bugs/wrong-expiry-height.md) says `expired` for a transaction that can still commit.
 - By reading: a proof [accepts an admin key](bugs/audit-accepts-former-admin-key.md) that was replaced before the transaction.
@@ -58,6 +64,8 @@ Most of these need separate machines at full size.
 
 ## Gaps in the tests
 
+- For 0.4.0, `PreviousReleaseTest` checks no secret balance, and `ActivationTest` not the version of grain in force.
+- The audit's `LoanInvariant` and `RepaymentInvariant` accept more after a majority's release, and have no failing case for that.
 - No test has a power loss under the history, or reads across a contract's upgrade.
 - `MembershipPartitionTest` no longer has a founder with an unordered update in `updates.bin`, and `OutdatedUpdatesFileTest` no longer heals an orderer through a moved peer.
 - The [stamp of a directory](directory-stamp.md) has run only on ext4, and without a reboot.
