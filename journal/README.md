@@ -141,6 +141,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Tuning the path of a transaction on 63 two-core machines](tuning-the-reference-setup.md)
 - [Runs of rules version 2 on separate machines](reference-runs.md)
 - [Runs of rules version 4 on separate machines](reference-runs-0.4.md)
+- [Runs of rules version 5 on separate machines](reference-runs-0.5.md)
 - [Where the time goes](where-the-time-goes.md)
 - [What each mechanism of rules version 2 gains by itself](gains-by-mechanism.md)
 - [Many clients and many organizations](scaling.md)
