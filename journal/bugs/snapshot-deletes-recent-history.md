@@ -11,6 +11,6 @@ although the backfill returned every skipped block. A complete store survived, b
 can follow the blocks and is under 50,000 behind goes before an import, which it then makes unnecessary.
 
 **Cost.** Current reports at that peer wait up to 5 s longer if the blocks do not return. Each gap that never closes keeps one more copy of the state.
-Release 0.4.0 ignores the third and later stores. Not measured: a snapshot at peak load, where a backfill that takes over 5 s for a segment still starts the import.
+Release 0.4.0 ignores the third and later stores. A slow backfill [still started the import](slow-backfill-starts-import.md).
 
 **Test.** `HistoryRecoveryTest.recentStoreIsKeptDuringAGapAndContinuesAfterIt`.

@@ -3,8 +3,6 @@ package org.wuhollow.peer;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.HistoryKeepers;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -13,7 +11,6 @@ import org.wuhollow.protocol.NodeDefinition;
 
 /** Tells a peer without a history whether those that keep it by default are down. Thread-safe. */
 final class KeeperMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(KeeperMonitor.class);
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(1);
 
   /** A shorter absence, as when all peers start together, is not worth building a history. */
@@ -49,11 +46,7 @@ final class KeeperMonitor {
     }
     wereAbsent = areAbsent;
     lastProbeNanos = nowNanos;
-    boolean isConfirmed = areAbsent && nowNanos - absenceStartNanos >= MIN_ABSENCE_NANOS;
-    if (isConfirmed) {
-      LOG.warn("No peer that keeps the history is ready, so this one keeps it until its restart");
-    }
-    return isConfirmed;
+    return areAbsent && nowNanos - absenceStartNanos >= MIN_ABSENCE_NANOS;
   }
 
   private boolean isReady(NodeDefinition peer) {

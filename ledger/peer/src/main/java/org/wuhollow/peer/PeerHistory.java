@@ -37,12 +37,14 @@ final class PeerHistory {
                 ledger,
                 blocks,
                 () -> findArchivedHeight(ledger),
+                () -> ledger.getBlockLog().getSegmentStore().getManifest().isBackfillPending(),
                 context.getDataDirectory().resolve("history"),
                 context.getDirectory().getInitialStateFile(),
                 context.getKeyring(self.getOrganizationId()),
                 paymentSums,
                 catalog::getIndexer,
-                context.getSettings().getOffHeapBudgetBytes()),
+                context.getSettings().getOffHeapBudgetBytes(),
+                HistoryEnvironment.DEFAULT_MAX_LAG_BLOCKS),
             configuration ->
                 mode == HistoryMode.ALWAYS
                     || (mode == HistoryMode.AUTO

@@ -33,16 +33,13 @@ import org.wuhollow.storage.DamagedFileException;
 /**
  * Keeps one contract's history on a thread of its own, so that its indexer delays no other.
  *
- * <p>The <em>complete</em> store starts where the contract does. While that lacks its input or is
- * far behind, a <em>recent</em> one starts from the ledger's state, and serves the heights from
- * there on until an earlier one has caught up. A store that lacks its next block is kept, since it
- * may be impossible to build again, and continues when the block returns.
+ * <p>The <em>complete</em> store starts where the contract does. While that lacks its input or
+ * starts far behind, a <em>recent</em> one starts from the ledger's state, and serves the heights
+ * from there on until an earlier one has caught up. A store that lacks its next block is kept,
+ * since it may be impossible to build again, and continues when the block returns.
  */
 final class ContractHistory {
   private static final Logger LOG = LoggerFactory.getLogger(ContractHistory.class);
-
-  /** At the peak, importing the state takes less time than following this many blocks. */
-  static final long MAX_LAG_BLOCKS = 50_000;
 
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
@@ -62,8 +59,11 @@ final class ContractHistory {
   /** While a report waits, the thread gets a slice after this many pauses: 5% of a core. */
   private static final int MAX_PAUSE_COUNT_WITH_READERS = 4;
 
-  /** A backfill or a repair usually returns a missing block sooner than an import would end. */
+  /** A repair usually returns a missing block sooner than an import would end. */
   private static final Duration MISSING_BLOCK_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A backfill that returns no segment for this long has no source, or no disk space. */
+  private static final Duration BACKFILL_TIMEOUT = Duration.ofMinutes(2);
 
   private static final String COMPLETE = "complete";
 
@@ -94,6 +94,12 @@ final class ContractHistory {
   private long gapEndHeight = -1;
 
   private long gapChangeNanos;
+
+  /**
+   * Whether the complete store has been within {@code maxLagBlocks} of the ready ledger. If it
+   * falls behind later, it lacks CPU time, and an import would only take more.
+   */
+  private boolean hasCompleteStoreFollowed;
 
   private long sliceStartNanos = System.nanoTime();
 
@@ -313,7 +319,7 @@ final class ContractHistory {
     selectStores();
     // The store that will serve current reports soonest goes first.
     List<Map.Entry<String, StoreBuilder>> stores = new ArrayList<>(builders.entrySet());
-    stores.sort(Map.Entry.comparingByValue(Comparator.comparingLong(ContractHistory::rankStore)));
+    stores.sort(Map.Entry.comparingByValue(Comparator.comparingLong(this::rankStore)));
     for (Map.Entry<String, StoreBuilder> store : stores.reversed()) {
       if (takeStep(store.getKey(), store.getValue(), currentIndexer, ledgerHeight)) {
         return true;
@@ -322,8 +328,8 @@ final class ContractHistory {
     return false;
   }
 
-  private static long rankStore(StoreBuilder builder) {
-    return builder.getHeight() - (builder.isImporting() ? MAX_LAG_BLOCKS : 0);
+  private long rankStore(StoreBuilder builder) {
+    return builder.getHeight() - (builder.isImporting() ? environment.maxLagBlocks() : 0);
   }
 
   private boolean takeStep(
@@ -384,6 +390,7 @@ final class ContractHistory {
     if (!builders.containsKey(COMPLETE)) {
       BaseState base = firstStates.findFirstState();
       if (base != null) {
+        hasCompleteStoreFollowed = false;
         createStore(COMPLETE, base);
       }
     }
@@ -427,10 +434,15 @@ final class ContractHistory {
         builders.values().stream()
             .max(Comparator.comparingLong(StoreBuilder::getHeight))
             .orElse(null);
-    if (latest == null
-        || (builders.keySet().equals(Set.of(COMPLETE))
-            && environment.ledger().getHeight() - latest.getHeight() > MAX_LAG_BLOCKS)) {
+    if (latest == null) {
       return true;
+    }
+    if (builders.keySet().equals(Set.of(COMPLETE))) {
+      if (environment.ledger().getHeight() - latest.getHeight() <= environment.maxLagBlocks()) {
+        hasCompleteStoreFollowed = true;
+      } else if (!hasCompleteStoreFollowed || latest.lacksNextBlock()) {
+        return true;
+      }
     }
     long endHeight = latest.lacksNextBlock() ? environment.blocks().getFirstHeight() : -1;
     if (endHeight != gapEndHeight) {
@@ -438,7 +450,11 @@ final class ContractHistory {
       gapChangeNanos = System.nanoTime();
     }
     return latest.lacksNextBlock()
-        && System.nanoTime() - gapChangeNanos > MISSING_BLOCK_TIMEOUT.toNanos();
+        && System.nanoTime() - gapChangeNanos
+            > (environment.isBackfillPending().getAsBoolean()
+                    ? BACKFILL_TIMEOUT
+                    : MISSING_BLOCK_TIMEOUT)
+                .toNanos();
   }
 
   /** Deletes a store that is unfinished or has another scope. */

@@ -3,9 +3,9 @@ package org.wuhollow.peer.history;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Measures the CPU time of this process's Java threads. Not thread-safe.
@@ -14,29 +14,27 @@ import java.util.Set;
  * seconds, but no commit waits for it.
  */
 final class CpuSampler {
-  /** The CPU time since the previous sample. */
-  record Sample(long ledgerNanos, long historyNanos) {}
-
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private final Set<Long> historyThreadIds = new HashSet<>();
+  private final Set<Long> excludedThreadIds = ConcurrentHashMap.newKeySet();
   private Map<Long, Long> lastNanosByThreadId = readNanosByThreadId();
 
-  /** A thread that has called this is a history's. All others are the ledger's. */
-  Sample takeSample() {
-    historyThreadIds.add(Thread.currentThread().threadId());
+  /** No later sample counts the calling thread. Thread-safe. */
+  void excludeCurrentThread() {
+    excludedThreadIds.add(Thread.currentThread().threadId());
+  }
+
+  /** Returns the CPU time since the previous call. */
+  long takeSampleNanos() {
     Map<Long, Long> nanosByThreadId = readNanosByThreadId();
-    long ledgerNanos = 0;
-    long historyNanos = 0;
+    long cpuNanos = 0;
     for (Map.Entry<Long, Long> thread : nanosByThreadId.entrySet()) {
-      long cpuNanos = thread.getValue() - lastNanosByThreadId.getOrDefault(thread.getKey(), 0L);
-      if (historyThreadIds.contains(thread.getKey())) {
-        historyNanos += cpuNanos;
-      } else {
-        ledgerNanos += cpuNanos;
+      if (!excludedThreadIds.contains(thread.getKey())) {
+        cpuNanos += thread.getValue() - lastNanosByThreadId.getOrDefault(thread.getKey(), 0L);
       }
     }
+    excludedThreadIds.removeIf(threadId -> !nanosByThreadId.containsKey(threadId));
     lastNanosByThreadId = nanosByThreadId;
-    return new Sample(ledgerNanos, historyNanos);
+    return cpuNanos;
   }
 
   private Map<Long, Long> readNanosByThreadId() {

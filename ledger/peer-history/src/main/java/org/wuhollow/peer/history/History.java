@@ -1,14 +1,20 @@
 package org.wuhollow.peer.history;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.ledger.HistoryUnavailableException;
 import org.wuhollow.peer.ledger.IndexNotReadyException;
@@ -26,15 +32,24 @@ public final class History implements AutoCloseable {
    */
   public record ContractStatus(long firstHeight, long height, @Nullable String failure) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(History.class);
+  private static final Duration FALLBACK_CHECK_INTERVAL = Duration.ofSeconds(2);
+
   private final HistoryEnvironment environment;
   private final Predicate<NetworkConfiguration> isEnabled;
   private final BooleanSupplier isFallbackNeeded;
   private final Map<Integer, ContractHistory> historiesByContractId = new ConcurrentSkipListMap<>();
+  private final CpuSampler cpuSampler = new CpuSampler();
   private final Pacer pacer;
   private final Object engineLock = new Object();
   private @Nullable StoreEngine engine;
   private volatile long configurationNumber = -1;
-  private boolean isClosed;
+  private final CountDownLatch closeSignal = new CountDownLatch(1);
+
+  /** Whether {@link #isEnabled} has been true for a configuration. */
+  private boolean isPermanent;
+
+  private boolean isEndingFallback;
 
   private History(
       HistoryEnvironment environment,
@@ -43,12 +58,18 @@ public final class History implements AutoCloseable {
     this.environment = environment;
     this.isEnabled = isEnabled;
     this.isFallbackNeeded = isFallbackNeeded;
-    pacer = Pacer.forThisProcess(environment.ledger()::getBacklogAgeNanos);
+    pacer =
+        new Pacer(
+            Runtime.getRuntime().availableProcessors(),
+            Ticker.systemTicker(),
+            cpuSampler::takeSampleNanos,
+            environment.ledger()::getBacklogAgeNanos);
   }
 
   /**
-   * Keeps the history from the first configuration for which {@code isEnabled} is true, or from the
-   * first read for which {@code isFallbackNeeded} is. Only the latter may block.
+   * Keeps the history from the first configuration for which {@code isEnabled} is true. Otherwise
+   * keeps it from a read at which {@code isFallbackNeeded} is true, for as long as that stays true.
+   * Only the latter may block.
    */
   public static History start(
       HistoryEnvironment environment,
@@ -89,11 +110,11 @@ public final class History implements AutoCloseable {
   }
 
   private ContractHistory getHistory(LedgerSnapshot state, int contractId) {
+    // The CPU time of reports would otherwise pause the history that other reports wait for.
+    cpuSampler.excludeCurrentThread();
     startContracts(state.getConfiguration());
     if (historiesByContractId.isEmpty() && isFallbackNeeded.getAsBoolean()) {
-      synchronized (this) {
-        addContracts(environment.ledger().getConfiguration());
-      }
+      startFallback();
     }
     ContractHistory history = historiesByContractId.get(contractId);
     if (history == null) {
@@ -112,10 +133,9 @@ public final class History implements AutoCloseable {
   @Override
   public void close() {
     synchronized (this) {
-      isClosed = true;
+      closeSignal.countDown();
     }
-    historiesByContractId.values().forEach(ContractHistory::requestStop);
-    historiesByContractId.values().forEach(ContractHistory::awaitStop);
+    stopContracts();
     synchronized (engineLock) {
       if (engine != null) {
         engine.close();
@@ -123,10 +143,48 @@ public final class History implements AutoCloseable {
     }
   }
 
+  private synchronized void startFallback() {
+    if (historiesByContractId.isEmpty()) {
+      LOG.warn("No peer that keeps the history is ready, so this one keeps it until one returns");
+      addContracts(environment.ledger().getConfiguration());
+      Thread.ofPlatform().daemon().name("history-fallback").start(this::awaitFallbackEnd);
+    }
+  }
+
+  private void awaitFallbackEnd() {
+    do {
+      if (Uninterruptibles.awaitUninterruptibly(closeSignal, FALLBACK_CHECK_INTERVAL)) {
+        return;
+      }
+    } while (isFallbackNeeded.getAsBoolean());
+    synchronized (this) {
+      if (isPermanent) {
+        return;
+      }
+      isEndingFallback = true;
+    }
+    LOG.info("A peer that keeps the history is ready, so this one no longer keeps it");
+    // Outside the lock, which the commit thread takes at a new configuration.
+    stopContracts();
+    synchronized (this) {
+      historiesByContractId.clear();
+      isEndingFallback = false;
+      if (isPermanent) {
+        addContracts(environment.ledger().getConfiguration());
+      }
+    }
+  }
+
+  private void stopContracts() {
+    historiesByContractId.values().forEach(ContractHistory::requestStop);
+    historiesByContractId.values().forEach(ContractHistory::awaitStop);
+  }
+
   private void startContracts(NetworkConfiguration configuration) {
     if (configuration.getNumber() > configurationNumber) {
       synchronized (this) {
-        if (!historiesByContractId.isEmpty() || isEnabled.test(configuration)) {
+        isPermanent |= isEnabled.test(configuration);
+        if (isPermanent || !historiesByContractId.isEmpty()) {
           addContracts(configuration);
         }
         configurationNumber = Math.max(configurationNumber, configuration.getNumber());
@@ -135,8 +193,11 @@ public final class History implements AutoCloseable {
   }
 
   private synchronized void addContracts(NetworkConfiguration configuration) {
+    if (closeSignal.getCount() == 0 || isEndingFallback) {
+      return;
+    }
     for (ContractDefinition contract : configuration.getContracts()) {
-      if (!isClosed && !historiesByContractId.containsKey(contract.getId())) {
+      if (!historiesByContractId.containsKey(contract.getId())) {
         var history = new ContractHistory(environment, this::getEngine, pacer, contract.getId());
         historiesByContractId.put(contract.getId(), history);
         history.start();

@@ -2,6 +2,7 @@ package org.wuhollow.peer.history;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.report.BatchIndexer;
@@ -19,18 +20,25 @@ import org.wuhollow.peer.ledger.PaymentSums;
  *
  * @param blocks those of {@code ledger}
  * @param archivedHeight supplies that of the last block that the operator can take offline
+ * @param isBackfillPending whether the peer is fetching blocks below its first, as after a snapshot
  * @param paymentSums supplies the payments below the start of a history that lacks blocks
+ * @param maxLagBlocks a history that starts further behind also imports the current state
  */
 public record HistoryEnvironment(
     Ledger ledger,
     BlockSource blocks,
     LongSupplier archivedHeight,
+    BooleanSupplier isBackfillPending,
     Path directory,
     Path initialStateFile,
     Keyring keyring,
     PaymentSums paymentSums,
     IndexerResolver indexers,
-    long offHeapBudgetBytes) {
+    long offHeapBudgetBytes,
+    long maxLagBlocks) {
+  /** At the peak, importing the state takes less time than following this many blocks. */
+  public static final long DEFAULT_MAX_LAG_BLOCKS = 50_000;
+
   /** Finds the indexer of a contract. It is called from that contract's own thread. */
   @FunctionalInterface
   public interface IndexerResolver {

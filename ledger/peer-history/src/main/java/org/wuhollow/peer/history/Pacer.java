@@ -3,7 +3,6 @@ package org.wuhollow.peer.history;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * Decides whether the ledger leaves CPU time for the histories. Thread-safe.
@@ -13,14 +12,8 @@ import java.util.function.Supplier;
  * priorities. journal/history-cost.md has the measurements behind the limits.
  */
 final class Pacer {
-  /**
-   * For the threads other than the histories'. A ledger that takes more commits faster than a
-   * history can follow, so following would only take the ledger's reserve.
-   */
-  private static final double MAX_LEDGER_UTILIZATION = 0.4;
-
-  /** For all threads. The rest is for garbage collection, compactions and the kernel. */
-  private static final double MAX_TOTAL_UTILIZATION = 0.75;
+  /** For all Java threads. The rest is for garbage collection, compactions and the kernel. */
+  private static final double MAX_UTILIZATION = 0.75;
 
   /** Commits also fall behind for a slow disk, or for other processes on the same cores. */
   static final long MAX_BACKLOG_NANOS = Duration.ofMillis(100).toNanos();
@@ -32,68 +25,41 @@ final class Pacer {
   private static final long MAX_CREDIT_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** For each core. It bounds the pause after an overload has ended. */
-  private static final long MAX_DEBT_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_DEBT_NANOS = Duration.ofMillis(50).toNanos();
 
   /** A sample makes a system call for each thread. */
-  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
-
-  /** A token bucket of CPU time. */
-  private final class Budget {
-    private final double maxUtilization;
-    private long creditNanos;
-
-    Budget(double maxUtilization) {
-      this.maxUtilization = maxUtilization;
-    }
-
-    void addSample(long elapsedNanos, long cpuNanos) {
-      creditNanos =
-          Math.clamp(
-              creditNanos + (long) (elapsedNanos * (coreCount * maxUtilization)) - cpuNanos,
-              -coreCount * MAX_DEBT_NANOS,
-              coreCount * MAX_CREDIT_NANOS);
-    }
-  }
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
   private final int coreCount;
   private final Ticker ticker;
-  private final Supplier<CpuSampler.Sample> sampler;
+  private final LongSupplier cpuNanosSampler;
   private final LongSupplier backlogAgeNanos;
-  private final Budget ledgerBudget = new Budget(MAX_LEDGER_UTILIZATION);
-  private final Budget totalBudget = new Budget(MAX_TOTAL_UTILIZATION);
   private long sampleNanos;
 
-  Pacer(
-      int coreCount,
-      Ticker ticker,
-      Supplier<CpuSampler.Sample> sampler,
-      LongSupplier backlogAgeNanos) {
+  /** A token bucket of CPU time. */
+  private long creditNanos;
+
+  /** {@code cpuNanosSampler} returns the CPU time since its previous call. */
+  Pacer(int coreCount, Ticker ticker, LongSupplier cpuNanosSampler, LongSupplier backlogAgeNanos) {
     this.coreCount = coreCount;
     this.ticker = ticker;
-    this.sampler = sampler;
+    this.cpuNanosSampler = cpuNanosSampler;
     this.backlogAgeNanos = backlogAgeNanos;
     sampleNanos = ticker.read();
   }
 
-  static Pacer forThisProcess(LongSupplier backlogAgeNanos) {
-    return new Pacer(
-        Runtime.getRuntime().availableProcessors(),
-        Ticker.systemTicker(),
-        new CpuSampler()::takeSample,
-        backlogAgeNanos);
-  }
-
-  /** Only the histories' threads may call this. */
   synchronized boolean hasHeadroom() {
     long elapsedNanos = ticker.read() - sampleNanos;
     if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
       sampleNanos += elapsedNanos;
-      CpuSampler.Sample sample = sampler.get();
-      ledgerBudget.addSample(elapsedNanos, sample.ledgerNanos());
-      totalBudget.addSample(elapsedNanos, sample.ledgerNanos() + sample.historyNanos());
+      creditNanos =
+          Math.clamp(
+              creditNanos
+                  + (long) (elapsedNanos * (coreCount * MAX_UTILIZATION))
+                  - cpuNanosSampler.getAsLong(),
+              -coreCount * MAX_DEBT_NANOS,
+              coreCount * MAX_CREDIT_NANOS);
     }
-    return ledgerBudget.creditNanos >= 0
-        && totalBudget.creditNanos >= 0
-        && backlogAgeNanos.getAsLong() < MAX_BACKLOG_NANOS;
+    return creditNanos >= 0 && backlogAgeNanos.getAsLong() < MAX_BACKLOG_NANOS;
   }
 }

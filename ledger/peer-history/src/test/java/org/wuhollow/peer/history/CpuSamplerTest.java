@@ -8,22 +8,20 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class CpuSamplerTest {
-  private static final long WORK_NANOS = 100_000_000;
+  private static final long WORK_NANOS = 500_000_000;
 
   @Test
-  void onlyTheSamplingThreadCountsAsHistoryAndNoTimeCountsTwice() throws Exception {
+  void excludedThreadDoesNotCountAndNoTimeCountsTwice() throws Exception {
     var sampler = new CpuSampler();
-    try (ExecutorService ledger = Executors.newSingleThreadExecutor()) {
-      consumeCpuTime();
-      assertThat(sampler.takeSample().historyNanos()).isGreaterThanOrEqualTo(WORK_NANOS);
+    try (ExecutorService worker = Executors.newSingleThreadExecutor()) {
+      worker.submit(CpuSamplerTest::consumeCpuTime).get();
+      assertThat(sampler.takeSampleNanos()).isGreaterThanOrEqualTo(WORK_NANOS);
 
-      ledger.submit(CpuSamplerTest::consumeCpuTime).get();
-      CpuSampler.Sample sample = sampler.takeSample();
-
-      assertThat(sample.ledgerNanos()).isGreaterThanOrEqualTo(WORK_NANOS);
-      assertThat(sample.historyNanos()).isLessThan(WORK_NANOS);
+      worker.submit(sampler::excludeCurrentThread).get();
+      worker.submit(CpuSamplerTest::consumeCpuTime).get();
+      assertThat(sampler.takeSampleNanos()).isLessThan(WORK_NANOS);
     }
-    assertThat(sampler.takeSample().ledgerNanos()).isNotNegative();
+    assertThat(sampler.takeSampleNanos()).isNotNegative();
   }
 
   private static void consumeCpuTime() {

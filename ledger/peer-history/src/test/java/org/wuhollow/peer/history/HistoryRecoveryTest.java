@@ -291,6 +291,67 @@ class HistoryRecoveryTest {
   }
 
   @Test
+  void storeThatFallsBehindWhileRunningStartsNoImport() throws Exception {
+    history.setMaxLagBlocks(25);
+    history.awaitHead();
+    history.stopFollowing();
+    model.commitEmptyBlocks(30);
+    assertThatThrownBy(() -> assertHeight(50)).hasMessageContaining("is paused");
+    Thread.sleep(Duration.ofSeconds(3));
+
+    assertThat(history.getStoreDirectory("recent")).doesNotExist();
+    history.resumeFollowing();
+    Conditions.waitUntil(
+        "the history continues",
+        () -> history.get().getStatusByContractId().get(TestChain.CONTRACT_ID).failure() == null);
+    assertAllHeights(0);
+  }
+
+  @Test
+  void storeThatStartsFarBehindImportsTheCurrentState() throws Exception {
+    history.setMaxLagBlocks(25);
+    history.awaitHead();
+    history.close();
+    history.stopFollowing();
+    model.commitEmptyBlocks(30);
+    var _ = history.get();
+
+    Conditions.waitUntil(
+        "the import has started", () -> Files.exists(history.getStoreDirectory("recent")));
+  }
+
+  @Test
+  void storeWaitsForASlowBackfillInsteadOfImporting() throws Exception {
+    history.awaitHead();
+    history.close();
+    model.commitBlocks(10);
+    history.setFirstHeight(25);
+    history.setBackfillPending(true);
+    assertHeight(20);
+    Thread.sleep(Duration.ofSeconds(8));
+
+    assertThat(history.getStoreDirectory("recent")).doesNotExist();
+    history.setFirstHeight(1);
+    assertAllHeights(0);
+  }
+
+  @Test
+  void fallbackEndsWhenAKeeperReturnsAndContinuesAtTheNextAbsence() throws Exception {
+    var areKeepersAbsent = new AtomicBoolean(true);
+    history.setFallbackCondition(areKeepersAbsent::get);
+    assertHeight(20);
+
+    areKeepersAbsent.set(false);
+    Conditions.waitUntil(
+        "the fallback has ended", () -> history.get().getStatusByContractId().isEmpty());
+    assertThatThrownBy(() -> assertHeight(20)).hasMessageContaining("keeps no history");
+
+    model.commitBlocks(5);
+    areKeepersAbsent.set(true);
+    assertAllHeights(0);
+  }
+
+  @Test
   void storeThatCannotBeOpenedForAWhileIsKept() throws Exception {
     history.awaitHead();
     history.close();

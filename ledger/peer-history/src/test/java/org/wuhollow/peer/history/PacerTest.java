@@ -7,7 +7,6 @@ import com.google.common.base.Ticker;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class PacerTest {
   private static final long SLICE_NANOS = 2_000_000;
@@ -18,7 +17,15 @@ class PacerTest {
   private long backlogNanos;
 
   @ParameterizedTest
-  @CsvSource({"2, 0, 1", "2, 0.7, 0.8", "2, 0.85, 0", "2, 1.2, 0", "1, 0.35, 0.4", "1, 0.6, 0"})
+  @CsvSource({
+    "2, 0, 1",
+    "2, 0.7, 0.8",
+    "2, 0.85, 0.65",
+    "2, 1.2, 0.3",
+    "2, 1.6, 0",
+    "1, 0.35, 0.4",
+    "1, 0.8, 0"
+  })
   void historyGetsWhatTheLedgerLeavesBelowTheLimit(
       int coreCount, double ledgerCores, double expectedCores) {
     assertThat(simulateHistory(createPacer(coreCount), ledgerCores, 10_000))
@@ -26,7 +33,6 @@ class PacerTest {
   }
 
   @Test
-  @ExpectedFailure("the history stops while the ledger takes over 40% of the cores")
   void historyUsesIdleTimeBesideABusyLedger() {
     assertThat(simulateHistory(createPacer(1), 0.55, 10_000)).isGreaterThan(0.1);
   }
@@ -68,8 +74,8 @@ class PacerTest {
     return new Pacer(coreCount, ticker, this::takeSample, () -> backlogNanos);
   }
 
-  private CpuSampler.Sample takeSample() {
-    var sample = new CpuSampler.Sample(ledgerNanos, historyNanos);
+  private long takeSample() {
+    long sample = ledgerNanos + historyNanos;
     ledgerNanos = 0;
     historyNanos = 0;
     return sample;
