@@ -5,8 +5,8 @@ Testers, which are models, found these in 0.4.0 unless stated. "By reading" mean
 
 ## Ordering and peers
 
-- In 0.5.0, with peers of 0.4.0: back up the orderers, order an update, kill all nodes with transactions in flight, restore the orderers, start all, and run `vouch --continue-from-peers`.
-  The chain forks, and the peers halt. `PeerHeadSurvey.verifyHead` needs the peer's `ListConfigurationUpdates`, which a restarted peer of 0.4.0 refuses. It should try the orderer's own `updates.bin` first.
+- In 0.5.0, with peers of 0.4.0: back up the orderers, order an update, kill all nodes with transactions in flight, restore the orderers with their earlier `updates.bin`, start all, and run `vouch --continue-from-peers`.
+  By reading, the chain [forks](bugs/vouch-ignores-restarted-peers.md), since a restarted peer of 0.4.0 refuses `ListConfigurationUpdates`. The orderer could take the updates from that peer's blocks.
 - Restored orderers cannot hear from a peer of a member that joined after their backup, since they refuse its certificate.
 - A false `vouch` for an empty disk forks the chain. With an outdated `updates.bin` too, f + 1 liars can [forge blocks of 0.2.0](bugs/orderer-trusts-too-few-signers.md).
 - By reading: a peer that missed an update accepts blocks from [a quorum of former orderers](bugs/liars-of-a-later-set-sign-headers.md), and removed peer keys can sign an offline proof.
@@ -44,8 +44,6 @@ Most of these need separate machines at full size.
 
 ## Clients
 
-- In 0.5.0 under rules version 4: a gateway and its peer are cut off, a token is revoked, and the links return during its `POST /v1/governance/approve`. It gets the admin key's signature,
-  since the last check accepts a look-up that is 4 s old. That look-up should be at the height of the ordered cancellation.
 - New in 0.5.0: a read-only directory holds no `SubmissionRecord`, so a failed check at a repeated `config submit` exits with 1, although an orderer can have the update.
 - With Logback at its default level, DEBUG, gRPC logs an SDK application's reader credential and the start of each message.
 - By reading: a status call with [too low an expiry height](bugs/wrong-expiry-height.md) says `expired` for a transaction that can still commit.

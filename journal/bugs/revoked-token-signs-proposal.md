@@ -5,7 +5,8 @@
 **Cause.** The only peer that answered had missed the revocation. [Authority keys](../authority-keys.md) cover transactions, and a signature is none.
 
 **Fix.** The gateway first orders the cancellation of a random reference under the token, so validators decide.
+A second tester still got a signature under rules version 4, whose validators do not check tokens, because the last check accepted a look-up that was 4 s old. The gateway now looks the token up again after that cancellation.
 
 **Cost.** One transaction for each signature. While nothing is ordered, only `config sign` can sign.
 
-**Test.** `GovernanceApiTest`.
+**Test.** `GovernanceApiTest`, `RevocationTest.approvalLooksUpItsTokenAfterTheOrderedCancellation`.

@@ -10,4 +10,6 @@ Our tests had kept the peers running, or had no update.
 
 **Fix.** A peer serves its updates to orderers also while it is not ready, as it does its head and its blocks. Clients still get them only from a ready peer.
 
-**Test.** `PeerNodeTest.peerThatWaitsForTheOrderersGivesThemTheUpdatesBehindItsHead`.
+A second tester forked the chain with peers of 0.4.0, which still refuse. The orderer now uses its own `updates.bin` when the peer gives no updates. Only the simulator has repeated that case since.
+
+**Test.** `PeerNodeTest.peerThatWaitsForTheOrderersGivesThemTheUpdatesBehindItsHead`, `RestartScenarioTest.restoredOrderersVerifyThePeersHeadsWithTheirOwnUpdates`.

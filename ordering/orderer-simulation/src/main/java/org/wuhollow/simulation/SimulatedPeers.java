@@ -43,6 +43,7 @@ public final class SimulatedPeers {
   private final Map<Integer, SignedHeader> falseHeadsByPeer = new HashMap<>();
   private final Map<Integer, Long> configurationNumbersByPeer = new HashMap<>();
   private boolean withholdsBlocks;
+  private boolean withholdsUpdates;
   private long blockRequestCount;
   private long continuousSinceMs = -TimeUnit.DAYS.toMillis(1);
 
@@ -117,6 +118,11 @@ public final class SimulatedPeers {
   /** Makes all peers show their heads, but send no block. */
   public void setWithholdsBlocks(boolean withholds) {
     withholdsBlocks = withholds;
+  }
+
+  /** Makes all peers send no updates, like a peer of 0.4.0 that is not ready. */
+  public void setWithholdsUpdates(boolean withholds) {
+    withholdsUpdates = withholds;
   }
 
   public long getBlockRequestCount() {
@@ -212,6 +218,9 @@ public final class SimulatedPeers {
   }
 
   private ConfigurationResponse listUpdates(int peerId, long knownNumber) {
+    if (withholdsUpdates) {
+      return ConfigurationResponse.getDefaultInstance();
+    }
     List<ByteString> updates =
         getLedger(peerId).values().stream()
             .filter(

@@ -17,6 +17,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.PolicyText;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Caller;
+import org.wuhollow.gateway.access.Revocations;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
 import org.wuhollow.gateway.http.Json;
 import org.wuhollow.gateway.http.Parameters;
@@ -98,7 +99,7 @@ final class GovernanceRoutes {
         caller,
         () -> {
           UpdateProposal proposal = parseProposal(body);
-          confirmTokenInLedger(caller);
+          confirmTokenInLedger(client, caller);
           NetworkConfiguration current = client.refreshConfiguration().join();
           SigningKey key = caller.identity().selectSigningKey(current, client.getOrganizationId());
           return ProposalDocuments.describeProposal(
@@ -121,9 +122,10 @@ final class GovernanceRoutes {
 
   /**
    * No validator can refuse the admin key's signature, and a peer that is cut off can have missed
-   * the token's revocation. An ordered cancellation of an unused reference shows that it has not.
+   * the token's revocation. An ordered cancellation of an unused reference raises the client's
+   * height to the present, so the look-up after it sees every earlier revocation.
    */
-  private void confirmTokenInLedger(Caller caller) {
+  static void confirmTokenInLedger(LedgerClient client, Caller caller) {
     AttemptListener token =
         new AttemptListener() {
           @Override
@@ -142,6 +144,10 @@ final class GovernanceRoutes {
               ProblemCode.UNAVAILABLE,
               "the ledger has not confirmed that the token is valid; repeat the request, or run 'wuhollow config sign'. Cause: "
                   + unsettled.message());
+    }
+    String revocationReference = Revocations.formatReference(caller.tokenId());
+    if (client.findOutcome(caller.identity(), revocationReference).join().isPresent()) {
+      throw new Problem(ProblemCode.UNAUTHENTICATED, "the token is revoked");
     }
   }
 

@@ -38,6 +38,7 @@ import org.wuhollow.client.QueryResult;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Authenticator;
+import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.access.EnrollmentChecker;
 import org.wuhollow.gateway.access.Revocations;
 import org.wuhollow.gateway.access.TokenStore;
@@ -153,6 +154,26 @@ class RevocationTest {
     revocation.complete(Optional.of(new Outcome.Rejected("", 1, true, 0)));
 
     assertThat(statuses.poll(1, TimeUnit.MINUTES)).isEqualTo(401);
+  }
+
+  /** Before rules version 5, validators accept a cancellation under a revoked token. */
+  @Test
+  void approvalLooksUpItsTokenAfterTheOrderedCancellation() {
+    List<String> methodNames = new ArrayList<>();
+    var settled = new Outcome.Rejected("", 1, true, 0);
+    LedgerClient ledger =
+        createProxy(
+            LedgerClient.class,
+            (_, method, _) -> {
+              methodNames.add(method.getName());
+              return CompletableFuture.completedFuture(
+                  method.getName().equals("cancel") ? settled : Optional.of(settled));
+            });
+    var caller = new Caller(token.stored().id(), Instant.MAX, false, true, CLERK, null);
+
+    assertThatThrownBy(() -> GovernanceRoutes.confirmTokenInLedger(ledger, caller))
+        .hasMessageContaining("revoked");
+    assertThat(methodNames).containsExactly("cancel", "findOutcome");
   }
 
   @Test

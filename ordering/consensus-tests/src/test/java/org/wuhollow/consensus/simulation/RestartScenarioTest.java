@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererWait.Reason;
 import org.wuhollow.testsupport.ExpectedFailure;
@@ -33,6 +34,25 @@ class RestartScenarioTest extends ScriptedScenario {
       continueFromPeers();
     }
 
+    orderBlocks(3);
+  }
+
+  @Test
+  void restoredOrderersVerifyThePeersHeadsWithTheirOwnUpdates() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    machines.forEach(Machine::takeBackup);
+    topology.updates().forEach(_ -> orderUpdate());
+    orderBlocks(5);
+    NetworkConfiguration latest = topology.configurations().getLast();
+    stopOrderers(machines);
+    machines.forEach(Machine::restoreBackup);
+    machines.forEach(machine -> machine.recordConfiguration(latest));
+    peers.setWithholdsUpdates(true);
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.OLD_DISK, List.of());
+    continueFromPeers();
     orderBlocks(3);
   }
 

@@ -24,6 +24,7 @@ import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
 
 /**
@@ -240,12 +241,24 @@ public final class PeerHeadSurvey {
         peerId,
         known.getNumber(),
         response -> {
-          if (response == null || response.getUpdatesCount() == 0) {
+          // A running peer that counted as silent would lose its blocks to a vouch.
+          List<ByteString> updates =
+              response == null || response.getUpdatesCount() == 0
+                  ? listOwnUpdatesAfter(known)
+                  : response.getUpdatesList();
+          if (updates.isEmpty()) {
             askAgainAfter(peerId, RETRY_DELAY_MS);
           } else {
-            verifyHead(peerId, head, known, response.getUpdatesList());
+            verifyHead(peerId, head, known, updates);
           }
         });
+  }
+
+  private List<ByteString> listOwnUpdatesAfter(NetworkConfiguration known) {
+    return latestConfiguration.get().listUpdates().stream()
+        .skip(known.getNumber())
+        .map(SignedConfigurationUpdate::toByteString)
+        .toList();
   }
 
   private void fetchUpdateOfHead(int peerId, BlockHeader header, NetworkConfiguration previous) {
