@@ -55,8 +55,11 @@ final class AotCache {
         .map(file -> new AotCache(file, role));
   }
 
-  /** Deletes the caches of other versions. A failure is only logged. */
-  void createFile(BooleanSupplier isCancelled) throws InterruptedException {
+  /**
+   * Returns false if it was cancelled. It deletes the caches of other versions, and only logs a
+   * failure.
+   */
+  boolean createFile(BooleanSupplier isCancelled) throws InterruptedException {
     Path directory = file.resolveSibling("");
     try {
       if (Files.exists(directory)) {
@@ -68,21 +71,24 @@ final class AotCache {
       try {
         DiskReserve.DEFAULT.checkFreeSpace(trainingDirectory);
         Path output = trainingDirectory.resolve("output.aot");
-        if (runTraining(trainingDirectory, output, isCancelled)) {
-          try (FileChannel channel = FileChannel.open(output)) {
-            channel.force(true);
-          }
-          String checksum = MoreFiles.asByteSource(output).hash(Hashing.sha256()).toString();
-          PublicFiles.writeFile(Path.of(file + ".sha256"), checksum.getBytes(UTF_8));
-          Files.move(output, file, StandardCopyOption.ATOMIC_MOVE);
-          LOG.info("Created the AOT cache {}", file);
+        if (!runTraining(trainingDirectory, output, isCancelled)) {
+          LOG.info("Cancelled the training run of the AOT cache, since the node has load");
+          return false;
         }
+        try (FileChannel channel = FileChannel.open(output)) {
+          channel.force(true);
+        }
+        String checksum = MoreFiles.asByteSource(output).hash(Hashing.sha256()).toString();
+        PublicFiles.writeFile(Path.of(file + ".sha256"), checksum.getBytes(UTF_8));
+        Files.move(output, file, StandardCopyOption.ATOMIC_MOVE);
+        LOG.info("Created the AOT cache {}", file);
       } finally {
         LocalFileSystem.INSTANCE.deleteRecursively(trainingDirectory);
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("Cannot create the AOT cache, without which a start is slower: {}", e.toString());
     }
+    return true;
   }
 
   /** Returns false if it was cancelled. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.peer.concurrent.ThreadPriorities;
 
 /**
  * Restricts the optimizing JIT compiler to idle CPU time, as long as there is some. Any new kind of
@@ -49,6 +50,9 @@ public final class CompilerPriority {
     if (!LinuxScheduler.canRestorePriority()) {
       return;
     }
+    // The first compiler needs little time, and its code is many times as fast as the interpreter.
+    // On a saturated core, an equal share with each busy thread would keep the core saturated.
+    ThreadPriorities.raiseThreadsNamed("C1 Compiler");
     var scheduler = new LinuxScheduler();
     try {
       var priority = new CompilerPriority(scheduler, System.nanoTime());

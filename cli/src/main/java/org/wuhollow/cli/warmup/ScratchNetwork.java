@@ -6,9 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -23,12 +26,14 @@ import org.wuhollow.bench.load.Benchmark;
 import org.wuhollow.bench.preload.Preloader;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
+import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.node.ResourceStack;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.peer.PeerNode;
+import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.storage.LocalFileSystem;
 
@@ -39,10 +44,15 @@ import org.wuhollow.storage.LocalFileSystem;
 final class ScratchNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(ScratchNetwork.class);
   private static final int MEMORY_BUDGET_MIB = 256;
-  private static final int COLD_WRITE_RATE = 100;
   private static final int KEYS_PER_SECOND = 5_000;
-  private static final int MAX_KEY_COUNT = 100_000;
+  private static final int MAX_KEY_COUNT = 20_000;
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * With a fixed rate, a slow machine would queue the excess on the event loops that the real node
+   * shares, and the real node could neither answer nor receive the load that ends the warm-up.
+   */
+  private static final int MAX_OPEN_CALLS_PER_CORE = 32;
 
   /** Small bundles and blocks give the code that runs once for each of them enough calls. */
   private static final int BLOCK_TIMEOUT_MS = 5;
@@ -51,34 +61,22 @@ final class ScratchNetwork {
   private final DiskReserve diskReserve;
   private final WarmUpPlan plan;
   private final String orderingPlugin;
-  private final Duration duration;
   private final Supplier<List<ContractDefinition>> contracts;
   private final AtomicBoolean isStopped = new AtomicBoolean();
   private volatile @Nullable Benchmark benchmark;
+  private volatile @Nullable Thread uncommonTrafficThread;
 
   ScratchNetwork(
       Path path,
       DiskReserve diskReserve,
       WarmUpPlan plan,
       String orderingPlugin,
-      Duration duration,
       Supplier<List<ContractDefinition>> contracts) {
     this.contracts = contracts;
     this.path = path;
     this.diskReserve = diskReserve;
     this.plan = plan;
     this.orderingPlugin = orderingPlugin;
-    this.duration = duration;
-  }
-
-  /**
-   * Runs two networks, since closing the first deoptimizes code that then has to be compiled again.
-   * The load ends once the compiler is nearly idle, after at most twice the duration in all.
-   */
-  void runUntilCompiled() {
-    runLoad(duration.dividedBy(3), () -> false);
-    var compiler = new CompilerActivity(duration.multipliedBy(2).dividedBy(3));
-    runLoad(duration.multipliedBy(5).dividedBy(3), compiler::isNearlyIdle);
   }
 
   /** Creates a network, loads it, and deletes it. */
@@ -95,16 +93,17 @@ final class ScratchNetwork {
       var ports = new ScratchPorts();
       resources.push(ports);
       ClusterDirectory cluster = generateNetwork(workloadFile, ports);
+      List<ResourceStack> nodes = new ArrayList<>();
+      resources.push(() -> closeConcurrently(nodes));
       for (String name : cluster.listNodeNames()) {
         if (isStopped.get()) {
           return;
         }
-        var context = NodeContext.open(cluster.getNode(name), Clock.systemUTC(), this::abortLoad);
-        resources.push(context);
-        resources.push(
-            context.getSettings().role() == NodeRole.PEER
-                ? PeerNode.start(context)
-                : OrdererNode.start(context, OrdererNode.Wiring.SCRATCH));
+        nodes.add(new ResourceStack());
+        startNode(cluster.getNode(name), nodes.getLast());
+      }
+      if (isStopped.get()) {
+        return;
       }
       Map<String, ScratchGateway> gateways = new HashMap<>();
       if (plan.hasGateways()) {
@@ -121,10 +120,32 @@ final class ScratchNetwork {
     }
   }
 
+  private void startNode(NodeDirectory directory, ResourceStack resources) throws IOException {
+    var context = NodeContext.open(directory, Clock.systemUTC(), this::abortLoad);
+    resources.push(context);
+    resources.push(
+        context.getSettings().role() == NodeRole.PEER
+            ? PeerNode.start(context)
+            : OrdererNode.start(context, OrdererNode.Wiring.SCRATCH));
+    // It closes first, which frees the event loops for the real node.
+    resources.push(context.getTransport());
+  }
+
+  /** In sequence, each node would keep reconnecting to those that have closed before it. */
+  private static void closeConcurrently(List<ResourceStack> nodes) {
+    try (var executor = Executors.newThreadPerTaskExecutor(Threads.createFactory("scratch"))) {
+      nodes.forEach(node -> executor.execute(node::close));
+    }
+  }
+
   /** Call this repeatedly until {@link #runLoad} has returned. */
   void requestStop() {
     isStopped.set(true);
     stopBenchmark();
+    Thread thread = uncommonTrafficThread;
+    if (thread != null) {
+      thread.interrupt();
+    }
   }
 
   private void stopBenchmark() {
@@ -156,7 +177,7 @@ final class ScratchNetwork {
         key_count: %s
         client_count: 100
         account_count: 1000
-        phases: [{duration_s: %s, rate: %s, end_rate: %s}]
+        phases: [{duration_s: %s, rate: %s}]
         reads: {point_rate: %s, range_rate: %s}
         hot: {key_count: 3, read_fraction: 0.05}
         race_fraction: 0.005
@@ -166,7 +187,6 @@ final class ScratchNetwork {
             .formatted(
                 Math.min(MAX_KEY_COUNT, KEYS_PER_SECOND * durationSeconds),
                 durationSeconds,
-                benchmark == null ? COLD_WRITE_RATE : writeRate,
                 writeRate,
                 plan.pointReadRate,
                 Math.min(1, plan.pointReadRate)));
@@ -197,11 +217,12 @@ final class ScratchNetwork {
             new UncommonTraffic(cluster)
                 .sendUntil(() -> isStopped.get() || isClosed.get() || isComplete.getAsBoolean());
             stopBenchmark();
-          } catch (IOException | InterruptedException e) {
+          } catch (IOException | InterruptedException | ExecutionException e) {
             abortLoad(e);
           }
         };
     Thread thread = Thread.ofPlatform().daemon().name("uncommon-traffic").start(sender);
+    uncommonTrafficThread = thread;
     return () -> {
       isClosed.set(true);
       thread.join();
@@ -226,6 +247,7 @@ final class ScratchNetwork {
                 null,
                 List.of(),
                 List.of()),
+            (long) MAX_OPEN_CALLS_PER_CORE * Runtime.getRuntime().availableProcessors(),
             LOG::debug);
     benchmark = load;
     var _ = load.runWorkload(gateways);

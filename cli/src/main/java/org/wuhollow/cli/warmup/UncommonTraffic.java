@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
@@ -54,7 +55,8 @@ final class UncommonTraffic {
     configuration = cluster.loadGenesisConfiguration();
   }
 
-  void sendUntil(BooleanSupplier isDone) throws IOException, InterruptedException {
+  void sendUntil(BooleanSupplier isDone)
+      throws IOException, InterruptedException, ExecutionException {
     List<NodeDefinition> peers = configuration.getPeers();
     var credentialFile = cluster.getNode(peers.getFirst().getName()).getCredentialFile();
     try (var transport = new Transport(credentialFile, () -> configuration, Clock.systemUTC())) {
@@ -130,7 +132,8 @@ final class UncommonTraffic {
     session.cancel("the warm-up cancels a partly sent request", null);
   }
 
-  private void submitOperations(String organizationName, int round) throws IOException {
+  private void submitOperations(String organizationName, int round)
+      throws IOException, InterruptedException, ExecutionException {
     var path = cluster.getOrganizationPath(organizationName);
     ClientIdentity admin = ClientIdentity.load(path, ClientIdentity.ADMIN_NAME);
     String name = "warm" + round;
@@ -145,7 +148,7 @@ final class UncommonTraffic {
               client.submit(enrollment.withTimeout(TIMEOUT).withGeneratedReference()),
               client.submit(rejected.withTimeout(TIMEOUT).withReference(name)),
               client.cancel(admin, name + "-cancelled", TIMEOUT))
-          .join();
+          .get();
     }
   }
 }

@@ -4,6 +4,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,14 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
-import org.wuhollow.core.rate.DecayingRate;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.protocol.ContractDefinition;
@@ -34,8 +33,6 @@ public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration TRAINING_DURATION = Duration.ofSeconds(1);
-  private static final Duration IDLE_TIME_AFTER_LOAD = Duration.ofMinutes(5);
-  private static final double LOADED_CALLS_PER_SECOND = 800;
   private static final int RECEIVED_BYTES_PER_CALL = 250;
 
   /** After an outage of the whole network, every node is idle until the clients reconnect. */
@@ -45,14 +42,13 @@ public final class WarmUp {
   private static final long MIN_HEAP_BYTES = 500L << 20;
 
   private final ScratchNetwork network;
-  private final LongSupplier callCounter;
-  private final DecayingRate callRate = new DecayingRate(1_000);
-  private long callCount;
+  private final Duration minDuration;
+  private final LoadDetector loadDetector;
 
-  private WarmUp(ScratchNetwork network, LongSupplier callCounter) {
+  WarmUp(ScratchNetwork network, Duration minDuration, LongSupplier callCounter) {
     this.network = network;
-    this.callCounter = callCounter;
-    callCount = callCounter.getAsLong();
+    this.minDuration = minDuration;
+    loadDetector = new LoadDetector(callCounter, Ticker.systemTicker());
   }
 
   /** Call this before the node starts. */
@@ -65,10 +61,9 @@ public final class WarmUp {
             DiskReserve.DEFAULT,
             context.getSettings().role() == NodeRole.PEER ? WarmUpPlan.PEER : WarmUpPlan.ORDERER,
             context.getConfiguration().getMessage().getOrderingPlugin(),
-            duration,
             contracts);
     LongAdder receivedBytes = context.getTransport().getCounters().received().bytes();
-    var warmUp = new WarmUp(network, () -> receivedBytes.sum() / RECEIVED_BYTES_PER_CALL);
+    var warmUp = new WarmUp(network, duration, () -> receivedBytes.sum() / RECEIVED_BYTES_PER_CALL);
     context.setWarmingUp(true);
     Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp.warmNode(context));
   }
@@ -76,12 +71,7 @@ public final class WarmUp {
   /** Loads the classes for an {@link AotCache}, in a process of its own. */
   public static void runTraining(Path directory, Supplier<List<ContractDefinition>> contracts) {
     new ScratchNetwork(
-            directory.resolve("warm-up"),
-            DiskReserve.DEFAULT,
-            WarmUpPlan.PEER,
-            "bft",
-            TRAINING_DURATION,
-            contracts)
+            directory.resolve("warm-up"), DiskReserve.DEFAULT, WarmUpPlan.PEER, "bft", contracts)
         .runLoad(TRAINING_DURATION, () -> false);
   }
 
@@ -97,9 +87,8 @@ public final class WarmUp {
       // Unlike a node, a client would not find these files at its next start.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteQuietly(path)));
       var network =
-          new ScratchNetwork(
-              path.resolve("scratch"), DiskReserve.DEFAULT, plan, "raft", duration, contracts);
-      new WarmUp(network, callCounter).runNetworkUntilLoaded(() -> {});
+          new ScratchNetwork(path.resolve("scratch"), DiskReserve.DEFAULT, plan, "raft", contracts);
+      new WarmUp(network, duration, callCounter).runNetwork(() -> {});
       deleteQuietly(path);
     } catch (IOException e) {
       LOG.warn("Skipping the warm-up, which needs a temporary directory: {}", e.toString());
@@ -120,13 +109,18 @@ public final class WarmUp {
     try {
       do {
         Thread.sleep(POLL_INTERVAL);
-        detectLoad();
+        loadDetector.detectLoad();
       } while (!context.isServing());
+      loadDetector.clearPastLoad();
+      Optional<AotCache> cache =
+          AotCache.findMissing(context.getSettings().role()).filter(_ -> hasMemoryForNetwork());
+      // Without load the node is not ready until it has a cache, so that its first restart is fast.
+      Runnable updateReadiness =
+          () -> context.setWarmingUp(cache.isPresent() && loadDetector.isIdle());
       if (!waitForLoad()) {
-        runNetworkUntilLoaded(() -> context.setWarmingUp(false));
+        runNetwork(updateReadiness);
       }
-      Optional<AotCache> cache = AotCache.findMissing(context.getSettings().role());
-      if (cache.isPresent() && hasMemoryForNetwork()) {
+      if (cache.isPresent()) {
         createCacheWhenIdle(cache.get(), context);
       }
     } catch (InterruptedException e) {
@@ -139,7 +133,7 @@ public final class WarmUp {
   /** Returns false if there is no load within {@link #LOAD_RESUMPTION_TIMEOUT}. */
   private boolean waitForLoad() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + LOAD_RESUMPTION_TIMEOUT.toNanos();
-    while (!detectLoad()) {
+    while (!loadDetector.detectLoad()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return false;
       }
@@ -148,30 +142,36 @@ public final class WarmUp {
     return true;
   }
 
-  /** Without load the node is not ready until this ends, so that its first restart is fast too. */
+  /** A training run that load has cancelled is repeated when the node is idle again. */
   private void createCacheWhenIdle(AotCache cache, NodeContext context)
       throws InterruptedException {
-    long idleDeadlineNanos = System.nanoTime();
     do {
-      Thread.sleep(POLL_INTERVAL);
-      if (detectLoad()) {
+      while (!loadDetector.isIdle() || !context.isServing()) {
         context.setWarmingUp(false);
-        idleDeadlineNanos = System.nanoTime() + IDLE_TIME_AFTER_LOAD.toNanos();
+        Thread.sleep(POLL_INTERVAL);
+        loadDetector.detectLoad();
       }
-    } while (System.nanoTime() - idleDeadlineNanos < 0);
-    cache.createFile(this::detectLoad);
+    } while (!cache.createFile(loadDetector::detectLoad));
   }
 
   private static boolean hasMemoryForNetwork() {
     return Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES;
   }
 
-  private void runNetworkUntilLoaded(Runnable onLoad) throws InterruptedException {
+  /**
+   * Loads the scratch network until the compiler is nearly idle after {@link #minDuration}. Real
+   * load stops it earlier, and so does twice that duration, which includes the network's creation.
+   * {@code onStop} then runs repeatedly while the network closes.
+   */
+  void runNetwork(Runnable onStop) throws InterruptedException {
     if (!hasMemoryForNetwork()) {
       LOG.info("Skipping the warm-up, which needs a heap of {} MiB", MIN_HEAP_BYTES >> 20);
       return;
     }
     LOG.info("Warming up on a scratch network, since the process is idle");
+    Duration maxDuration = minDuration.multipliedBy(2);
+    long deadlineNanos = System.nanoTime() + maxDuration.toNanos();
+    var compiler = new CompilerActivity(minDuration);
     // Shared threads must not start in the scratch network's group.
     Transport.runOnEventLoops(() -> {});
     ThreadGroup group = createIsolatedGroup();
@@ -179,25 +179,21 @@ public final class WarmUp {
     var logging = (LoggerContext) LoggerFactory.getILoggerFactory();
     logging.addTurboFilter(filter);
     Thread thread =
-        Thread.ofPlatform().group(group).daemon().name("scratch").start(network::runUntilCompiled);
+        Thread.ofPlatform()
+            .group(group)
+            .daemon()
+            .name("scratch")
+            .start(() -> network.runLoad(maxDuration, compiler::isNearlyIdle));
     boolean isLoaded = false;
     while (!thread.join(POLL_INTERVAL)) {
-      isLoaded |= detectLoad();
-      if (isLoaded) {
-        onLoad.run();
+      isLoaded |= loadDetector.detectLoad();
+      if (isLoaded || System.nanoTime() - deadlineNanos >= 0) {
         network.requestStop();
+        onStop.run();
       }
     }
     logging.getTurboFilterList().remove(filter);
     LOG.info(isLoaded ? "Ended the warm-up, since the process has load" : "Warmed up");
-  }
-
-  private boolean detectLoad() {
-    long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    long previousCount = callCount;
-    callCount = callCounter.getAsLong();
-    callRate.add((double) (callCount - previousCount), nowMs);
-    return callRate.getPerSecond(nowMs) > LOADED_CALLS_PER_SECOND;
   }
 
   /** The default handler of uncaught exceptions would stop the real node. */

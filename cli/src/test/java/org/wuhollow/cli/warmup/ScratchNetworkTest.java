@@ -42,7 +42,6 @@ final class ScratchNetworkTest {
             new DiskReserve(0),
             WarmUpPlan.PEER,
             "raft",
-            Duration.ofSeconds(1),
             BundledDefinitions::createDefinitions);
 
     // The condition is tested only once all nodes listen.
@@ -67,7 +66,6 @@ final class ScratchNetworkTest {
             new DiskReserve(0),
             WarmUpPlan.PEER,
             "raft",
-            maxDuration,
             BundledDefinitions::createDefinitions);
 
     network.runLoad(
@@ -115,7 +113,6 @@ final class ScratchNetworkTest {
             new DiskReserve(Long.MAX_VALUE),
             WarmUpPlan.PEER,
             "raft",
-            Duration.ofSeconds(1),
             () -> {
               isNetworkRequested.set(true);
               throw new IllegalStateException("the test defines no contracts");

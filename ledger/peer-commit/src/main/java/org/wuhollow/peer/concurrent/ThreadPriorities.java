@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
+import java.util.Arrays;
 import java.util.Objects;
 import org.wuhollow.storage.NativeFunction;
 
@@ -32,18 +33,23 @@ public final class ThreadPriorities {
 
   /** Raises the JVM's existing collector threads, since the JIT compiler runs on during a pause. */
   public static void raisePauseThreads() {
+    raiseThreadsNamed("GC Thread#", "VM Thread");
+  }
+
+  /** Raises the existing threads whose names start with one of {@code prefixes}. */
+  public static void raiseThreadsNamed(String... prefixes) {
     File[] tasks = new File("/proc/self/task").listFiles();
     for (File task : Objects.requireNonNullElse(tasks, new File[0])) {
-      if (isPauseThread(task)) {
+      if (hasName(task, prefixes)) {
         var _ = raiseThread(Integer.parseInt(task.getName()));
       }
     }
   }
 
-  private static boolean isPauseThread(File task) {
+  private static boolean hasName(File task, String[] prefixes) {
     try {
       String name = Files.readString(task.toPath().resolve("comm"));
-      return name.startsWith("GC Thread#") || name.startsWith("VM Thread");
+      return Arrays.stream(prefixes).anyMatch(name::startsWith);
     } catch (IOException threadHasEnded) {
       return false;
     }

@@ -45,6 +45,7 @@ public final class Benchmark {
   private static final Duration MAX_START_DELAY = Duration.ofHours(1);
 
   private final BenchOptions options;
+  private final long maxOpenCount;
   private final Consumer<String> progress;
   private final Workload workload;
   private final NetworkConfiguration genesis;
@@ -58,7 +59,17 @@ public final class Benchmark {
 
   /** Reads and checks all input. It does not use the network. */
   public Benchmark(BenchOptions options, Consumer<String> progress) throws IOException {
+    this(options, Long.MAX_VALUE, progress);
+  }
+
+  /**
+   * Discards the arrivals while {@code maxOpenCount} calls are open, so that the load never exceeds
+   * what the network carries. Its report then omits delays.
+   */
+  public Benchmark(BenchOptions options, long maxOpenCount, Consumer<String> progress)
+      throws IOException {
     this.options = options;
+    this.maxOpenCount = maxOpenCount;
     this.progress = progress;
     workload =
         WorkloadParser.parseFile(options.workloadFile())
@@ -209,7 +220,8 @@ public final class Benchmark {
     long startNanos = System.nanoTime() + computeStartDelay(now, startTime).toNanos();
     var statistics = new RunStatistics();
     var loop =
-        new LoadLoop(model, clients, startNanos, statistics, affectedOrganizations, progress);
+        new LoadLoop(
+            model, clients, startNanos, statistics, affectedOrganizations, maxOpenCount, progress);
     loop.skipArrivals(Duration.between(startTime, now).toNanos());
     runningLoop = loop;
     if (organizations.size() < population.getMembers().getCount()

@@ -16,7 +16,8 @@ import org.wuhollow.bench.workload.Workload.Phase;
 
 /**
  * Follows the three arrival schedules in real time, on the thread that created it. Arrivals never
- * wait for results, and a late one keeps its scheduled time, so no delay is omitted.
+ * wait for results, and a late one keeps its scheduled time, so no delay is omitted. Only a load
+ * that measures nothing may set {@code maxOpenCount}, at which arrivals are discarded.
  */
 final class LoadLoop {
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -37,6 +38,7 @@ final class LoadLoop {
   private final Dispatcher dispatcher;
   private final Consumer<String> progress;
   private final long durationNanos;
+  private final long maxOpenCount;
   private long nextProgressNanos = PROGRESS_INTERVAL_NANOS;
   private volatile boolean isStopRequested;
 
@@ -49,7 +51,9 @@ final class LoadLoop {
       long startNanos,
       RunStatistics statistics,
       BitSet affectedOrganizations,
+      long maxOpenCount,
       Consumer<String> progress) {
+    this.maxOpenCount = maxOpenCount;
     this.progress = progress;
     double durationS = model.workload().getDurationS();
     durationNanos = (long) (durationS * 1e9);
@@ -111,7 +115,11 @@ final class LoadLoop {
         if (arrivalNanos == ArrivalSchedule.END) {
           break;
         }
-        sendArrival(arrivalNanos);
+        if (dispatcher.getOpenCount() < maxOpenCount) {
+          sendArrival(arrivalNanos);
+        } else {
+          skipArrivals(timing.getElapsedNanos() + 1);
+        }
       }
     }
     dispatcher.stopChains();

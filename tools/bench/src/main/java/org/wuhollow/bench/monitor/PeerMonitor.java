@@ -19,11 +19,15 @@ public final class PeerMonitor implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final PeerUsage MISSED_SAMPLE = new PeerUsage(0, 0, 0, 0, 1);
 
-  private final HttpClient http =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+  /** Initialized on first use, which parses the JDK's trust store. A warm-up samples no peer. */
+  private static final class Http {
+    static final HttpClient CLIENT =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+  }
+
   private final Map<String, PeerUsage> usages = new ConcurrentHashMap<>();
   private final List<Thread> threads = new ArrayList<>();
   private final HeadTimeline timeline;
@@ -80,7 +84,8 @@ public final class PeerMonitor implements AutoCloseable {
   private @Nullable MetricsSample fetchSample(PeerEndpoint peer) throws InterruptedException {
     HttpRequest request = HttpRequest.newBuilder(peer.metricsUrl()).timeout(TIMEOUT).build();
     try {
-      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      HttpResponse<String> response =
+          Http.CLIENT.send(request, HttpResponse.BodyHandlers.ofString());
       return response.statusCode() == 200 ? MetricsSample.parseText(response.body()) : null;
     } catch (IOException | NumberFormatException _) {
       // Peers are expected to be down during fault runs. The report counts the missed samples.
@@ -91,6 +96,5 @@ public final class PeerMonitor implements AutoCloseable {
   @Override
   public void close() {
     threads.forEach(Thread::interrupt);
-    http.shutdownNow();
   }
 }

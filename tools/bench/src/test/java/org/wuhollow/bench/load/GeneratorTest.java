@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +61,36 @@ class GeneratorTest {
 
     assertThat(writes.getCount(Outcome.COMMITTED) + writes.getCount(Outcome.RACE_LOST))
         .isEqualTo(writes.getOfferedCount());
+  }
+
+  @Test
+  void loopWithABoundDiscardsTheArrivalsThatANetworkCannotCarry() throws IOException {
+    Workload workload = parseWorkload("reads: {point_rate: 100}").scale(1, 0.05);
+    var run = new SimulatedRun(workload, 3, directory);
+    var organizations = new BitSet();
+    organizations.set(0, 3);
+    CallSender stalledNetwork =
+        new CallSender() {
+          @Override
+          public void sendWrite(
+              Call call, String reference, boolean isDuplicated, Consumer<CallResult> callback) {}
+
+          @Override
+          public void sendRead(Call call, Consumer<CallResult> callback) {}
+        };
+    var loop =
+        new LoadLoop(
+            LoadModel.createModel(workload, run.records, organizations, 0),
+            stalledNetwork,
+            System.nanoTime(),
+            new RunStatistics(),
+            new BitSet(),
+            8,
+            _ -> {});
+
+    var _ = loop.sendArrivals();
+
+    assertThat(loop.getDispatcher().getOpenCount()).isEqualTo(8);
   }
 
   @ParameterizedTest
