@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** The time from each bundle's submission until it is in a final block, at every orderer. */
 public final class FinalityLatencies {
@@ -25,19 +27,39 @@ public final class FinalityLatencies {
     submission.latenciesMsByOrderer().put(ordererId, timeMs - submission.timeMs());
   }
 
+  /** Returns the p99 of all bundles of the interval, until they are final at the first orderer. */
+  public long computeP99Ms(long startTimeMs, long endTimeMs) {
+    return computeP99Ms(
+        startTimeMs,
+        endTimeMs,
+        _ -> true,
+        latenciesMs -> latenciesMs.values().stream().reduce(NOT_FINAL_MS, Math::min));
+  }
+
   /**
    * Returns the p99 at {@code ordererId} of the bundles submitted to {@code laneId} in the
    * interval.
    */
   public long computeP99Ms(int laneId, int ordererId, long startTimeMs, long endTimeMs) {
+    return computeP99Ms(
+        startTimeMs,
+        endTimeMs,
+        submission -> submission.laneId() == laneId,
+        latenciesMs -> latenciesMs.getOrDefault(ordererId, NOT_FINAL_MS));
+  }
+
+  private long computeP99Ms(
+      long startTimeMs,
+      long endTimeMs,
+      Predicate<Submission> isIncluded,
+      ToLongFunction<Map<Integer, Long>> selectLatencyMs) {
     long[] latenciesMs =
         submissions.stream()
-            .filter(submission -> submission.laneId() == laneId)
+            .filter(isIncluded)
             .filter(
                 submission -> submission.timeMs() >= startTimeMs && submission.timeMs() < endTimeMs)
-            .mapToLong(
-                submission ->
-                    submission.latenciesMsByOrderer().getOrDefault(ordererId, NOT_FINAL_MS))
+            .map(Submission::latenciesMsByOrderer)
+            .mapToLong(selectLatencyMs)
             .sorted()
             .toArray();
     return latenciesMs[latenciesMs.length * 99 / 100];

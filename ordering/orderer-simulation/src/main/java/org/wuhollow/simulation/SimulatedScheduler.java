@@ -13,6 +13,7 @@ public final class SimulatedScheduler implements Scheduler {
   private final long wallClockOffsetMs;
   private final LongSupplier diskDelayMs;
   private final Consumer<RuntimeException> failureHandler;
+  private final SimulatedProcessor processor;
   private long resumeTimeMs;
   private boolean isStopped;
 
@@ -25,6 +26,7 @@ public final class SimulatedScheduler implements Scheduler {
     this.wallClockOffsetMs = wallClockOffsetMs;
     this.diskDelayMs = diskDelayMs;
     this.failureHandler = failureHandler;
+    processor = new SimulatedProcessor(events);
   }
 
   public void stop() {
@@ -39,13 +41,29 @@ public final class SimulatedScheduler implements Scheduler {
     resumeTimeMs = Math.max(resumeTimeMs, events.getTimeMs() + durationMs);
   }
 
+  public SimulatedProcessor getProcessor() {
+    return processor;
+  }
+
   /** Runs the task now, or when the pause ends. */
   public void runTask(Runnable task) {
+    runTask(SimulatedProcessor.LOCAL_SOURCE_ID, task);
+  }
+
+  /** The tasks of one {@code sourceId} keep their order while the processor is busy. */
+  public void runTask(int sourceId, Runnable task) {
     if (isStopped) {
       return;
     }
     if (events.getTimeMs() < resumeTimeMs) {
       schedule(resumeTimeMs - events.getTimeMs(), task);
+    } else {
+      processor.runTask(sourceId, () -> runUnlessStopped(task));
+    }
+  }
+
+  private void runUnlessStopped(Runnable task) {
+    if (isStopped) {
       return;
     }
     try {

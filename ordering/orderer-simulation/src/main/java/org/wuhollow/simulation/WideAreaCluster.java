@@ -31,8 +31,8 @@ import org.wuhollow.testsupport.InMemoryFileSystem;
 
 /**
  * Seven {@code bft} orderers with default limits under load, in simulated time: four sites 20 to 60
- * ms apart by round trip, 1 Gbit/s and 3 ms fsyncs. Computing takes no time, and the peers commit
- * at once.
+ * ms apart by round trip, 1 Gbit/s and 3 ms fsyncs. By default computing takes no time, and the
+ * peers commit at once.
  */
 public final class WideAreaCluster {
   private static final int ORDERER_COUNT = 7;
@@ -72,6 +72,7 @@ public final class WideAreaCluster {
 
   private final EventQueue events = new EventQueue();
   private final SimulatedPeers peers = new SimulatedPeers(events);
+  private final PeerCommitQueue commitQueue = new PeerCommitQueue();
   private final SplittableRandom random;
   private final int siteRotation;
   private final UnaryOperator<OrdererEnvironment> decorator;
@@ -179,6 +180,10 @@ public final class WideAreaCluster {
     return peers;
   }
 
+  public PeerCommitQueue getCommitQueue() {
+    return commitQueue;
+  }
+
   public long getTimeMs() {
     return events.getTimeMs();
   }
@@ -255,6 +260,7 @@ public final class WideAreaCluster {
           @Override
           public void onFinalBlock(long height, Block block) {
             recordFinalBundles(id, block);
+            commitQueue.addBlock(height, block, events.getTimeMs());
             if (retainsPeerBlocks) {
               peers.addBlock(height, block);
             }
@@ -274,29 +280,37 @@ public final class WideAreaCluster {
         (long) queueDelayMs + SITE_DELAYS_MS[getSiteIndex(senderId)][getSiteIndex(recipientId)],
         () ->
             getScheduler(recipientId)
-                .runTask(() -> getOrderer(recipientId).handleMessage(senderId, message)));
+                .runTask(senderId, () -> receiveMessage(senderId, recipientId, message)));
+  }
+
+  private void receiveMessage(int senderId, int recipientId, OrdererMessage message) {
+    getScheduler(recipientId).getProcessor().chargeMessage(message.getSerializedSize());
+    getOrderer(recipientId).handleMessage(senderId, message);
   }
 
   private void submitBundle(Load load) {
     if (getScheduler(load.ordererId()).isStopped()) {
       return;
     }
-    ByteString bundle =
-        new ByteWriter()
-            .writeUvarint(load.transactionCount())
-            .writeByte(load.isWaste() ? WASTED_BUNDLE : USEFUL_BUNDLE)
-            .writeUvarint(events.getTimeMs())
-            .writeUvarint(
-                load.isWaste()
-                    ? 0
-                    : finalityLatencies.recordSubmission(load.ordererId(), events.getTimeMs()))
-            .writeRaw(new byte[load.sizeBytes()])
-            .toByteString();
     SubmitResponse response =
-        getOrderer(load.ordererId()).submitBundle(load.organizationId(), bundle);
+        getOrderer(load.ordererId()).submitBundle(load.organizationId(), createBundle(load));
     if (!load.isWaste() && response.getStatus() != SubmitResponse.Status.ACCEPTED) {
       refusedCount++;
     }
+  }
+
+  /** Returns one bundle of {@code load}, whose latency runs from now. */
+  public ByteString createBundle(Load load) {
+    return new ByteWriter()
+        .writeUvarint(load.transactionCount())
+        .writeByte(load.isWaste() ? WASTED_BUNDLE : USEFUL_BUNDLE)
+        .writeUvarint(events.getTimeMs())
+        .writeUvarint(
+            load.isWaste()
+                ? 0
+                : finalityLatencies.recordSubmission(load.ordererId(), events.getTimeMs()))
+        .writeRaw(new byte[load.sizeBytes()])
+        .toByteString();
   }
 
   private void submitCopy(int transactionCount, int sizeBytes) {
@@ -349,6 +363,7 @@ public final class WideAreaCluster {
 
   private void sendReports() {
     long height = getOrderer(ORDERER_COUNT).getBlockSource().getHeight();
+    long committedHeight = commitQueue.limitHeight(height, events.getTimeMs());
     orderers.forEach(
         (id, orderer) -> {
           for (int organizationId = 1;
@@ -356,7 +371,7 @@ public final class WideAreaCluster {
                   && !getScheduler(id).isStopped()
                   && organizationId <= ORDERER_COUNT;
               organizationId++) {
-            orderer.reportPeerHeight(organizationId, height);
+            orderer.reportPeerHeight(organizationId, committedHeight);
             orderer.reportPeerWaste(organizationId, height, unreportedWaste);
           }
         });

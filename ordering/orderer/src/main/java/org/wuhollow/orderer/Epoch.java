@@ -117,7 +117,10 @@ final class Epoch implements ConsensusApplication {
     acceptor = new BatchAcceptor(context, store, allocator, this::isCurrent, this::forwardOwnAck);
     payloadFetcher =
         new PayloadFetcher(
-            context, store, certificate -> getPendingWork().addVerifiedCertificate(certificate));
+            context,
+            store,
+            this::isBlockFetched,
+            certificate -> getPendingWork().addVerifiedCertificate(certificate));
     pendingWork =
         new PendingWork(
             context,
@@ -131,7 +134,12 @@ final class Epoch implements ConsensusApplication {
         new ProposalChecker(context, pendingWork, store.getPayloads(), payloadFetcher, allocator);
     finalizer =
         new BlockFinalizer(
-            context, store, payloadFetcher, survey::getHighestHead, this::commitBlock);
+            context,
+            store,
+            payloadFetcher,
+            survey::getHighestHead,
+            this::isFarBehind,
+            this::commitBlock);
     ownLane =
         new OwnLane(
             context,
@@ -171,6 +179,10 @@ final class Epoch implements ConsensusApplication {
     guard.start();
   }
 
+  private boolean isBlockFetched(long height) {
+    return isFarBehind() || (height > 0 && !isCurrent() && statusExchange.isReportedFinal(height));
+  }
+
   private void forwardOwnAck(BatchDescriptor batch, StorageAck ack) {
     ackCollector.forwardOwnAck(batch, ack);
   }
@@ -206,6 +218,10 @@ final class Epoch implements ConsensusApplication {
 
   /** Returns false if no correct orderer sends {@code message}. */
   boolean handleMessage(int senderId, OrdererMessage message) {
+    if ((message.hasBatch() || message.hasCertificate()) && !isCurrent() && isFarBehind()) {
+      // This orderer could not acknowledge the batch, and will fetch it with its block.
+      return true;
+    }
     return switch (message.getBodyCase()) {
       case CONSENSUS -> {
         getConsensus().onMessage(senderId, message.getConsensus());
@@ -273,7 +289,7 @@ final class Epoch implements ConsensusApplication {
   ConsensusStatus refreshConsensusStatus() {
     ConsensusStatus status = getConsensus().getStatus();
     consensusStatus = status;
-    pendingWork.setLeaderId(status.leaderId());
+    pendingWork.setLeader(status.leaderId(), status.view());
     leaderLatency.setLeaderId(
         status.role() == ConsensusStatus.Role.FOLLOWER ? status.leaderId() : 0);
     if (status.isRejoinComplete() && rejoinHeight == Long.MAX_VALUE) {
@@ -424,6 +440,11 @@ final class Epoch implements ConsensusApplication {
   @Override
   public boolean isLeaderUnfit() {
     return leaderLatency.isLeaderSlow(context.getTimeMs()) || proposalChecker.isLeaderFlooding();
+  }
+
+  @Override
+  public boolean isFarBehind() {
+    return statusExchange.isFarBehind();
   }
 
   @Override

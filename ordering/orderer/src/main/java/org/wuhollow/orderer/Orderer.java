@@ -94,6 +94,9 @@ public final class Orderer implements AutoCloseable {
 
   private long lastTickHeight;
 
+  /** A much later tick shows that this process was paused. */
+  private long tickDueTimeMs;
+
   private volatile OrdererStatus status =
       new OrdererStatus(false, 0, false, null, List.of(), false, MarkerState.SUSPENDED, null);
 
@@ -158,6 +161,7 @@ public final class Orderer implements AutoCloseable {
     survey.start();
     epochs.startEpoch();
     store.reportDamagedBlocks();
+    tickDueTimeMs = getTimeMs();
     tick();
   }
 
@@ -441,6 +445,11 @@ public final class Orderer implements AutoCloseable {
   }
 
   private void tick() {
+    long delayMs = getTimeMs() - tickDueTimeMs;
+    if (delayMs > TICK_MS) {
+      admission.getQueue().getStalls().recordStall(delayMs, getTimeMs());
+    }
+    tickDueTimeMs = getTimeMs() + TICK_MS;
     epochs.deleteEndedEpochs();
     markers.confirmStoredMarkers();
     OrdererWait wait = findWait();

@@ -54,7 +54,8 @@ final class Heartbeats {
   }
 
   /**
-   * Returns whether the orderer has resigned, or been down or rejoining for the silence timeout.
+   * Returns whether the orderer has resigned, or been down, rejoining or far behind for the silence
+   * timeout.
    */
   boolean isUnableToLead(int ordererId) {
     Contact contact = contacts.get(ordererId);
@@ -65,6 +66,12 @@ final class Heartbeats {
   boolean isQuorumVoting() {
     long votingCount = contacts.keySet().stream().filter(id -> !isUnableToLead(id)).count();
     return votingCount + 1 >= environment.membership().quorumSize();
+  }
+
+  /** Returns whether, with this replica, enough orderers send heartbeats to change the view. */
+  boolean isQuorumRunning() {
+    long runningCount = contacts.keySet().stream().filter(id -> !isSilent(id)).count();
+    return runningCount + 1 >= environment.membership().quorumSize();
   }
 
   /** See {@link Consensus#COLD_START_MS}. */

@@ -84,7 +84,10 @@ final class LeaderMonitor {
     if (isViewSkipped) {
       return Suspicion.TIMED_OUT_BEFORE;
     }
-    return heartbeats.isUnableToLead(viewState.getLeaderId()) ? Suspicion.DOWN_OR_REJOINING : null;
+    // Without a quorum the wish would take effect only when a paused leader has returned.
+    return heartbeats.isUnableToLead(viewState.getLeaderId()) && heartbeats.isQuorumRunning()
+        ? Suspicion.DOWN_OR_REJOINING
+        : null;
   }
 
   /** Advances the timeouts by one tick, and returns the one that has expired, if any. */
@@ -119,8 +122,9 @@ final class LeaderMonitor {
   /** A replica that is catching up cannot judge the leader. */
   private boolean isFarBehind() {
     Chain chain = environment.chain();
-    return chain.getHighestCommit().getSequence() - chain.getDecidedSequence()
-        > environment.settings().getBufferedSequenceCount();
+    return environment.application().isFarBehind()
+        || chain.getHighestCommit().getSequence() - chain.getDecidedSequence()
+            > environment.settings().getBufferedSequenceCount();
   }
 
   private @Nullable Suspicion findExpiredTimeout(ViewState viewState) {

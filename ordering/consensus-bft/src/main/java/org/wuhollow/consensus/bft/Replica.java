@@ -195,7 +195,7 @@ final class Replica {
     rejoinResponder.onTick();
     rejoiner.onTick();
     if (runningMs % Timeouts.HEARTBEAT_INTERVAL_MS == 0) {
-      heartbeats.sendHeartbeats(rejoiner.isComplete());
+      heartbeats.sendHeartbeats(rejoiner.isComplete() && !environment.application().isFarBehind());
       viewState.retransmit(heartbeats.isStalled());
       rejoiner.sendRequests();
     }
@@ -252,7 +252,9 @@ final class Replica {
   }
 
   private void suspectLeader(@Nullable Suspicion suspicion) {
-    if (suspicion != null && viewState.wishForNextView()) {
+    if (suspicion != null
+        && !environment.application().isFarBehind()
+        && viewState.wishForNextView()) {
       LOGGER.info(
           "Asking to replace leader {} of view {}: {}",
           viewState.getLeaderId(),

@@ -54,6 +54,19 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void successorThatIsFarBehindIsSkipped() {
+    TestCluster cluster = TestCluster.startAll(7);
+    int expectedLeaderId = cluster.getLeaderId(2);
+    cluster.get(cluster.getLeaderId(1)).isFarBehind = true;
+    cluster.events.runFor(1_000);
+
+    cluster.crash(cluster.getLeaderId(0));
+    cluster.decide("after", 1_500);
+
+    assertThat(cluster.get(expectedLeaderId).getStatus().leaderId()).isEqualTo(expectedLeaderId);
+  }
+
+  @Test
   void twoDeadLeadersCostOneTimeoutAndNoneLater() {
     TestCluster cluster = TestCluster.startAll(7);
     List.of(cluster.getLeaderId(0), cluster.getLeaderId(1)).forEach(cluster::crash);

@@ -35,6 +35,7 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
   Predicate<String> proposalFilter = _ -> true;
   DecisionPosition lastPosition = DecisionPosition.START;
   ProposalVerdict verdict = ProposalVerdict.ACCEPTED;
+  boolean isFarBehind;
   int catchUpRequestCount;
   int verificationCount;
 
@@ -100,6 +101,11 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
   public void onDecided(DecisionPosition position, ByteString value) {
     lastPosition = position;
     decidedValues.add(value.toStringUtf8());
+  }
+
+  @Override
+  public boolean isFarBehind() {
+    return isFarBehind;
   }
 
   @Override

@@ -57,6 +57,11 @@ record ObservedConsensusFactory(ConsensusFactory delegate, List<Invariant> invar
           }
 
           @Override
+          public boolean isFarBehind() {
+            return application.isFarBehind();
+          }
+
+          @Override
           public DiskAttestor getDiskAttestor() {
             return application.getDiskAttestor();
           }

@@ -120,10 +120,17 @@ public final class Admission {
 
   public void updateThrottle(NetworkConfiguration configuration, long nowMs) {
     PeerProgress.Sample sample = peerProgress.getMajoritySample(configuration, nowMs);
+    // Peers that were overloaded before a stall are still so afterwards.
+    long toleratedMs = throttle.isActive() ? 0 : queue.getStalls().getToleratedLagMs(nowMs);
+    PeerProgress.Sample excess = sample.withLagMs(sample.lagMs() - toleratedMs);
     throttle.updateLimit(
-        sample, peerProgress.getTransactionCount(), configuration.getOrganizations().size(), nowMs);
+        excess, peerProgress.getTransactionCount(), configuration.getOrganizations().size(), nowMs);
     if (configuration.isByzantine()) {
-      laneAllocator.updateLimits(configuration, sample, nowMs);
+      if (throttle.isActive()) {
+        laneAllocator.discardBaseLag();
+      }
+      laneAllocator.updateLimits(
+          configuration, excess.withLagMs(throttle.subtractBaseLag(excess.lagMs())), nowMs);
     }
     metrics.setBacklog(OrdererMetrics.Backlog.PEER_LAG_MS, sample.lagMs());
     metrics.setBacklog(OrdererMetrics.Backlog.ADMITTED_BYTES, queue.getSizeBytes());

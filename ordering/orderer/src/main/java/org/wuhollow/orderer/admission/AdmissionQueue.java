@@ -46,12 +46,16 @@ public final class AdmissionQueue {
       new PriorityQueue<>(
           Comparator.<OrganizationQueue>comparingLong(queue -> queue.virtualTime)
               .thenComparingInt(queue -> queue.organizationId));
+  private final StallTracker stalls = new StallTracker();
   private long virtualTime;
   private long sizeBytes;
   private long transactionCount;
 
   /** Returns false if the organization's bundles exceed its share or already wait too long. */
   public boolean offer(int organizationId, Entry entry) {
+    if (isEmpty()) {
+      stalls.recordEmptyQueue(entry.admissionTimeMs());
+    }
     OrganizationQueue queue =
         queuesByOrganization.computeIfAbsent(
             organizationId, id -> new OrganizationQueue(id, virtualTime));
@@ -73,17 +77,21 @@ public final class AdmissionQueue {
 
   private boolean isFull(OrganizationQueue queue, long nowMs) {
     long shareBytes = Math.min(MAX_ORGANIZATION_BYTES, MAX_TOTAL_BYTES / nonEmptyQueues.size());
-    return queue.sizeBytes >= shareBytes
+    // After a stall, a large organization's backlog may use the memory that the others leave.
+    boolean mayExceedShare = stalls.getToleratedWaitMs(nowMs) > 0 && sizeBytes < MAX_TOTAL_BYTES;
+    return (queue.sizeBytes >= shareBytes && !mayExceedShare)
         || sizeBytes > 2 * MAX_TOTAL_BYTES
-        || nowMs - queue.entries.getFirst().admissionTimeMs() > MAX_WAIT_MS;
+        || getWaitMs(queue.organizationId, nowMs) > MAX_WAIT_MS;
   }
 
-  /** Returns how long the organization's oldest bundle has waited, or 0 without one. */
+  /** Returns how long the organization's oldest bundle has waited for capacity, or 0. */
   long getWaitMs(int organizationId, long nowMs) {
     OrganizationQueue queue = queuesByOrganization.get(organizationId);
     return queue == null || queue.entries.isEmpty()
         ? 0
-        : nowMs - queue.entries.getFirst().admissionTimeMs();
+        : Math.max(
+            0,
+            nowMs - queue.entries.getFirst().admissionTimeMs() - stalls.getToleratedWaitMs(nowMs));
   }
 
   /** Returns the entry that {@link #removeNext} would remove. The queue must not be empty. */
@@ -104,6 +112,10 @@ public final class AdmissionQueue {
       nonEmptyQueues.add(queue);
     }
     return entry;
+  }
+
+  public StallTracker getStalls() {
+    return stalls;
   }
 
   public boolean isEmpty() {

@@ -85,6 +85,11 @@ public final class AdmissionThrottle {
     return bucket.tryAcquire(transactionCount, nowMs) ? 0 : bucket.getDelayMs(nowMs);
   }
 
+  /** Returns the part of {@code lagMs} that is not known to be a delay. */
+  long subtractBaseLag(long lagMs) {
+    return baseLag.subtractFrom(lagMs);
+  }
+
   public boolean isActive() {
     return organizationRate > 0;
   }

@@ -49,6 +49,10 @@ public final class LaneAllocator {
   private static final long REDUCTION_LAG_MS = 400;
   private static final long GROWTH_LAG_MS = 150;
   private static final double GROWTH_PER_UPDATE = 1.1;
+
+  /** Between the two lags. Otherwise a limit would never end on a network with such a delay. */
+  private static final double SLOW_GROWTH_PER_UPDATE = 1.005;
+
   private static final double DRAIN_TIME_MS = 2_000;
 
   /**
@@ -84,6 +88,7 @@ public final class LaneAllocator {
   private final Map<Integer, Lane> lanes = new TreeMap<>();
   private final DecayingRate transactions = new DecayingRate(/* timeConstantMs= */ 400);
   private double fairShare = Double.POSITIVE_INFINITY;
+  private BaseLag baseLag = new BaseLag();
 
   LaneAllocator(int selfId, OrdererMetrics metrics) {
     this.selfId = selfId;
@@ -141,6 +146,11 @@ public final class LaneAllocator {
     reports.recordReport(organizationId, committedHeight, waste);
   }
 
+  /** The throttle holds the lag constant, which then does not show a delay. */
+  void discardBaseLag() {
+    baseLag = new BaseLag();
+  }
+
   /** Expects a call about every 250 ms. */
   void updateLimits(NetworkConfiguration configuration, PeerProgress.Sample peers, long nowMs) {
     lanes.keySet().removeIf(id -> configuration.findOrderer(id) == null);
@@ -185,23 +195,25 @@ public final class LaneAllocator {
             .mapToDouble(lane -> lane.cost.getPerSecond(nowMs))
             .sorted()
             .toArray();
-    if (peers.lagMs() > REDUCTION_LAG_MS) {
+    long lagMs = baseLag.subtractFrom(peers.lagMs());
+    boolean isReducing = lagMs > REDUCTION_LAG_MS;
+    if (isReducing) {
       double costPerTransaction =
           Math.max(1, Arrays.stream(rates).sum() / Math.max(1, transactions.getPerSecond(nowMs)));
-      double share = Math.max(0.25, 1 - peers.lagMs() / DRAIN_TIME_MS);
+      double share = Math.max(0.25, 1 - lagMs / DRAIN_TIME_MS);
       fairShare =
           computeFairShare(rates, share * peers.transactionsPerSecond() * costPerTransaction);
-    } else if (peers.lagMs() < GROWTH_LAG_MS) {
+    } else {
+      double growth = lagMs < GROWTH_LAG_MS ? GROWTH_PER_UPDATE : SLOW_GROWTH_PER_UPDATE;
       fairShare =
-          fairShare > 2 * rates[rates.length - 1]
-              ? Double.POSITIVE_INFINITY
-              : fairShare * GROWTH_PER_UPDATE;
+          fairShare > 2 * rates[rates.length - 1] ? Double.POSITIVE_INFINITY : fairShare * growth;
     }
 
     double correctRate = rates[rates.length - 1 - maxFaultyCount];
-    fairShare =
-        Math.max(
-            fairShare, Math.max(FLOODING_HEADROOM_PER_SECOND, CORRECT_LANE_FACTOR * correctRate));
+    double minShare = Math.max(FLOODING_HEADROOM_PER_SECOND, CORRECT_LANE_FACTOR * correctRate);
+    boolean isLagConstant =
+        baseLag.measure(peers.lagMs(), isReducing, fairShare, fairShare <= minShare, nowMs);
+    fairShare = isLagConstant ? Double.POSITIVE_INFINITY : Math.max(fairShare, minShare);
   }
 
   /** Returns the limit at which the ascending {@code rates} can add up to {@code totalRate}. */

@@ -18,13 +18,19 @@ import org.wuhollow.protocol.PayloadWaste;
 final class LaneReports {
   private static final int MAX_TRACKED_BLOCKS = 1_024;
 
+  /** Clients resubmit a bundle to a second and a third orderer after this long. */
+  private static final long MIN_STALL_MS = 500;
+
+  /** The clients' timeout, after which they resubmit nothing. */
+  private static final long MAX_STALL_MS = 30_000;
+
   /**
    * A lane is flooding while most of its cost is duplicates and invalid transactions. It is
    * suspected once half as many organizations report that.
    */
   record Assessment(boolean isFlooding, boolean isSuspected, double usefulCostPerSecond) {}
 
-  private record FinalBlock(List<LaneBatch> batches, long timeMs) {}
+  private record FinalBlock(List<LaneBatch> batches, long timeMs, long precedingGapMs) {}
 
   private record PayloadPosition(long height, int index) {}
 
@@ -32,13 +38,34 @@ final class LaneReports {
     final Map<Integer, WasteAccount> accountsByLane = new HashMap<>();
     long accountedHeight;
     long accountedTimeMs;
+
+    WasteAccount getAccount(int laneId, long timeMs) {
+      return accountsByLane.computeIfAbsent(laneId, _ -> new WasteAccount(timeMs));
+    }
+
+    /**
+     * Any lane can get a copy of all that the clients submitted during a stall. An idle network has
+     * no useful cost, so its gaps between blocks allow nothing.
+     */
+    void allowCopiesAfterStall(FinalBlock block) {
+      double usefulRate =
+          accountsByLane.values().stream()
+              .mapToDouble(account -> account.getUsefulCostPerSecond(accountedTimeMs))
+              .sum();
+      long stallMs = Math.min(block.precedingGapMs(), MAX_STALL_MS);
+      accountsByLane
+          .values()
+          .forEach(account -> account.allowWaste(usefulRate * stallMs / 1000, block.timeMs()));
+    }
   }
 
   private final NavigableMap<Long, FinalBlock> blocksByHeight = new TreeMap<>();
   private final Map<Integer, Reporter> reportersByOrganization = new HashMap<>();
 
   void recordFinalBlock(long height, List<LaneBatch> batches, long nowMs) {
-    blocksByHeight.put(height, new FinalBlock(batches, nowMs));
+    long gapMs =
+        blocksByHeight.isEmpty() ? 0 : nowMs - blocksByHeight.lastEntry().getValue().timeMs();
+    blocksByHeight.put(height, new FinalBlock(batches, nowMs, gapMs));
     if (blocksByHeight.size() > MAX_TRACKED_BLOCKS) {
       blocksByHeight.pollFirstEntry();
     }
@@ -63,13 +90,15 @@ final class LaneReports {
         .subMap(startHeight, false, committedHeight, true)
         .forEach(
             (height, block) -> {
+              if (block.precedingGapMs() >= MIN_STALL_MS) {
+                reporter.allowCopiesAfterStall(block);
+              }
               reporter.accountedHeight = height;
               reporter.accountedTimeMs = block.timeMs();
               for (int index = 0; index < block.batches().size(); index++) {
                 LaneBatch batch = block.batches().get(index);
                 reporter
-                    .accountsByLane
-                    .computeIfAbsent(batch.laneId(), _ -> new WasteAccount(block.timeMs()))
+                    .getAccount(batch.laneId(), block.timeMs())
                     .recordBatch(
                         batch,
                         wasteByPosition.getOrDefault(

@@ -18,7 +18,11 @@ public final class PeerProgress {
    *
    * @param lagMs how long its next block had been final when it reported
    */
-  public record Sample(long lagMs, double transactionsPerSecond) {}
+  public record Sample(long lagMs, double transactionsPerSecond) {
+    Sample withLagMs(long newLagMs) {
+      return new Sample(Math.max(0, newLagMs), transactionsPerSecond);
+    }
+  }
 
   private record FinalBlock(long timeMs, long precedingTransactionCount) {}
 

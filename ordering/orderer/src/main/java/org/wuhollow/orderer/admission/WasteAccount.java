@@ -10,6 +10,9 @@ final class WasteAccount {
 
   private static final double DEBT_DECAY_PER_SECOND = 500;
 
+  /** Covers the backlog of a stall, and the clients' backoff. */
+  private static final long ALLOWANCE_LIFETIME_MS = 10_000;
+
   private final DecayingRate usefulCost = new DecayingRate(/* timeConstantMs= */ 500);
 
   /** Wasted minus useful cost. A flood starts at {@link #FLOODING_DEBT}, and ends at half of it. */
@@ -18,15 +21,33 @@ final class WasteAccount {
   private boolean isFlooding;
   private long updateTimeMs;
 
+  /** Wasted cost that adds no debt until {@link #allowanceEndTimeMs}. */
+  private double allowance;
+
+  private long allowanceEndTimeMs = Long.MIN_VALUE;
+
   WasteAccount(long timeMs) {
     updateTimeMs = timeMs;
+  }
+
+  void allowWaste(double cost, long timeMs) {
+    if (cost >= getAllowance(timeMs)) {
+      allowance = cost;
+      allowanceEndTimeMs = timeMs + ALLOWANCE_LIFETIME_MS;
+    }
+  }
+
+  private double getAllowance(long timeMs) {
+    return timeMs < allowanceEndTimeMs ? allowance : 0;
   }
 
   void recordBatch(LaneBatch batch, PayloadWaste waste, long finalTimeMs) {
     double wasted = batch.computeWastedCost(waste);
     double useful = batch.getCost() - wasted;
     isFlooding = isFlooding(finalTimeMs);
-    debt = Math.clamp(getDebt(finalTimeMs) + wasted - useful, 0, FLOODING_DEBT);
+    double allowed = isFlooding ? 0 : Math.min(wasted, getAllowance(finalTimeMs));
+    allowance -= allowed;
+    debt = Math.clamp(getDebt(finalTimeMs) + wasted - allowed - useful, 0, FLOODING_DEBT);
     isFlooding |= debt >= FLOODING_DEBT;
     updateTimeMs = finalTimeMs;
     usefulCost.add(useful, finalTimeMs);

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.crypto.Hash;
@@ -63,6 +64,7 @@ public final class BlockFinalizer {
   private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
   private final PayloadFetcher payloadFetcher;
   private final Supplier<ChainTip> peerHead;
+  private final BooleanSupplier isFarBehind;
   private long signedHeight;
   private long lastFinalTimeMs = Long.MIN_VALUE;
 
@@ -73,6 +75,7 @@ public final class BlockFinalizer {
    * Creates a finalizer without blocks.
    *
    * @param peerHead supplies the highest final block that a peer has shown
+   * @param isFarBehind whether the others have long finalized the blocks, and need no signature
    * @param onFinal must append to {@code store}. It runs from a timer
    */
   public BlockFinalizer(
@@ -80,7 +83,9 @@ public final class BlockFinalizer {
       BlockStore store,
       PayloadFetcher payloadFetcher,
       Supplier<ChainTip> peerHead,
+      BooleanSupplier isFarBehind,
       BiConsumer<AssembledBlock, Block> onFinal) {
+    this.isFarBehind = isFarBehind;
     this.peerHead = peerHead;
     this.context = context;
     this.signer = context.createSigner(SignatureDomain.BLOCK_HEADER);
@@ -157,7 +162,9 @@ public final class BlockFinalizer {
   }
 
   private void broadcastSignature(Candidate candidate) {
-    if (context.getConfiguration().getHeaderQuorum() > 1 && candidate.getHeight() <= signedHeight) {
+    if (context.getConfiguration().getHeaderQuorum() > 1
+        && candidate.getHeight() <= signedHeight
+        && !isFarBehind.getAsBoolean()) {
       context.broadcast(
           OrdererMessage.newBuilder()
               .setHeaderSignature(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.lane.Certificates;
@@ -63,6 +64,7 @@ public final class PayloadFetcher {
 
   private final EpochContext context;
   private final BlockStore store;
+  private final LongPredicate isBlockFetched;
   private final CoalescingTimer requestTimer;
   private final HolderRanking ranking = new HolderRanking();
   private final Map<Integer, Long> withholdingEndTimesMsByLane = new HashMap<>();
@@ -73,9 +75,17 @@ public final class PayloadFetcher {
   private final Map<BatchDescriptor, Fetch> undecidedFetches = new LinkedHashMap<>();
   private final Consumer<BatchCertificate> onUndecidedBatch;
 
-  /** {@code onUndecidedBatch} gets the certificate of each undecided batch that has arrived. */
+  /**
+   * {@code onUndecidedBatch} gets the certificate of each undecided batch that has arrived. {@code
+   * isBlockFetched} tells whether the whole block at a height is fetched instead, where 0 stands
+   * for an undecided block.
+   */
   public PayloadFetcher(
-      EpochContext context, BlockStore store, Consumer<BatchCertificate> onUndecidedBatch) {
+      EpochContext context,
+      BlockStore store,
+      LongPredicate isBlockFetched,
+      Consumer<BatchCertificate> onUndecidedBatch) {
+    this.isBlockFetched = isBlockFetched;
     this.context = context;
     this.store = store;
     this.onUndecidedBatch = onUndecidedBatch;
@@ -208,6 +218,10 @@ public final class PayloadFetcher {
   }
 
   private void sendRequests(Fetch fetch, long nowMs) {
+    if (isBlockFetched.test(fetch.request.getHeight())) {
+      fetch.dueTimeMs = nowMs + REQUEST_TIMEOUT_MS;
+      return;
+    }
     fetch.awaitedIds.forEach(ranking::recordTimeout);
     fetch.awaitedIds = selectHolders(fetch, nowMs);
     if (isEarly(fetch)

@@ -110,6 +110,11 @@ public final class PendingWork {
 
   private @Nullable Item update;
   private int leaderId;
+  private long view;
+
+  /** The lanes' positions after the last value that this orderer has accepted in this view. */
+  private LaneCursors proposedCursors;
+
   private int firstLaneIndex;
   private long nextPartialBlockTimeMs = Long.MIN_VALUE;
 
@@ -128,6 +133,7 @@ public final class PendingWork {
     this.context = context;
     this.certificates = new Certificates(context);
     this.assembler = assembler;
+    proposedCursors = getCursors();
     announcementTimer = new CoalescingTimer(context.getScheduler(), onWorkPending);
     forwardingTimer = new CoalescingTimer(context.getScheduler(), this::forwardOverdueItems);
   }
@@ -366,6 +372,7 @@ public final class PendingWork {
     if (BlockTime.isInValue(context.getConfiguration())) {
       value.setTimeMs(networkTimeMs.getAsLong());
     }
+    proposedCursors = advanceCursors(cursors, selected);
     return value.addAllCertificates(selected).build().toByteString();
   }
 
@@ -386,12 +393,19 @@ public final class PendingWork {
       if (!value.getConfigurationUpdate().isEmpty()) {
         return null;
       }
-      for (BatchCertificate certificate : value.getCertificatesList()) {
-        BatchId id = BatchId.of(certificate.getBatch());
-        cursors = cursors.isNext(id) ? cursors.advanceTo(id) : cursors;
-      }
+      cursors = advanceCursors(cursors, value.getCertificatesList());
     }
     return assembler.hasEpochEnded() ? null : cursors;
+  }
+
+  private static LaneCursors advanceCursors(
+      LaneCursors initialCursors, List<BatchCertificate> ordered) {
+    LaneCursors cursors = initialCursors;
+    for (BatchCertificate certificate : ordered) {
+      BatchId id = BatchId.of(certificate.getBatch());
+      cursors = cursors.isNext(id) ? cursors.advanceTo(id) : cursors;
+    }
+    return cursors;
   }
 
   /** Takes one batch from each lane in turn, starting with another lane in each value. */
@@ -478,7 +492,15 @@ public final class PendingWork {
     }
   }
 
-  public void setLeaderId(int newLeaderId) {
+  void recordAcceptedValue(LaneCursors precedingCursors, OrderingValue value) {
+    proposedCursors = advanceCursors(precedingCursors, value.getCertificatesList());
+  }
+
+  public void setLeader(int newLeaderId, long newView) {
+    if (newLeaderId != leaderId || newView != view) {
+      view = newView;
+      proposedCursors = getCursors();
+    }
     if (newLeaderId != leaderId) {
       leaderId = newLeaderId;
       earlyBatches.removeBatches(_ -> true);
@@ -518,9 +540,11 @@ public final class PendingWork {
     long maxArrivalTimeMs = nowMs - FORWARDING_DELAY_MS - context.getLimits().getBlockTimeoutMs();
     for (NavigableMap<BatchId, Item> lane : itemsByLane.values()) {
       // An overdue item may follow the cursor only through its predecessors.
-      if (lane.values().stream().anyMatch(item -> item.arrivalTimeMs <= maxArrivalTimeMs)) {
-        List.copyOf(lane.values()).forEach(this::verifyItem);
-      }
+      lane.descendingMap().values().stream()
+          .dropWhile(item -> item.arrivalTimeMs > maxArrivalTimeMs)
+          .filter(item -> !isProposed(item))
+          .toList()
+          .forEach(this::verifyItem);
     }
     List<Item> items = listWaitingItems(MAX_FORWARDED_PER_LANE);
     for (Item item : items) {
@@ -529,7 +553,7 @@ public final class PendingWork {
               || nowMs - item.lastForwardingTimeMs >= FORWARDING_REPEAT_MS)) {
         item.firstForwardingTimeMs = Math.min(item.firstForwardingTimeMs, nowMs);
         item.lastForwardingTimeMs = nowMs;
-        if (leaderId != 0) {
+        if (leaderId != 0 && !isProposed(item)) {
           context.send(leaderId, item.message.toBuilder());
         }
       }
@@ -537,6 +561,15 @@ public final class PendingWork {
     if (!items.isEmpty()) {
       forwardingTimer.scheduleWithin(FORWARDING_CHECK_MS);
     }
+  }
+
+  /**
+   * The leader has the batch then, and only the votes are slow. Verifying and forwarding every
+   * certificate would slow them further.
+   */
+  private boolean isProposed(Item item) {
+    return item.message.hasCertificate()
+        && proposedCursors.hasPassed(BatchId.of(item.getCertificate().getBatch()));
   }
 
   private @Nullable Item findItem(BatchId id) {

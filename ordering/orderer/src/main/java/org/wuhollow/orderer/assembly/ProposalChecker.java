@@ -110,6 +110,7 @@ public final class ProposalChecker {
         floodingLeaderId = pendingWork.getLeaderId();
       }
     }
+    pendingWork.recordAcceptedValue(cursors, value);
     return ProposalVerdict.ACCEPTED;
   }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.admission.LedgerQuota;
 import org.wuhollow.orderer.runtime.NetworkClock;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
@@ -30,6 +31,9 @@ public final class StatusExchange {
 
   /** Statuses come four times a second, so these cover more than {@link #MAX_LAG_MS}. */
   private static final int MAX_UNREACHED_COUNT = 32;
+
+  /** About two seconds of blocks, and what a {@code bft} replica buffers of proposals and votes. */
+  private static final int FAR_BEHIND_BLOCK_COUNT = 64;
 
   private record Report(long height, long timeMs) {}
 
@@ -209,6 +213,28 @@ public final class StatusExchange {
       }
     }
     return aheadCount >= store.getConfigurations().getCurrent().getHeaderSignatureThreshold();
+  }
+
+  /**
+   * Returns whether a running correct orderer is so far ahead that only its final blocks close the
+   * distance. Work on single batches and signatures would then slow both orderers.
+   */
+  public boolean isFarBehind() {
+    return isReportedFinal(store.getHeight() + FAR_BEHIND_BLOCK_COUNT + 1);
+  }
+
+  /** Returns whether a running correct orderer has reported a final block at {@code height}. */
+  public boolean isReportedFinal(long height) {
+    NetworkConfiguration configuration = store.getConfigurations().getCurrent();
+    int holderCount = 0;
+    for (Map.Entry<Integer, Remote> entry : remotes.entrySet()) {
+      if (entry.getValue().height >= height
+          && !isSilent(entry.getValue())
+          && configuration.findOrderer(entry.getKey()) != null) {
+        holderCount++;
+      }
+    }
+    return holderCount >= configuration.getHeaderSignatureThreshold();
   }
 
   /**

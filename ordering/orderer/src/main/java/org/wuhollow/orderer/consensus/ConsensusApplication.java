@@ -59,6 +59,14 @@ public interface ConsensusApplication {
     return false;
   }
 
+  /**
+   * Returns whether this orderer lacks so many final blocks that it can neither lead nor judge the
+   * leader. It fetches them without the plugin.
+   */
+  default boolean isFarBehind() {
+    return false;
+  }
+
   default DiskAttestor getDiskAttestor() {
     return DiskAttestor.NONE;
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -64,6 +65,9 @@ public final class OwnLane {
    */
   private static final long MAX_ORDERING_DELAY_MS = 1_500;
 
+  /** A network that has finalized no block for this long is stalled, not saturated. */
+  private static final long MIN_STALL_MS = 300;
+
   private static final long RETRANSMISSION_CHECK_MS = 100;
   private static final long MIN_RETRANSMISSION_DELAY_MS = 400;
   private static final long MAX_RETRANSMISSION_DELAY_MS = 1_600;
@@ -107,6 +111,14 @@ public final class OwnLane {
   private long lastSequence;
   private long inFlightBytes;
   private long lastCutTimeMs;
+  private long lastCheckTimeMs;
+  private long lastFinalTimeMs;
+
+  /** When a batch was last certified that had become overdue while no block was finalized. */
+  private long lastStallEndTimeMs;
+
+  /** The highest sequence number of this incarnation that each orderer has acknowledged. */
+  private final Map<Integer, Long> acknowledgedSequences = new HashMap<>();
 
   public OwnLane(
       EpochContext context,
@@ -127,9 +139,11 @@ public final class OwnLane {
     cutTimer = new CoalescingTimer(context.getScheduler(), () -> cutBatches(LATE_WINDOW_SHARE));
     earlyCutTimer =
         new CoalescingTimer(context.getScheduler(), () -> cutBatches(EARLY_WINDOW_SHARE));
-    retransmissionTimer = new CoalescingTimer(context.getScheduler(), this::retransmit);
+    retransmissionTimer = new CoalescingTimer(context.getScheduler(), this::checkBatches);
     batchRate = new TokenBucket(MAX_BATCHES_PER_SECOND, MAX_BATCHES_IN_FLIGHT, context.getTimeMs());
     lastCutTimeMs = context.getTimeMs() - 2 * MAX_WINDOW_MS;
+    lastFinalTimeMs = context.getTimeMs();
+    lastStallEndTimeMs = lastFinalTimeMs;
   }
 
   /** Schedules the next batch, if bundles wait. */
@@ -245,8 +259,39 @@ public final class OwnLane {
               MIN_BURST_BYTES_PER_TRANSACTION * descriptor.getTransactionCount());
       excessBytes += batch.certificate == null ? sizeBytes : -sizeBytes;
     }
-    return excessBytes
-        < context.getEnvironment().settings().laneWindowBytes() / INITIAL_WINDOW_DIVISOR;
+    return excessBytes < getBurstBytes();
+  }
+
+  private long getBurstBytes() {
+    return context.getEnvironment().settings().laneWindowBytes() / INITIAL_WINDOW_DIVISOR;
+  }
+
+  /**
+   * Returns whether the queued bundles wait for the slowest orderer of a quorum, and not for
+   * capacity. A refusal would only send their clients to an orderer that waits too.
+   */
+  private boolean isStalled() {
+    if (hasWindowSpace() || mayBeIsolated()) {
+      return false;
+    }
+    return context.getTimeMs() - lastFinalTimeMs >= MIN_STALL_MS
+        || batchesBySequence.values().stream()
+            .filter(this::isOverdue)
+            .anyMatch(
+                batch ->
+                    batch.cutTimeMs < lastStallEndTimeMs || queue.getSizeBytes() < getBurstBytes());
+  }
+
+  /** Returns whether the other orderers may be making progress without this one. */
+  private boolean mayBeIsolated() {
+    for (InFlightBatch batch : batchesBySequence.values()) {
+      if (batch.certificate == null && isOverdue(batch)) {
+        int silentCount = context.getOrdererIds().size() - batch.acks.size();
+        return silentCount >= context.getConfiguration().getOrdererQuorum();
+      }
+    }
+    return context.getTimeMs() - Math.max(lastFinalTimeMs, lastStallEndTimeMs)
+        > MAX_ORDERING_DELAY_MS;
   }
 
   private boolean isOverdue(InFlightBatch batch) {
@@ -292,6 +337,10 @@ public final class OwnLane {
     if (incarnation == 0) {
       incarnation = drawIncarnation();
       lastSequence = 0;
+      acknowledgedSequences.clear();
+    }
+    if (batchesBySequence.isEmpty()) {
+      lastCheckTimeMs = context.getTimeMs();
     }
     BatchDescriptor descriptor =
         Certificates.describeBatch(
@@ -309,7 +358,8 @@ public final class OwnLane {
     inFlightBytes += payload.size();
     context.getMetrics().recordBatch(descriptor.getTransactionCount());
     context.getMetrics().setBacklog(OrdererMetrics.Backlog.LANE_BYTES, inFlightBytes);
-    replicateBatch(batch);
+    context.broadcast(OrdererMessage.newBuilder().setBatch(batch.message));
+    storeOwnBatch(batch);
     onStored.accept(batch.message);
     retransmissionTimer.scheduleWithin(RETRANSMISSION_CHECK_MS);
   }
@@ -335,26 +385,19 @@ public final class OwnLane {
     return store.getTip().getCursors().getCursor(context.getSelfId());
   }
 
-  private void replicateBatch(InFlightBatch batch) {
-    OrdererMessage.Builder message = OrdererMessage.newBuilder().setBatch(batch.message);
-    for (int ordererId : context.getOrdererIds()) {
-      if (!batch.acks.containsKey(ordererId)) {
-        context.send(ordererId, message);
-      }
-    }
-    if (!batch.acks.containsKey(context.getSelfId())) {
-      acceptor.acceptOwnBatch(
-          batch.message.getBatch(), batch.message.getPayload(), ack -> addAck(batch, ack));
-    }
+  private void storeOwnBatch(InFlightBatch batch) {
+    acceptor.acceptOwnBatch(
+        batch.message.getBatch(), batch.message.getPayload(), ack -> addAck(batch, ack));
   }
 
   /** Returns false if no correct orderer sends {@code acknowledgement}. */
   public boolean acceptAcknowledgement(int senderId, BatchAcknowledgement acknowledgement) {
     InFlightBatch batch = batchesBySequence.get(acknowledgement.getBatch().getSequence());
-    if (batch == null
-        || batch.certificate != null
-        || batch.acks.containsKey(senderId)
-        || !batch.message.getBatch().equals(acknowledgement.getBatch())) {
+    if (batch == null || !batch.message.getBatch().equals(acknowledgement.getBatch())) {
+      return true;
+    }
+    acknowledgedSequences.merge(senderId, acknowledgement.getBatch().getSequence(), Math::max);
+    if (batch.certificate != null || batch.acks.containsKey(senderId)) {
       return true;
     }
     StorageAck ack = acknowledgement.getAck();
@@ -370,6 +413,8 @@ public final class OwnLane {
       return;
     }
     batch.acks.put(ack.getOrdererId(), ack);
+    acknowledgedSequences.merge(
+        ack.getOrdererId(), batch.message.getBatch().getSequence(), Math::max);
     if (batch.acks.size() < context.getConfiguration().getOrdererQuorum()) {
       return;
     }
@@ -378,6 +423,9 @@ public final class OwnLane {
             .setBatch(batch.message.getBatch())
             .addAllAcks(batch.acks.values())
             .build();
+    if (isOverdue(batch) && context.getTimeMs() - lastFinalTimeMs >= MIN_STALL_MS) {
+      lastStallEndTimeMs = context.getTimeMs();
+    }
     batch.certificate = certificate;
     batch.sendTimeMs = context.getTimeMs();
     context
@@ -388,20 +436,23 @@ public final class OwnLane {
     scheduleCut();
   }
 
-  private void retransmit() {
+  private void checkBatches() {
     long nowMs = context.getTimeMs();
+    if (isStalled()) {
+      queue.getStalls().recordStall(nowMs - lastCheckTimeMs, nowMs);
+    }
+    lastCheckTimeMs = nowMs;
+    InFlightBatch lastUncertified =
+        batchesBySequence.descendingMap().values().stream()
+            .filter(batch -> batch.certificate == null)
+            .findFirst()
+            .orElse(null);
     for (InFlightBatch batch : batchesBySequence.values()) {
-      if (nowMs - batch.sendTimeMs < batch.retransmissionDelayMs) {
-        continue;
-      }
-      batch.sendTimeMs = nowMs;
-      batch.retransmissionDelayMs =
-          Math.min(2 * batch.retransmissionDelayMs, MAX_RETRANSMISSION_DELAY_MS);
-      if (batch.certificate != null) {
-        context.broadcast(OrdererMessage.newBuilder().setCertificate(batch.certificate));
-      } else {
-        context.getMetrics().countEvent("batch_retransmitted");
-        replicateBatch(batch);
+      if (nowMs - batch.sendTimeMs >= batch.retransmissionDelayMs
+          && retransmit(batch, /* isProbe= */ batch.equals(lastUncertified))) {
+        batch.sendTimeMs = nowMs;
+        batch.retransmissionDelayMs =
+            Math.min(2 * batch.retransmissionDelayMs, MAX_RETRANSMISSION_DELAY_MS);
       }
     }
     if (!batchesBySequence.isEmpty()) {
@@ -409,8 +460,38 @@ public final class OwnLane {
     }
   }
 
+  /**
+   * Returns whether anything was sent. An orderer acknowledges in order, so only the
+   * acknowledgement of a later batch shows a loss. Copies would delay a slow orderer further, and
+   * it gets only the last batch, as a probe.
+   */
+  private boolean retransmit(InFlightBatch batch, boolean isProbe) {
+    if (batch.certificate != null) {
+      context.broadcast(OrdererMessage.newBuilder().setCertificate(batch.certificate));
+      return true;
+    }
+    long sequence = batch.message.getBatch().getSequence();
+    List<Integer> recipientIds =
+        context.getOrdererIds().stream()
+            .filter(id -> !batch.acks.containsKey(id))
+            .filter(id -> isProbe || acknowledgedSequences.getOrDefault(id, 0L) > sequence)
+            .toList();
+    for (int ordererId : recipientIds) {
+      if (ordererId == context.getSelfId()) {
+        storeOwnBatch(batch);
+      } else {
+        context.send(ordererId, OrdererMessage.newBuilder().setBatch(batch.message));
+      }
+    }
+    if (!recipientIds.isEmpty()) {
+      context.getMetrics().countEvent("batch_retransmitted");
+    }
+    return !recipientIds.isEmpty();
+  }
+
   /** Releases the batches that the store's head has made final. */
   public void releaseFinalBatches() {
+    lastFinalTimeMs = context.getTimeMs();
     BatchId cursor = getFinalCursor();
     if (incarnation > 0
         && cursor.compareTo(

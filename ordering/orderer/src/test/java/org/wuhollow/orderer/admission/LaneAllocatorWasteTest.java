@@ -56,6 +56,25 @@ class LaneAllocatorWasteTest {
     assertThat(measureBatchRate(4, 5)).isBetween(125, 140);
   }
 
+  @Test
+  void copiesOfWhatWaitedForAStallLimitNoLane() {
+    measureBatchRate(0, 3);
+    nowMs += 6_000;
+
+    assertThat(measureBatchRate(6, 5)).isEqualTo(500);
+    measureBatchRate(6, 3);
+    assertThat(measureBatchRate(6, 5)).isBetween(125, 140);
+  }
+
+  @Test
+  void gapInAnIdleNetworkAllowsNoWaste() {
+    orderBatch(0);
+    nowMs += 30_000;
+
+    measureBatchRate(6, 3);
+    assertThat(measureBatchRate(6, 5)).isBetween(125, 140);
+  }
+
   private int measureBatchRate(int wasteReporterCount, int durationS) {
     long startHeight = height;
     for (long endMs = nowMs + 1000L * durationS; nowMs < endMs; nowMs += 2) {

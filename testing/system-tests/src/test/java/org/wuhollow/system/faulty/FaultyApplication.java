@@ -82,6 +82,11 @@ final class FaultyApplication implements ConsensusApplication {
   }
 
   @Override
+  public boolean isFarBehind() {
+    return delegate.isFarBehind();
+  }
+
+  @Override
   public DiskAttestor getDiskAttestor() {
     return delegate.getDiskAttestor();
   }

@@ -1,0 +1,128 @@
+package org.wuhollow.consensus.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.protocol.replication.OrdererMessage.BodyCase;
+
+/** Slow, paused and returning orderers, in simulated time at 12,000 transactions a second. */
+class StallAtPeakTest {
+  private static final int TRANSACTION_BYTES = 280;
+
+  /** The simulated disks keep every byte, so scenarios without a byte bound use fewer. */
+  private static final int SMALL_TRANSACTION_BYTES = 10;
+
+  private static final List<Integer> SITE_ORDERER_IDS = List.of(5, 6);
+
+  @ParameterizedTest(name = "leader: {0}")
+  @ValueSource(booleans = {false, true})
+  void refusesNothingWhileASlowOrdererOfABareQuorumIsPaused(boolean isLeader) {
+    PeakScenario scenario = createBareQuorum(TRANSACTION_BYTES);
+    int slowId = isLeader ? scenario.cluster.getLeaderId() : 1;
+    scenario.delayMessagesOf(slowId, 80);
+    scenario.cluster.getCommitQueue().setTransactionsPerSecond(24_000);
+    scenario.runFor(1_000);
+    long view = scenario.getView();
+    long pauseTimeMs = scenario.cluster.getTimeMs();
+
+    scenario.getProcessor(slowId).suspend(5_000);
+    scenario.runFor(10_000);
+
+    assertThat(scenario.getRefusedCount()).isZero();
+    assertThat(scenario.countEvents("batch_retransmitted")).isLessThan(30);
+    assertThat(scenario.getView()).isEqualTo(view);
+    assertThat(scenario.computeWorstP99Ms(pauseTimeMs, 1)).isLessThan(6_000);
+    assertThat(scenario.computeWorstP99Ms(pauseTimeMs + 6_000, 3)).isLessThan(500);
+  }
+
+  @Test
+  void refusesNothingAfterAllOrderersWerePaused() {
+    PeakScenario scenario = new PeakScenario(1, TRANSACTION_BYTES);
+    scenario.cluster.getCommitQueue().setTransactionsPerSecond(24_000);
+    long pauseTimeMs = scenario.cluster.getTimeMs();
+
+    IntStream.rangeClosed(1, PeakScenario.ORDERER_COUNT)
+        .forEach(id -> scenario.getProcessor(id).suspend(6_000 + 13.0 * id));
+    scenario.runFor(11_000);
+
+    assertThat(scenario.getRefusedCount()).isZero();
+    assertThat(scenario.computeWorstP99Ms(pauseTimeMs + 7_000, 3)).isLessThan(300);
+  }
+
+  @Test
+  void refusesOverloadThatBeginsWithAStall() {
+    PeakScenario scenario = new PeakScenario(1, SMALL_TRANSACTION_BYTES);
+    IntStream.rangeClosed(1, PeakScenario.ORDERER_COUNT)
+        .forEach(id -> scenario.getProcessor(id).suspend(3_000));
+    scenario.cluster.getCommitQueue().setTransactionsPerSecond(8_000);
+
+    scenario.runFor(7_000);
+
+    assertThat(scenario.countEvents("bundle_throttled")).isPositive();
+  }
+
+  @Test
+  void isolatedOrdererRefusesWithinASecond() {
+    PeakScenario scenario = new PeakScenario(1, SMALL_TRANSACTION_BYTES);
+
+    scenario.delayMessagesOf(1, 60_000);
+    scenario.runFor(1_100);
+
+    assertThat(scenario.countEvents("bundle_queue_full")).isPositive();
+  }
+
+  @Test
+  void slowVotesCauseNoForwardingOrVerification() {
+    PeakScenario scenario = createBareQuorum(SMALL_TRANSACTION_BYTES);
+    scenario.delayVotesOf(1, 150);
+    scenario.delayVotesOf(2, 150);
+    scenario.runFor(2_000);
+    long verificationCount = scenario.countVerifications();
+
+    scenario.runFor(2_000);
+
+    assertThat(scenario.getRefusedCount()).isZero();
+    assertThat(scenario.countVerifications() - verificationCount).isLessThan(11_500);
+  }
+
+  @Test
+  void constantDelayToThePeersLimitsNoLane() {
+    PeakScenario scenario = new PeakScenario(1, SMALL_TRANSACTION_BYTES);
+    long delayTimeMs = scenario.cluster.getTimeMs();
+
+    scenario.cluster.getCommitQueue().setDeliveryDelayMs(500);
+    scenario.runFor(9_000);
+
+    assertThat(scenario.getRefusedCount()).isZero();
+    assertThat(scenario.computeWorstP99Ms(delayTimeMs + 4_000, 4)).isLessThan(200);
+  }
+
+  @Test
+  void returningSiteFetchesWholeBlocksInsteadOfBatches() {
+    PeakScenario scenario = createBareQuorum(SMALL_TRANSACTION_BYTES);
+    scenario.delayMessagesOf(1, 80);
+    scenario.runFor(20_000);
+    long returnTimeMs = scenario.cluster.getTimeMs();
+    long requestCount = scenario.countMessages(BodyCase.PAYLOAD_REQUEST);
+
+    SITE_ORDERER_IDS.forEach(scenario::restartCold);
+    scenario.runFor(5_000);
+
+    assertThat(scenario.countMessages(BodyCase.PAYLOAD_REQUEST) - requestCount).isLessThan(5_000);
+    assertThat(SITE_ORDERER_IDS)
+        .allMatch(id -> scenario.cluster.getOrderer(id).getStatus().isCurrent());
+    assertThat(scenario.getRefusedCount()).isZero();
+    assertThat(scenario.computeWorstP99Ms(returnTimeMs, 4)).isLessThan(1_000);
+  }
+
+  private static PeakScenario createBareQuorum(int transactionBytes) {
+    PeakScenario scenario = new PeakScenario(1, transactionBytes);
+    assertThat(scenario.cluster.getLeaderId()).isEqualTo(3);
+    SITE_ORDERER_IDS.forEach(scenario.cluster::cutPower);
+    return scenario;
+  }
+}
