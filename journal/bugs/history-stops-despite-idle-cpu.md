@@ -9,9 +9,9 @@ On the reference setup, histories were 6.3 million transactions behind after 80 
 Report threads counted as the ledger's, so reports paused the history that they waited for. Two reactions to a lag then added work: at 50,000 blocks a second store
 imported the whole state, and a peer that had stood in for absent keepers kept a history until its restart.
 
-**Fix.** The 40% rule is deleted. What remains is 75% of the cores for all Java threads but those of reports, and the commit backlog. Only a store that *starts* far behind
+**Fix.** The pacer reads the cores' idle time, gives the history all of it but a reserve of 15%, and counts the time of reports as idle. The commit backlog still stops it. Only a store that *starts* far behind
 gets an import beside it. A peer that stands in probes the keepers every 2 s, and stops when one is ready.
 
-**Cost.** At rates that a history cannot follow, it now takes the CPU time up to 75%, as long as commits are under 100 ms behind.
+**Cost.** At rates that a history cannot follow, it now runs too, until the machine is 85% busy or commits are 100 ms behind.
 
 **Tests.** `PacerTest.historyUsesIdleTimeBesideABusyLedger`, `CpuSamplerTest`, and in `HistoryRecoveryTest`, `storeThatFallsBehindWhileRunningStartsNoImport` and `fallbackEndsWhenAKeeperReturnsAndContinuesAtTheNextAbsence`.

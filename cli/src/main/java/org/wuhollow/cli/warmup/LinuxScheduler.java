@@ -3,27 +3,20 @@ package org.wuhollow.cli.warmup;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.math.BigInteger;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.wuhollow.peer.concurrent.IdleTime;
 import org.wuhollow.peer.concurrent.ThreadPriorities;
 import org.wuhollow.storage.NativeFunction;
 
 /** Reads {@code /proc}, and moves the C2 compiler's threads to and from {@code SCHED_IDLE}. */
 final class LinuxScheduler implements CompilerPriority.Scheduler {
   private static final File TASK_DIRECTORY = new File("/proc/self/task");
-  private static final String AFFINITY_PREFIX = "Cpus_allowed:";
-  private static final String CORE_PREFIX = "cpu";
-  private static final int IDLE_COLUMN = 4;
-  private static final int IO_WAIT_COLUMN = 5;
-  private static final long NANOS_PER_TICK = 10_000_000;
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
 
@@ -43,22 +36,7 @@ final class LinuxScheduler implements CompilerPriority.Scheduler {
 
   @Override
   public long readIdleNanos() throws IOException {
-    BigInteger affinity = readAffinity();
-    long tickCount = 0;
-    try (BufferedReader lines = Files.newBufferedReader(Path.of("/proc/stat"))) {
-      // The first line has the sums of all cores.
-      var _ = lines.readLine();
-      for (String line = lines.readLine();
-          line != null && line.startsWith(CORE_PREFIX);
-          line = lines.readLine()) {
-        String[] columns = line.split(" ", IO_WAIT_COLUMN + 2);
-        if (affinity.testBit(Integer.parseInt(columns[0].substring(CORE_PREFIX.length())))) {
-          tickCount +=
-              Long.parseLong(columns[IDLE_COLUMN]) + Long.parseLong(columns[IO_WAIT_COLUMN]);
-        }
-      }
-    }
-    return tickCount * NANOS_PER_TICK;
+    return IdleTime.readIdleNanos();
   }
 
   @Override
@@ -83,15 +61,6 @@ final class LinuxScheduler implements CompilerPriority.Scheduler {
         }
       }
     }
-  }
-
-  private static BigInteger readAffinity() throws IOException {
-    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
-      if (line.startsWith(AFFINITY_PREFIX)) {
-        return new BigInteger(line.substring(AFFINITY_PREFIX.length()).replace(",", "").trim(), 16);
-      }
-    }
-    throw new IOException("/proc/self/status has no line " + AFFINITY_PREFIX);
   }
 
   private static long readCpuNanos(String threadId) {

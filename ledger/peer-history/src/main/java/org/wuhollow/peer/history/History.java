@@ -62,7 +62,7 @@ public final class History implements AutoCloseable {
         new Pacer(
             Runtime.getRuntime().availableProcessors(),
             Ticker.systemTicker(),
-            cpuSampler::takeSampleNanos,
+            cpuSampler::takeSample,
             environment.ledger()::getBacklogAgeNanos);
   }
 

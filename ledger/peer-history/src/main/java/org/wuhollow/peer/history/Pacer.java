@@ -3,6 +3,7 @@ package org.wuhollow.peer.history;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Decides whether the ledger leaves CPU time for the histories. Thread-safe.
@@ -12,7 +13,13 @@ import java.util.function.LongSupplier;
  * priorities. journal/history-cost.md has the measurements behind the limits.
  */
 final class Pacer {
-  /** For all Java threads. The rest is for garbage collection, compactions and the kernel. */
+  /** The histories leave this share of the cores idle, since commits stall on fuller machines. */
+  private static final double IDLE_RESERVE = 0.15;
+
+  /** The Java threads may use this share without any idle time, which other processes can take. */
+  private static final double MIN_UTILIZATION = 0.4;
+
+  /** They get no more than this, since a container's quota leaves its cores idle. */
   private static final double MAX_UTILIZATION = 0.75;
 
   /** Commits also fall behind for a slow disk, or for other processes on the same cores. */
@@ -25,25 +32,45 @@ final class Pacer {
   private static final long MAX_CREDIT_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** For each core. It bounds the pause after an overload has ended. */
-  private static final long MAX_DEBT_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MAX_DEBT_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** A sample makes a system call for each thread. */
+  /** A sample makes a system call for each thread, and idle time comes in steps of 10 ms. */
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** A token bucket of CPU time. */
+  private final class Budget {
+    private long creditNanos;
+
+    void addCredit(double nanos) {
+      creditNanos =
+          Math.clamp(
+              creditNanos + (long) nanos,
+              -coreCount * MAX_DEBT_NANOS,
+              coreCount * MAX_CREDIT_NANOS);
+    }
+
+    boolean hasCredit() {
+      return creditNanos >= 0;
+    }
+  }
 
   private final int coreCount;
   private final Ticker ticker;
-  private final LongSupplier cpuNanosSampler;
+  private final Supplier<CpuSampler.Sample> sampler;
   private final LongSupplier backlogAgeNanos;
+  private final Budget idleBudget = new Budget();
+  private final Budget minBudget = new Budget();
+  private final Budget maxBudget = new Budget();
   private long sampleNanos;
 
-  /** A token bucket of CPU time. */
-  private long creditNanos;
-
-  /** {@code cpuNanosSampler} returns the CPU time since its previous call. */
-  Pacer(int coreCount, Ticker ticker, LongSupplier cpuNanosSampler, LongSupplier backlogAgeNanos) {
+  Pacer(
+      int coreCount,
+      Ticker ticker,
+      Supplier<CpuSampler.Sample> sampler,
+      LongSupplier backlogAgeNanos) {
     this.coreCount = coreCount;
     this.ticker = ticker;
-    this.cpuNanosSampler = cpuNanosSampler;
+    this.sampler = sampler;
     this.backlogAgeNanos = backlogAgeNanos;
     sampleNanos = ticker.read();
   }
@@ -52,14 +79,14 @@ final class Pacer {
     long elapsedNanos = ticker.read() - sampleNanos;
     if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
       sampleNanos += elapsedNanos;
-      creditNanos =
-          Math.clamp(
-              creditNanos
-                  + (long) (elapsedNanos * (coreCount * MAX_UTILIZATION))
-                  - cpuNanosSampler.getAsLong(),
-              -coreCount * MAX_DEBT_NANOS,
-              coreCount * MAX_CREDIT_NANOS);
+      CpuSampler.Sample sample = sampler.get();
+      double capacityNanos = (double) elapsedNanos * coreCount;
+      idleBudget.addCredit(sample.idleNanos() - IDLE_RESERVE * capacityNanos);
+      minBudget.addCredit(MIN_UTILIZATION * capacityNanos - sample.javaNanos());
+      maxBudget.addCredit(MAX_UTILIZATION * capacityNanos - sample.javaNanos());
     }
-    return creditNanos >= 0 && backlogAgeNanos.getAsLong() < MAX_BACKLOG_NANOS;
+    return (idleBudget.hasCredit() || minBudget.hasCredit())
+        && maxBudget.hasCredit()
+        && backlogAgeNanos.getAsLong() < MAX_BACKLOG_NANOS;
   }
 }

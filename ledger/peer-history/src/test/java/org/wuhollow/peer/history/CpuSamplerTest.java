@@ -15,13 +15,13 @@ class CpuSamplerTest {
     var sampler = new CpuSampler();
     try (ExecutorService worker = Executors.newSingleThreadExecutor()) {
       worker.submit(CpuSamplerTest::consumeCpuTime).get();
-      assertThat(sampler.takeSampleNanos()).isGreaterThanOrEqualTo(WORK_NANOS);
+      assertThat(sampler.takeSample().javaNanos()).isGreaterThanOrEqualTo(WORK_NANOS);
 
       worker.submit(sampler::excludeCurrentThread).get();
       worker.submit(CpuSamplerTest::consumeCpuTime).get();
-      assertThat(sampler.takeSampleNanos()).isLessThan(WORK_NANOS);
+      assertThat(sampler.takeSample().javaNanos()).isLessThan(WORK_NANOS);
     }
-    assertThat(sampler.takeSampleNanos()).isNotNegative();
+    assertThat(sampler.takeSample().javaNanos()).isNotNegative();
   }
 
   private static void consumeCpuTime() {

@@ -15,6 +15,13 @@ class PacerTest {
   private long ledgerNanos;
   private long historyNanos;
   private long backlogNanos;
+  private long sampleNanos;
+
+  /** The work that found no core, and takes later idle time. */
+  private long queuedNanos;
+
+  /** What the kernel, the host and other processes take. */
+  private double foreignCores;
 
   @ParameterizedTest
   @CsvSource({
@@ -29,6 +36,16 @@ class PacerTest {
   void historyGetsWhatTheLedgerLeavesBelowTheLimit(
       int coreCount, double ledgerCores, double expectedCores) {
     assertThat(simulateHistory(createPacer(coreCount), ledgerCores, 10_000))
+        .isCloseTo(expectedCores, within(0.01));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.4, 0.6, 0.7", "1.1, 0.4, 0.2", "1.1, 0.8, 0", "0.1, 1.9, 0.7"})
+  void historyLeavesIdleTimeUnlessItsProcessGetsLittle(
+      double ledgerCores, double otherCores, double expectedCores) {
+    foreignCores = otherCores;
+
+    assertThat(simulateHistory(createPacer(2), ledgerCores, 10_000))
         .isCloseTo(expectedCores, within(0.01));
   }
 
@@ -60,7 +77,7 @@ class PacerTest {
     var _ = simulateHistory(pacer, 0, 100_000);
     var _ = simulateHistory(pacer, 2, 2_000);
     assertThat(simulateHistory(pacer, 2, 100_000)).isZero();
-    assertThat(simulateHistory(pacer, 0, 500)).isGreaterThan(0.8);
+    assertThat(simulateHistory(pacer, 0, 1_000)).isGreaterThan(0.8);
   }
 
   private Pacer createPacer(int coreCount) {
@@ -71,14 +88,18 @@ class PacerTest {
             return nowNanos;
           }
         };
-    return new Pacer(coreCount, ticker, this::takeSample, () -> backlogNanos);
+    return new Pacer(coreCount, ticker, () -> takeSample(coreCount), () -> backlogNanos);
   }
 
-  private long takeSample() {
-    long sample = ledgerNanos + historyNanos;
+  private CpuSampler.Sample takeSample(int coreCount) {
+    long javaNanos = ledgerNanos + historyNanos;
+    long freeNanos = (long) ((nowNanos - sampleNanos) * (coreCount - foreignCores));
+    sampleNanos = nowNanos;
     ledgerNanos = 0;
     historyNanos = 0;
-    return sample;
+    long idleNanos = freeNanos - javaNanos - queuedNanos;
+    queuedNanos = Math.clamp(-idleNanos, 0, Pacer.MAX_BACKLOG_NANOS);
+    return new CpuSampler.Sample(javaNanos, Math.max(0, idleNanos));
   }
 
   /** Returns the share of a core that a history with unlimited work gets. */
