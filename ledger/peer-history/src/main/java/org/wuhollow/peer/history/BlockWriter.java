@@ -32,6 +32,9 @@ import org.wuhollow.protocol.StoredBlock;
 
 /** Writes what consecutive blocks did to one contract to one batch. */
 final class BlockWriter {
+  /** Their objects stay in the processor's cache from the decoding to the indexer. */
+  private static final int MAX_PENDING_TRANSACTION_COUNT = 128;
+
   private record Transaction(ProposalView proposal, TransactionResult result, long version) {}
 
   private final List<Transaction> transactions = new ArrayList<>();
@@ -39,6 +42,7 @@ final class BlockWriter {
   private final HistoryEnvironment environment;
   private final int contractId;
   private final RowWriter rows;
+  private final PastState pastState;
   private final PostingWriter postings;
   private final ResultView resultView = new ResultView();
 
@@ -47,11 +51,13 @@ final class BlockWriter {
       int contractId,
       StoreBatch batch,
       RowWriter rows,
+      PastState pastState,
       Map<ByteString, StoredPosting> lastPostings) {
     this.batch = batch;
     this.environment = environment;
     this.contractId = contractId;
     this.rows = rows;
+    this.pastState = pastState;
     postings = new PostingWriter(environment, contractId, batch, lastPostings);
   }
 
@@ -89,21 +95,33 @@ final class BlockWriter {
         transactions.add(
             new Transaction(proposal, resultView.toResult(), Versions.of(height, stored.index())));
       }
+      if (transactions.size() == MAX_PENDING_TRANSACTION_COUNT) {
+        writeTransactions();
+      }
     }
   }
 
+  /** Call it after the last block. */
   void writeTransactions() {
-    List<byte[]> replacedKeys = new ArrayList<>();
+    List<KeyEntry> replacedEntries = new ArrayList<>();
     for (Transaction transaction : transactions) {
       for (KeyEntry entry : transaction.result().keys()) {
         if (isOwnChange(entry) && changesRow(entry) && entry.readVersion() != Versions.ABSENT) {
-          replacedKeys.add(
-              StoreKeys.createKey(StoreKeys.ROW, StateKeys.getContractKey(entry.stateKey())));
+          replacedEntries.add(entry);
         }
       }
     }
-    batch.prefetchOpenEntries(replacedKeys);
+    List<byte[]> unknownKeys = new ArrayList<>();
+    pastState.findRows(
+        replacedEntries,
+        row -> batch.cacheOpenEntry(row.encode()),
+        entry ->
+            unknownKeys.add(
+                StoreKeys.createKey(StoreKeys.ROW, StateKeys.getContractKey(entry.stateKey()))));
+    batch.prefetchOpenEntries(unknownKeys);
     transactions.forEach(each -> writeTransaction(each.proposal(), each.result(), each.version()));
+    transactions.clear();
+    rows.runIndexer();
   }
 
   private boolean isOwnChange(KeyEntry entry) {

@@ -1,86 +1,139 @@
 package org.wuhollow.peer.history;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.function.Function;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * A stable sort by unsigned keys. It sorts a few bytes of each key as one primitive, and then each
- * group that these do not decide. A comparison sort would miss the cache at every comparison.
+ * Sorts the keys in one array by a multikey quicksort (Bentley and Sedgewick). It partitions by a
+ * cached word of each key, so it reads a key once for each word that it shares with many others. A
+ * comparison sort would miss the cache at every comparison.
  */
-final class KeySorter<T> {
-  private static final int MIN_PACKED_ITEM_COUNT = 8;
+final class KeySorter {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  /** The position of an item takes the rest of a non-negative {@code long}. */
-  private static final int CHUNK_BYTES = 5;
+  /** A word ends in the number of bytes that its key has left, up to one more than this. */
+  private static final int KEY_BYTES_PER_WORD = Long.BYTES - 1;
 
-  private static final int POSITION_BITS = Long.SIZE - 1 - CHUNK_BYTES * Byte.SIZE;
+  private static final int LENGTH_MASK = 0xf;
+  private static final int MAX_INSERTION_SORT_COUNT = 12;
 
-  private final T[] items;
-  private final Function<T, byte[]> keyGetter;
-  private final long[] packedChunks;
+  private final byte[] data;
+  private final long[] keys;
+  private final long[] words;
 
-  private KeySorter(T[] items, Function<T, byte[]> keyGetter) {
-    this.items = items;
-    this.keyGetter = keyGetter;
-    packedChunks = new long[items.length];
+  private KeySorter(byte[] data, long[] keys, int keyCount) {
+    this.data = data;
+    this.keys = keys;
+    words = new long[keyCount];
   }
 
-  static <T> void sortItems(T[] items, Function<T, byte[]> keyGetter) {
-    new KeySorter<>(items, keyGetter).sortRange(0, items.length, 0);
+  /** Returns a reference to a key, which 8 further bytes must follow in its array. */
+  static long packKey(int offset, int length) {
+    return (long) offset << Integer.SIZE | length;
   }
 
-  /** The keys, padded with zeros, are equal below {@code offset}. */
-  private void sortRange(int start, int end, int offset) {
-    int chunkOffset =
-        end - start < MIN_PACKED_ITEM_COUNT || end - start > 1 << POSITION_BITS
-            ? -1
-            : findCommonLength(start, end, offset);
-    if (chunkOffset < 0) {
-      Arrays.sort(items, start, end, Comparator.comparing(keyGetter, Arrays::compareUnsigned));
-      return;
-    }
-    T[] unsorted = Arrays.copyOfRange(items, start, end);
-    for (int position = 0; position < unsorted.length; position++) {
-      packedChunks[start + position] =
-          readChunk(keyGetter.apply(unsorted[position]), chunkOffset) << POSITION_BITS | position;
-    }
-    Arrays.sort(packedChunks, start, end);
-    for (int index = start; index < end; index++) {
-      items[index] = unsorted[(int) packedChunks[index] & ((1 << POSITION_BITS) - 1)];
-    }
-    int groupStart = start;
-    for (int index = start + 1; index <= end; index++) {
-      if (index == end || (packedChunks[index] ^ packedChunks[groupStart]) >>> POSITION_BITS != 0) {
-        if (index - groupStart > 1) {
-          sortRange(groupStart, index, chunkOffset + CHUNK_BYTES);
-        }
-        groupStart = index;
+  static int getOffset(long key) {
+    return (int) (key >>> Integer.SIZE);
+  }
+
+  static int getLength(long key) {
+    return (int) key;
+  }
+
+  /** Sorts results of {@link #packKey} by their unsigned bytes, and equal ones by their offsets. */
+  static void sortKeys(byte[] data, long[] keys, int keyCount) {
+    var sorter = new KeySorter(data, keys, keyCount);
+    sorter.loadWords(0, keyCount, 0);
+    sorter.sortRange(0, keyCount, 0);
+  }
+
+  /** The keys are equal below {@code depth}, and their words start there. */
+  private void sortRange(int start, int end, int depth) {
+    while (end - start > MAX_INSERTION_SORT_COUNT) {
+      long pivot = selectPivot(start, end);
+      int equalStart = partitionBelow(start, end, pivot);
+      int equalEnd = partitionBelow(equalStart, end, pivot + 1);
+      sortRange(start, equalStart, depth);
+      sortRange(equalEnd, end, depth);
+      start = equalStart;
+      end = equalEnd;
+      if ((pivot & LENGTH_MASK) <= KEY_BYTES_PER_WORD) {
+        Arrays.sort(keys, start, end);
+        return;
+      }
+      depth += KEY_BYTES_PER_WORD;
+      if (end - start > 1) {
+        loadWords(start, end, depth);
       }
     }
+    sortByInsertion(start, end, depth);
   }
 
-  /** Returns the length of the keys' common prefix, or -1 if a key ends below {@code offset}. */
-  private int findCommonLength(int start, int end, int offset) {
-    byte[] firstKey = keyGetter.apply(items[start]);
-    int length = firstKey.length;
+  /** Members choose the keys, so a fixed choice could be made to take quadratic time. */
+  private long selectPivot(int start, int end) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    long first = words[random.nextInt(start, end)];
+    long second = words[random.nextInt(start, end)];
+    long third = words[random.nextInt(start, end)];
+    return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
+  }
+
+  /** Returns the end of the words below {@code bound}. The loop has no branch to mispredict. */
+  private int partitionBelow(int start, int end, long bound) {
+    int boundary = start;
     for (int index = start; index < end; index++) {
-      byte[] key = keyGetter.apply(items[index]);
-      length = Math.min(length, key.length);
-      if (length < offset) {
-        return -1;
-      }
-      int mismatch = Arrays.mismatch(firstKey, offset, length, key, offset, length);
-      length = mismatch < 0 ? length : offset + mismatch;
+      long word = words[index];
+      long key = keys[index];
+      words[index] = words[boundary];
+      keys[index] = keys[boundary];
+      words[boundary] = word;
+      keys[boundary] = key;
+      boundary += (int) ((word - bound) >>> (Long.SIZE - 1));
     }
-    return length;
+    return boundary;
   }
 
-  private static long readChunk(byte[] key, int offset) {
-    long chunk = 0;
-    for (int index = offset; index < offset + CHUNK_BYTES; index++) {
-      chunk = chunk << Byte.SIZE | (index < key.length ? key[index] & 0xff : 0);
+  private void sortByInsertion(int start, int end, int depth) {
+    for (int next = start + 1; next < end; next++) {
+      long word = words[next];
+      long key = keys[next];
+      int index = next;
+      for (;
+          index > start
+              && (word < words[index - 1]
+                  || (word == words[index - 1] && isBelow(key, keys[index - 1], depth)));
+          index--) {
+        words[index] = words[index - 1];
+        keys[index] = keys[index - 1];
+      }
+      words[index] = word;
+      keys[index] = key;
     }
-    return chunk;
+  }
+
+  private boolean isBelow(long key, long other, int depth) {
+    int order =
+        Arrays.compareUnsigned(
+            data,
+            getOffset(key) + depth,
+            getOffset(key) + getLength(key),
+            data,
+            getOffset(other) + depth,
+            getOffset(other) + getLength(other));
+    return order < 0 || (order == 0 && key < other);
+  }
+
+  /** Words are not negative, so their differences do not overflow. */
+  private void loadWords(int start, int end, int depth) {
+    for (int index = start; index < end; index++) {
+      int remainingBytes = Math.min(getLength(keys[index]) - depth, Long.BYTES);
+      long mask = ~(-1L >>> (Math.min(remainingBytes, KEY_BYTES_PER_WORD) * Byte.SIZE));
+      long bytes = (long) LONG.get(data, getOffset(keys[index]) + depth) & mask;
+      words[index] = bytes >>> 1 | remainingBytes;
+    }
   }
 }

@@ -10,19 +10,21 @@ import org.wuhollow.core.transaction.Versions;
 
 /** Writes changes of rows to one batch, with the terms and sums that the indexer gives them. */
 final class RowWriter {
-  private static final byte[] NO_PAYLOAD = {};
-
-  /** A row that begins at its own version, or ends at {@code endVersion} if that is not 0. */
+  /** A row that begins at its own version, or ends at {@code endVersion} if it has one. */
   private record RowEvent(HistoryRow row, TemporalEntry entry, long endVersion) {}
 
   private record Effect(Indexer.KeyEffect effect, long height) {}
 
   private final StoreBatch batch;
   private final IndexerCalls indexer;
+  private final SumWriter invariants;
+  private final SumWriter totals;
   private final List<RowEvent> events = new ArrayList<>();
   private final List<Effect> effects = new ArrayList<>();
 
-  RowWriter(StoreBatch batch, IndexerCalls indexer) {
+  RowWriter(StoreBatch batch, IndexerCalls indexer, SumWriter invariants, SumWriter totals) {
+    this.invariants = invariants;
+    this.totals = totals;
     this.batch = batch;
     this.indexer = indexer;
   }
@@ -35,7 +37,7 @@ final class RowWriter {
   void openRow(HistoryRow row) {
     TemporalEntry entry = row.encode();
     batch.openEntry(entry);
-    addEvent(new RowEvent(row, entry, 0));
+    addEvent(new RowEvent(row, entry, ChangeBuffer.NO_VERSION));
   }
 
   void closeRow(HistoryRow row, long endVersion) {
@@ -52,48 +54,33 @@ final class RowWriter {
     effects.add(new Effect(effect, height));
   }
 
-  /** Writes the terms and sums of all changes so far. */
-  void runIndexer(SumWriter invariants, SumWriter totals) {
+  /** Writes the terms and sums of the changes since the previous call. */
+  void runIndexer() {
     indexer.indexRows(
         events,
         RowEvent::row,
         (event, indexed) -> {
-          writeTerms(event, indexed.terms());
-          boolean isEnd = event.endVersion() != 0;
+          for (String term : indexed.terms()) {
+            batch.changeTerm(term, event.entry(), event.endVersion());
+          }
+          boolean isEnd = event.endVersion() != ChangeBuffer.NO_VERSION;
           long version = isEnd ? event.endVersion() : event.row().version();
           addAmounts(
               invariants.selectBlock(batch, Versions.getHeight(version)),
               indexed.invariants(),
               isEnd);
         });
-    invariants.endBlock(batch);
+    events.clear();
     indexer.indexEffects(
         effects,
         Effect::effect,
         (item, amounts) -> addAmounts(totals.selectBlock(batch, item.height()), amounts, false));
-    totals.endBlock(batch);
+    effects.clear();
   }
 
   private void addEvent(RowEvent event) {
     if (indexer.hasEntry(event.row().key())) {
       events.add(event);
-    }
-  }
-
-  private void writeTerms(RowEvent event, List<String> terms) {
-    for (String term : terms) {
-      var entry =
-          new TemporalEntry(
-              StoreKeys.appendParts(
-                  StoreKeys.createKey(StoreKeys.TERM, ByteString.copyFromUtf8(term)),
-                  event.entry().logicalKey()),
-              event.row().version(),
-              NO_PAYLOAD);
-      if (event.endVersion() == 0) {
-        batch.openEntry(entry);
-      } else {
-        batch.closeEntry(entry, event.endVersion());
-      }
     }
   }
 

@@ -91,8 +91,7 @@ final class Store implements AutoCloseable {
   }
 
   void writeBatch(StoreBatch batch) {
-    try (WriteBatch writes = new WriteBatch()) {
-      batch.addWritesTo(writes);
+    try (WriteBatch writes = batch.encodeWrites()) {
       database.write(writeOptions, writes);
     } catch (RocksDBException e) {
       throw recordFailure(e);

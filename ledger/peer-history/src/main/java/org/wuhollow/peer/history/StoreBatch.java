@@ -1,5 +1,7 @@
 package org.wuhollow.peer.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /** Changes that a store applies atomically. Its reads show them, on top of a snapshot. */
@@ -15,41 +16,40 @@ final class StoreBatch {
   static final int YIELD_INTERVAL_WRITES = 64;
 
   private static final int MAX_PREFETCH_KEY_COUNT = 256;
+  private static final byte[] NO_PAYLOAD = {};
 
-  /** The net change of a key, which alone decides equality. */
-  private static final class Write implements Comparable<Write> {
-    private final byte[] key;
-    private boolean wasStored;
-    private boolean isChanged;
-    private byte @Nullable [] value;
+  /** The open entry of a key, which alone decides equality. */
+  private static final class Slot implements Comparable<Slot> {
+    private final byte[] logicalKey;
+    private @Nullable TemporalEntry entry;
 
-    Write(byte[] key) {
-      this.key = key;
+    Slot(byte[] logicalKey) {
+      this.logicalKey = logicalKey;
     }
 
     /** Keeps a hash map fast among keys whose hashes collide. */
     @Override
-    public int compareTo(Write other) {
-      return Arrays.compareUnsigned(key, other.key);
+    public int compareTo(Slot other) {
+      return Arrays.compareUnsigned(logicalKey, other.logicalKey);
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof Write write && Arrays.equals(key, write.key);
+      return other instanceof Slot slot && Arrays.equals(logicalKey, slot.logicalKey);
     }
 
     @Override
     public int hashCode() {
-      return Arrays.hashCode(key);
+      return Arrays.hashCode(logicalKey);
     }
   }
 
   private final StoreSnapshot snapshot;
   private final Runnable yieldPoint;
-  private final List<Write> writes = new ArrayList<>();
+  private final ChangeBuffer changes = new ChangeBuffer();
 
-  /** Also has the entries that were only prefetched. */
-  private final Map<Write, Write> openEntries = new HashMap<>();
+  /** The keys that were changed or prefetched, except for terms, which no writer reads. */
+  private final Map<Slot, Slot> slots = new HashMap<>();
 
   private int writeCount;
 
@@ -64,89 +64,86 @@ final class StoreBatch {
 
   /** {@code key} must not be that of an open entry. */
   void putValue(byte[] key, byte[] value) {
-    setValue(new Write(key), value);
+    changes.startChange().writeRaw(key);
+    endChange(ChangeBuffer.NO_VERSION, ChangeBuffer.NO_VERSION, value);
+  }
+
+  /** {@code entry} must be open in the snapshot, unless this batch has changed its key. */
+  void cacheOpenEntry(TemporalEntry entry) {
+    var slot = new Slot(entry.logicalKey());
+    slot.entry = entry;
+    slots.putIfAbsent(slot, slot);
   }
 
   void prefetchOpenEntries(List<byte[]> logicalKeys) {
-    byte[][] sortedKeys = logicalKeys.stream().map(StoreKeys::createOpenKey).toArray(byte[][]::new);
-    KeySorter.sortItems(sortedKeys, key -> key);
-    for (List<byte[]> keys : Lists.partition(Arrays.asList(sortedKeys), MAX_PREFETCH_KEY_COUNT)) {
+    List<byte[]> unknownKeys = new ArrayList<>(logicalKeys.size());
+    for (byte[] logicalKey : logicalKeys) {
+      if (!slots.containsKey(new Slot(logicalKey))) {
+        unknownKeys.add(StoreKeys.createOpenKey(logicalKey));
+      }
+    }
+    for (List<byte[]> keys : Lists.partition(unknownKeys, MAX_PREFETCH_KEY_COUNT)) {
       yieldPoint.run();
       snapshot.prefetchValues(
           keys,
-          (key, value) -> {
-            var write = new Write(key);
-            write.value = value;
-            openEntries.putIfAbsent(write, write);
-          });
+          (key, value) ->
+              cacheOpenEntry(TemporalEntry.decode(Arrays.copyOfRange(key, 1, key.length), value)));
     }
   }
 
   @Nullable TemporalEntry findOpenEntry(byte[] logicalKey) {
-    byte[] key = StoreKeys.createOpenKey(logicalKey);
-    Write write = openEntries.get(new Write(key));
-    byte[] value = write == null ? snapshot.findValue(key) : write.value;
+    Slot slot = slots.get(new Slot(logicalKey));
+    if (slot != null) {
+      return slot.entry;
+    }
+    byte[] value = snapshot.findValue(StoreKeys.createOpenKey(logicalKey));
     return value == null ? null : TemporalEntry.decode(logicalKey, value);
   }
 
   /** The key must have no open entry. */
   void openEntry(TemporalEntry entry) {
-    setValue(getOpenWrite(entry), entry.encodeValue());
+    getSlot(entry.logicalKey()).entry = entry;
+    addChange(entry, ChangeBuffer.NO_VERSION);
   }
 
   void closeEntry(TemporalEntry entry, long endVersion) {
-    Write write = getOpenWrite(entry);
-    write.wasStored |= !write.isChanged;
-    setValue(write, null);
-    if (entry.startVersion() < endVersion) {
-      putValue(
-          StoreKeys.createClosedKey(entry.logicalKey(), entry.startVersion(), endVersion),
-          entry.encodeValue());
-    }
+    getSlot(entry.logicalKey()).entry = null;
+    addChange(entry, endVersion);
   }
 
   /** {@code current} is the open entry of the same key, if it has one. */
   void replaceEntry(@Nullable TemporalEntry current, TemporalEntry next) {
     if (current != null) {
-      closeEntry(current, next.startVersion());
+      addChange(current, next.startVersion());
     }
     openEntry(next);
   }
 
-  void addWritesTo(WriteBatch output) throws RocksDBException {
-    // RocksDB inserts ascending keys faster.
-    Write[] sortedWrites = writes.toArray(Write[]::new);
-    KeySorter.sortItems(sortedWrites, write -> write.key);
-    for (Write write : sortedWrites) {
-      countWrite();
-      // A single delete vanishes when it meets its put, whereas plain ones would pile up in the
-      // range of a short-lived term and slow its reports. It allows only one put per delete.
-      if (write.wasStored && write.key[1] == StoreKeys.TERM) {
-        output.singleDelete(write.key);
-      } else if (write.wasStored && write.value == null) {
-        output.delete(write.key);
-      }
-      if (write.value != null) {
-        output.put(write.key, write.value);
-      }
-    }
+  /** Opens a term of {@code row}, or closes it unless {@code endVersion} is {@code NO_VERSION}. */
+  void changeTerm(String term, TemporalEntry row, long endVersion) {
+    StoreKeys.writePart(
+            changes.startChange().writeByte(StoreKeys.OPEN).writeByte(StoreKeys.TERM),
+            term.getBytes(UTF_8))
+        .writeRaw(row.logicalKey(), 1, row.logicalKey().length - 1);
+    endChange(row.startVersion(), endVersion, NO_PAYLOAD);
   }
 
-  private Write getOpenWrite(TemporalEntry entry) {
-    return openEntries.computeIfAbsent(
-        new Write(StoreKeys.createOpenKey(entry.logicalKey())), write -> write);
+  /** The caller must close the result. */
+  WriteBatch encodeWrites() {
+    return changes.encodeWrites(yieldPoint);
   }
 
-  private void setValue(Write write, byte @Nullable [] value) {
-    countWrite();
-    write.value = value;
-    if (!write.isChanged) {
-      write.isChanged = true;
-      writes.add(write);
-    }
+  private Slot getSlot(byte[] logicalKey) {
+    return slots.computeIfAbsent(new Slot(logicalKey), slot -> slot);
   }
 
-  private void countWrite() {
+  private void addChange(TemporalEntry entry, long endVersion) {
+    changes.startChange().writeByte(StoreKeys.OPEN).writeRaw(entry.logicalKey());
+    endChange(entry.startVersion(), endVersion, entry.payload());
+  }
+
+  private void endChange(long startVersion, long endVersion, byte[] payload) {
+    changes.endChange(startVersion, endVersion, payload);
     if (++writeCount % YIELD_INTERVAL_WRITES == 0) {
       yieldPoint.run();
     }

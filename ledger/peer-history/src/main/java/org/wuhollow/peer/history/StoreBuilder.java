@@ -15,6 +15,7 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.HistoryUnavailableException;
+import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.storage.DamagedLogException;
 
@@ -39,6 +40,7 @@ final class StoreBuilder implements AutoCloseable {
   private final Runnable yieldPoint;
   private final long baseHeight;
   private final PastPaymentSums pastSums;
+  private final PastState pastState = new PastState();
   private long flushedHeight;
   private @Nullable Writers writers;
   private @Nullable BaseImporter importer;
@@ -135,12 +137,26 @@ final class StoreBuilder implements AutoCloseable {
     if (current.height() >= environment.ledger().getHeight()) {
       return false;
     }
-    List<StoredBlock> blocks = readNextBlocks(current);
-    lacksNextBlock = blocks.isEmpty();
-    if (!lacksNextBlock) {
-      writeBlocks(current, blocks, indexer);
+    LedgerSnapshot state = environment.ledger().acquireSnapshot();
+    boolean hasProgress = false;
+    try {
+      List<StoredBlock> blocks = readNextBlocks(current, state.getHeight());
+      lacksNextBlock = blocks.isEmpty();
+      if (!lacksNextBlock) {
+        writeBlocks(current, blocks, indexer);
+        hasProgress = true;
+      }
+      return hasProgress;
+    } finally {
+      if (!hasProgress) {
+        pastState.close();
+      }
+      if (getHeight() == state.getHeight()) {
+        pastState.replaceSnapshot(state);
+      } else {
+        state.close();
+      }
     }
-    return !lacksNextBlock;
   }
 
   @Override
@@ -148,6 +164,7 @@ final class StoreBuilder implements AutoCloseable {
     if (importer != null) {
       importer.close();
     }
+    pastState.close();
     store.close();
   }
 
@@ -204,9 +221,8 @@ final class StoreBuilder implements AutoCloseable {
   }
 
   /** A batch ends before a block that is unreadable, or whose time steps back. */
-  private List<StoredBlock> readNextBlocks(StoreHead current) {
-    long lastHeight =
-        Math.min(environment.ledger().getHeight(), current.height() + MAX_BATCH_BLOCK_COUNT);
+  private List<StoredBlock> readNextBlocks(StoreHead current, long ledgerHeight) {
+    long lastHeight = Math.min(ledgerHeight, current.height() + MAX_BATCH_BLOCK_COUNT);
     List<StoredBlock> blocks = new ArrayList<>();
     long sizeBytes = 0;
     long lastTimeMs = 0;
@@ -243,8 +259,9 @@ final class StoreBuilder implements AutoCloseable {
                 new SumWriter(SumLog.INVARIANTS, batch, start.height()),
                 new SumWriter(SumLog.TOTALS, batch, start.height()));
       }
-      var rows = new RowWriter(batch, indexer);
-      var writer = new BlockWriter(environment, contractId, batch, rows, current.lastPostings());
+      var rows = new RowWriter(batch, indexer, current.invariants(), current.totals());
+      var writer =
+          new BlockWriter(environment, contractId, batch, rows, pastState, current.lastPostings());
       for (StoredBlock block : blocks) {
         requireHash(next, BlockSource.decodeHeader(block).previousHash());
         next = writeHeader(batch, next, block);
@@ -252,7 +269,8 @@ final class StoreBuilder implements AutoCloseable {
         writer.addBlock(block, next.height());
       }
       writer.writeTransactions();
-      rows.runIndexer(current.invariants(), current.totals());
+      current.invariants().endBlock(batch);
+      current.totals().endBlock(batch);
       batch.putValue(StoreHead.KEY, next.encode());
       store.writeBatch(batch);
     }

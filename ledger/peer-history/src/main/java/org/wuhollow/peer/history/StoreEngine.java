@@ -34,6 +34,12 @@ final class StoreEngine implements AutoCloseable {
   private static final int LEVEL_0_FILE_COUNT = 8;
   private static final int LEVEL_SIZE_RATIO = 5;
 
+  /**
+   * A memtable holds about one batch at the peak, so its inserts ascend. In one large memtable,
+   * each would miss the cache several times.
+   */
+  private static final int MEMTABLES_PER_FLUSH = 16;
+
   private static final double MEMTABLE_FILTER_RATIO = 0.02;
 
   /** Each holds its index and its filter in memory, about 2 MiB. */
@@ -62,7 +68,9 @@ final class StoreEngine implements AutoCloseable {
     options =
         createOptionsWithInsertHints()
             .setCreateIfMissing(true)
-            .setWriteBufferSize(Math.clamp(offHeapBudgetBytes / 64, 8 * MIB, 64 * MIB))
+            .setWriteBufferSize(Math.clamp(offHeapBudgetBytes / 1024, MIB / 2, 3 * MIB))
+            .setMinWriteBufferNumberToMerge(MEMTABLES_PER_FLUSH)
+            .setMaxWriteBufferNumber(2 * MEMTABLES_PER_FLUSH)
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_RATIO)
             .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)

@@ -57,7 +57,7 @@ final class StoreKeys {
     key[key.length - 1] = TERMINATOR;
     for (int index = 1; index < key.length - 2; index++) {
       if (key[index] == 0) {
-        return writePart(new ByteWriter().writeByte(space), part).toByteArray();
+        return writePart(new ByteWriter().writeByte(space), part.toByteArray()).toByteArray();
       }
     }
     return key;
@@ -99,16 +99,19 @@ final class StoreKeys {
     return Bytes.concat(new byte[] {OPEN}, logicalKey);
   }
 
-  static byte[] createClosedKey(byte[] logicalKey, long startVersion, long endVersion) {
+  /** Returns the number of a closed entry's window, followed by a byte with its bits. */
+  static long findWindowId(long startVersion, long endVersion) {
     long endHeight = Versions.getHeight(endVersion);
     int windowBits = MIN_WINDOW_BITS;
     while ((Versions.getHeight(startVersion) ^ endHeight) >>> windowBits != 0) {
       windowBits += WINDOW_STEP_BITS;
     }
-    return startWindowKey(windowBits, endHeight)
-        .writeRaw(logicalKey)
-        .writeLong(endVersion)
-        .toByteArray();
+    return endHeight >>> windowBits << Byte.SIZE | windowBits;
+  }
+
+  static byte[] createWindowPrefix(long windowId) {
+    int windowBits = (int) windowId & 0xff;
+    return startWindowKey(windowBits, windowId >>> Byte.SIZE << windowBits).toByteArray();
   }
 
   static ByteWriter startWindowKey(int windowBits, long height) {
@@ -139,8 +142,7 @@ final class StoreKeys {
         && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
   }
 
-  private static ByteWriter writePart(ByteWriter writer, ByteString part) {
-    byte[] bytes = part.toByteArray();
+  static ByteWriter writePart(ByteWriter writer, byte[] bytes) {
     int start = 0;
     for (int index = 0; index < bytes.length; index++) {
       if (bytes[index] == 0) {

@@ -3,7 +3,10 @@ package org.wuhollow.peer.history;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteWriter;
 
@@ -32,10 +35,17 @@ record SumLog(byte space) {
   }
 
   void addToEntries(StoreBatch batch, SumChanges changes, long version) {
+    NavigableMap<byte[], BigInteger> amountsByKey = new TreeMap<>(Arrays::compareUnsigned);
     changes.visitChanges(
         "",
-        (name, amount) -> {
-          byte[] key = StoreKeys.createKey(space, ByteString.copyFromUtf8(name));
+        (name, amount) ->
+            amountsByKey.merge(
+                StoreKeys.createKey(space, ByteString.copyFromUtf8(name)),
+                amount,
+                BigInteger::add));
+    batch.prefetchOpenEntries(List.copyOf(amountsByKey.keySet()));
+    amountsByKey.forEach(
+        (key, amount) -> {
           TemporalEntry current = batch.findOpenEntry(key);
           BigInteger sum = decodeSum(current).add(amount);
           if (current != null) {

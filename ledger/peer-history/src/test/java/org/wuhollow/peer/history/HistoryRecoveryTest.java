@@ -176,6 +176,17 @@ class HistoryRecoveryTest {
     assertAllHeights(0);
   }
 
+  /** A running history takes replaced rows from the state at the end of its previous batch. */
+  @Test
+  void everyHeightIsCorrectWhileFollowingInBatchesOfAnyLength() throws Exception {
+    for (int blockCount : new int[] {1, 1, 2, 9, 1, 5, 1, 14}) {
+      history.awaitHead();
+      model.commitBlocks(blockCount);
+    }
+
+    assertAllHeights(0);
+  }
+
   @Test
   void importThatWasInterruptedStartsAgain() throws Exception {
     var isFailing = new AtomicBoolean(true);

@@ -3,6 +3,8 @@ package org.wuhollow.peer.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,8 +27,7 @@ class TemporalCursorTest {
         batch.closeEntry(
             new TemporalEntry(createRowKey("b"), startVersion, new byte[0]), Versions.of(2, 0));
         batch.putValue(
-            StoreKeys.createClosedKey(createRowKey("c"), startVersion, Versions.of(9, 0)),
-            new byte[0]);
+            createClosedKey(createRowKey("c"), startVersion, Versions.of(9, 0)), new byte[0]);
         store.writeBatch(batch);
       }
 
@@ -76,7 +77,7 @@ class TemporalCursorTest {
         var batch = new StoreBatch(snapshot, () -> {});
         for (String key : List.of("k1250x", "k1900x")) {
           batch.putValue(
-              StoreKeys.createClosedKey(createRowKey(key), Versions.of(1, 0), Versions.of(9, 0)),
+              createClosedKey(createRowKey(key), Versions.of(1, 0), Versions.of(9, 0)),
               new byte[0]);
         }
         store.writeBatch(batch);
@@ -100,6 +101,13 @@ class TemporalCursorTest {
       }
     }
     return keys;
+  }
+
+  private static byte[] createClosedKey(byte[] logicalKey, long startVersion, long endVersion) {
+    return Bytes.concat(
+        StoreKeys.createWindowPrefix(StoreKeys.findWindowId(startVersion, endVersion)),
+        logicalKey,
+        Longs.toByteArray(endVersion));
   }
 
   private static byte[] createRowKey(String key) {
