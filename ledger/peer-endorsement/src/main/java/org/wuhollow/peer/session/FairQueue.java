@@ -162,7 +162,7 @@ final class FairQueue {
     long nowNanos = nanoTime.getAsLong();
     account.cpuBudget.chargeWork(cpuNanos, nowNanos);
     if (!request.isWatch()) {
-      priority.recordRequest(account.key.organizationId(), elapsedNanos, nowNanos);
+      priority.recordRequest(account.key.organizationId(), elapsedNanos, cpuNanos, nowNanos);
     }
   }
 

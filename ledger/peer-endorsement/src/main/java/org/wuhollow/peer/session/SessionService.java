@@ -70,12 +70,15 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   /** More than the cores of a small machine, since a worker can wait for the disk. */
-  private static final int WORKER_COUNT = Math.clamp(CORE_COUNT, 4, 8);
+  private static final int WORKER_COUNT = Math.clamp(CORE_COUNT, 4, 32);
 
   private static final int READ_WORKER_COUNT = WORKER_COUNT / 2;
 
   /** For each installed contract. Each of these workers can need a child process. */
-  private static final int CONTRACT_WORKER_COUNT = WORKER_COUNT / 2;
+  private static final int CONTRACT_WORKER_COUNT = Math.min(WORKER_COUNT / 2, 4);
+
+  private static final ValidationPriority.CostFunction CPU_COST =
+      ValidationPriority.createCpuCostFunction(CORE_COUNT);
 
   /** What requests need besides the state. */
   public record Sources(
@@ -164,11 +167,11 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
         new InstalledContractWorkers(
             installedContracts,
             CONTRACT_WORKER_COUNT,
-            () -> createQueue(CONTRACT_WORKER_COUNT),
+            () -> createQueue(CONTRACT_WORKER_COUNT, ValidationPriority.ELAPSED_TIME),
             contractQueue ->
                 new Worker(contractQueue, installedHandler)
                     .startThread("contract-worker", context::reportFatalError));
-    queue = createQueue(WORKER_COUNT / 2);
+    queue = createQueue(WORKER_COUNT / 2, CPU_COST);
     // Reads yield to endorsements as both yield to validation.
     readQueue =
         FairQueue.createUnlimited(
@@ -179,6 +182,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
                         MAX_READ_PRIORITY_AGE_NANOS,
                         Math.max(ledger.getBacklogAgeNanos(), queue.getMinWaitNanos())),
                 _ -> false,
+                CPU_COST,
                 System.nanoTime()));
     gate = new HeightGate(ledger.getHeight(), timer, this::enqueueRequest, this::refuseAsBehind);
     registerGauges(metrics);
@@ -254,12 +258,14 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     timer.shutdownNow();
   }
 
-  private FairQueue createQueue(int maxWorkersPerOrganization) {
+  private FairQueue createQueue(
+      int maxWorkersPerOrganization, ValidationPriority.CostFunction costFunction) {
     return new FairQueue(
         organizationId,
         maxWorkersPerOrganization,
         id -> CORE_COUNT * (id == organizationId ? 1 : FOREIGN_CPU_SHARE),
-        new ValidationPriority(ledger::getBacklogAgeNanos, this::isPreferred, System.nanoTime()),
+        new ValidationPriority(
+            ledger::getBacklogAgeNanos, this::isPreferred, costFunction, System.nanoTime()),
         System::nanoTime);
   }
 

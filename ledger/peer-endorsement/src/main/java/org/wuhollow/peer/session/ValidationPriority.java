@@ -6,14 +6,25 @@ import java.util.function.LongSupplier;
 
 /**
  * Gives validation the CPU while it is behind, since Java has no effective thread priorities. Each
- * request occupies its queue for a multiple of its duration, which grows with the cube of the
- * backlog's age. Overload thus queues before ordering, where it can still be refused.
+ * request occupies its queue for a multiple of its work, which grows with the cube of the backlog's
+ * age. Overload thus queues before ordering, where it can still be refused.
  *
  * <p>Preferred organizations pause separately, and less. Guarded by the lock of one queue.
  */
 final class ValidationPriority {
-  /** At this age, requests get one thread's time. A merge near saturation stays below it. */
-  private static final double ONE_THREAD_AGE_NANOS = 320e6;
+  /** Converts a request's measurements to the time that the pause multiplies. */
+  @FunctionalInterface
+  interface CostFunction {
+    double computeCostNanos(long elapsedNanos, long cpuNanos);
+  }
+
+  /** For work in a child process, whose CPU time the worker's clock omits. */
+  static final CostFunction ELAPSED_TIME = (elapsedNanos, _) -> elapsedNanos;
+
+  /**
+   * At this age, a request occupies its queue for its cost. A merge near saturation stays below.
+   */
+  private static final double REFERENCE_AGE_NANOS = 320e6;
 
   /** Keeps a lightly loaded peer with a slow disk usable. */
   private static final double MAX_FACTOR = 64;
@@ -26,12 +37,27 @@ final class ValidationPriority {
 
   private final LongSupplier backlogAgeNanos;
   private final IntPredicate isPreferred;
+  private final CostFunction costFunction;
   private final long[] pauseEndNanosByClass;
 
-  ValidationPriority(LongSupplier backlogAgeNanos, IntPredicate isPreferred, long nowNanos) {
+  ValidationPriority(
+      LongSupplier backlogAgeNanos,
+      IntPredicate isPreferred,
+      CostFunction costFunction,
+      long nowNanos) {
+    this.costFunction = costFunction;
     this.backlogAgeNanos = backlogAgeNanos;
     this.isPreferred = isPreferred;
     this.pauseEndNanosByClass = new long[] {nowNanos, nowNanos};
+  }
+
+  /**
+   * Gives requests a quarter of {@code coreCount} at the reference age, and at least half a core.
+   * Elapsed time would multiply waits that take nothing from validation: for a core, for the
+   * balance index, or for the end of a garbage collection.
+   */
+  static CostFunction createCpuCostFunction(int coreCount) {
+    return (_, cpuNanos) -> cpuNanos * 4.0 / Math.max(2, coreCount);
   }
 
   /** Returns how long the organization's next request must wait, or 0. */
@@ -39,14 +65,14 @@ final class ValidationPriority {
     return Math.max(0, pauseEndNanosByClass[getClassIndex(organizationId)] - nowNanos);
   }
 
-  void recordRequest(int organizationId, long elapsedNanos, long nowNanos) {
+  void recordRequest(int organizationId, long elapsedNanos, long cpuNanos, long nowNanos) {
     int index = getClassIndex(organizationId);
     double factor =
-        Math.min(MAX_FACTOR, Math.pow(backlogAgeNanos.getAsLong() / ONE_THREAD_AGE_NANOS, 3))
+        Math.min(MAX_FACTOR, Math.pow(backlogAgeNanos.getAsLong() / REFERENCE_AGE_NANOS, 3))
             / (index == PREFERRED_CLASS ? PREFERRED_FACTOR_DIVISOR : 1);
     long pauseNanos =
         Math.max(pauseEndNanosByClass[index] - nowNanos, -elapsedNanos)
-            + (long) (factor * elapsedNanos);
+            + (long) (factor * costFunction.computeCostNanos(elapsedNanos, cpuNanos));
     pauseEndNanosByClass[index] = nowNanos + Math.min(MAX_PAUSE_NANOS, pauseNanos);
   }
 

@@ -19,7 +19,8 @@ class FairQueueTest {
   private long nowNanos;
   private long backlogAgeNanos;
   private final ValidationPriority priority =
-      new ValidationPriority(() -> backlogAgeNanos, id -> id == PREFERRED_ID, 0);
+      new ValidationPriority(
+          () -> backlogAgeNanos, id -> id == PREFERRED_ID, ValidationPriority.ELAPSED_TIME, 0);
   private final FairQueue queue = new FairQueue(OWN_ID, 2, _ -> 0.5, priority, () -> nowNanos);
 
   @Test
@@ -95,9 +96,24 @@ class FairQueueTest {
   @CsvSource({"10, 1, 0", "320, 1, 0", "640, 1, 7", "640, 9, 0", "1280, 9, 7", "60000, 1, 63"})
   void pausesWorkersOnlyWhileValidationIsBehind(long ageMs, int organizationId, long expectedMs) {
     backlogAgeNanos = ageMs * MILLISECOND;
-    priority.recordRequest(organizationId, MILLISECOND, MILLISECOND);
+    priority.recordRequest(organizationId, MILLISECOND, 0, MILLISECOND);
     assertThat(priority.getDelayNanos(organizationId, MILLISECOND))
         .isEqualTo(expectedMs * MILLISECOND);
+  }
+
+  /** At this backlog age the factor is 8. The request ends after 1 ms of CPU time. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 15", "2, 1, 15", "2, 10, 6", "2, 100, 0", "8, 1, 3", "32, 1, 0"})
+  void pausesForCpuTimeInProportionToTheMachine(int coreCount, long elapsedMs, long expectedMs) {
+    var cpuPriority =
+        new ValidationPriority(
+            () -> 640 * MILLISECOND,
+            _ -> false,
+            ValidationPriority.createCpuCostFunction(coreCount),
+            0);
+    long endNanos = elapsedMs * MILLISECOND;
+    cpuPriority.recordRequest(1, endNanos, MILLISECOND, endNanos);
+    assertThat(cpuPriority.getDelayNanos(1, endNanos)).isEqualTo(expectedMs * MILLISECOND);
   }
 
   @Test
