@@ -37,10 +37,10 @@ public final class BatchingWindow<T> {
 
   private final Scheduler scheduler;
   private final LongSupplier nanoTime;
-  private final int maxBatchSize;
   private final int maxPendingCount;
   private final Consumer<List<T>> consumer;
   private final Queue<T> pending = new ArrayDeque<>();
+  private int maxBatchSize;
   private long intervalNanos;
   private long lastFlushNanos;
   private State state = State.IDLE;
@@ -97,6 +97,11 @@ public final class BatchingWindow<T> {
   /** Changes the interval, from the next flush that is scheduled. */
   public synchronized void setInterval(Duration interval) {
     intervalNanos = interval.toNanos();
+  }
+
+  /** Changes the size of a full batch, from the next item or flush. */
+  public synchronized void setMaxBatchSize(int maxBatchSize) {
+    this.maxBatchSize = maxBatchSize;
   }
 
   public synchronized int getPendingCount() {

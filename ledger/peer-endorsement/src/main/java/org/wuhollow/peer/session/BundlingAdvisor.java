@@ -31,6 +31,12 @@ final class BundlingAdvisor {
   /** Spillover and the wait for stragglers make those take this many expected root windows. */
   private static final double ROOT_WINDOWS_PER_BUNDLE = 2.5;
 
+  /** Up to this rate, validation leaves most of a core idle, and latency matters more. */
+  private static final double FREE_TRANSACTIONS_PER_SECOND_PER_CORE = 10_000;
+
+  private static final double WINDOW_MS_PER_EXCESS_TRANSACTION = 1.0 / 400;
+  private static final double MAX_LOAD_WINDOW_MS = 50;
+
   private final DecayingRate bundleRate = new DecayingRate(TIME_CONSTANT_MS);
   private long lastBlockMs;
 
@@ -42,6 +48,16 @@ final class BundlingAdvisor {
     return block.storedBlock().getBlock().getPayloadsList().stream()
         .mapToInt(Batches::readBundleCount)
         .sum();
+  }
+
+  /**
+   * Returns the window that saves CPU time near a peer's capacity. A large bundle still needs one
+   * request to nearly every member, so twice the window halves the requests. The input is the
+   * network's rate, since a utilization would fall with the window, and oscillate.
+   */
+  static int computeLoadWindowMs(double transactionsPerSecond, int coreCount) {
+    double excessRate = transactionsPerSecond / coreCount - FREE_TRANSACTIONS_PER_SECOND_PER_CORE;
+    return (int) Math.clamp(excessRate * WINDOW_MS_PER_EXCESS_TRANSACTION, 0, MAX_LOAD_WINDOW_MS);
   }
 
   void recordBundles(int bundleCount, long nowNanos) {

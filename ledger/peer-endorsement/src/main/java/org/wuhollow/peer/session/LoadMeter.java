@@ -28,12 +28,14 @@ final class LoadMeter {
   }
 
   private final int organizationId;
+  private final int coreCount;
   private final Map<Integer, DecayingCount> countsByOrganization = new ConcurrentHashMap<>();
   private final BundlingAdvisor bundlingAdvisor = new BundlingAdvisor();
   private long lastBlockNanos;
   private volatile LoadReport report = LoadReport.getDefaultInstance();
 
-  LoadMeter(int organizationId) {
+  LoadMeter(int organizationId, int coreCount) {
+    this.coreCount = coreCount;
     this.organizationId = organizationId;
   }
 
@@ -84,9 +86,11 @@ final class LoadMeter {
                 computeDeficitPercent(getCount(organizationId), equalCount))
             .setSessionCount(sessionCount)
             .setBundlingWindowMs(
-                bundlingAdvisor.computeWindowMs(
-                    block.configuration().getOrganizations().size(),
-                    RootWindows.computeMaxWindowMs(block.configuration())))
+                Math.max(
+                    BundlingAdvisor.computeLoadWindowMs(toRate(totalCount), coreCount),
+                    bundlingAdvisor.computeWindowMs(
+                        block.configuration().getOrganizations().size(),
+                        RootWindows.computeMaxWindowMs(block.configuration()))))
             .build();
     updateCollectorAdvice(sessionCount, block.configuration());
   }

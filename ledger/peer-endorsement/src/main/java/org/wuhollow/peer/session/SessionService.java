@@ -133,7 +133,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
         new Reservations(
             () -> Reservation.createTableId(context.getNodeId(), random.nextLong()),
             System::nanoTime);
-    loadMeter = new LoadMeter(organizationId);
+    loadMeter = new LoadMeter(organizationId, CORE_COUNT);
     watcher = new StatusWatcher(ledger);
     long sweepIntervalMs = StatusWatcher.SWEEP_INTERVAL.toMillis();
     var _ =

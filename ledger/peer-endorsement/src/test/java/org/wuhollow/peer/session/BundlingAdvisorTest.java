@@ -13,6 +13,12 @@ class BundlingAdvisorTest {
   private static final int FEEDBACK_DELAY_BLOCKS = 24;
 
   @ParameterizedTest
+  @CsvSource({"12000, 2, 0", "48000, 2, 35", "60000, 2, 50", "200000, 2, 50", "60000, 8, 0"})
+  void lengthensTheWindowOnlyNearTheCapacityOfThePeer(int rate, int coreCount, int expectedMs) {
+    assertThat(BundlingAdvisor.computeLoadWindowMs(rate, coreCount)).isEqualTo(expectedMs);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "14, 14, 42, 0, 0",
     "60, 60, 80, 90, 110",

@@ -12,8 +12,11 @@ final class LoadAdvice implements Peer.Listener {
   private static final long MAX_WINDOW_MS = 300;
   private static final int OPERATIONS_PER_WINDOW_MS = 2;
 
-  /** At a latency of 0.5 s, a window that yields 64 operations. Larger bundles save little. */
+  /** At a latency of 0.5 s, a window that yields 64 operations. More do not repay a long wait. */
   private static final long MAX_WINDOW_MS_TIMES_IN_FLIGHT = 32_000;
+
+  /** Even the busiest client follows advice up to this length. A full bundle leaves earlier. */
+  private static final long MAX_SHORT_WINDOW_MS = 50;
 
   private final boolean isCollector;
   private LoadReport report = LoadReport.getDefaultInstance();
@@ -34,7 +37,8 @@ final class LoadAdvice implements Peer.Listener {
     if (activeCount <= 1) {
       return 0;
     }
-    long maxAdvisedMs = Math.min(MAX_WINDOW_MS, MAX_WINDOW_MS_TIMES_IN_FLIGHT / activeCount);
+    long maxAdvisedMs =
+        Math.clamp(MAX_WINDOW_MS_TIMES_IN_FLIGHT / activeCount, MAX_SHORT_WINDOW_MS, MAX_WINDOW_MS);
     return Math.max(
         Math.min(MAX_UNADVISED_WINDOW_MS, activeCount / OPERATIONS_PER_WINDOW_MS),
         Math.min(report.getBundlingWindowMs(), maxAdvisedMs));

@@ -274,6 +274,9 @@ public final class OperationCoordinator {
   private void startRounds(List<OpenOperation> operations, int peerIndex) {
     NetworkConfiguration configuration = topology.getConfiguration();
     advice.updateTarget(limit, windowMs, configuration);
+    // A remainder beyond a full bundle would need nearly as many requests as that bundle.
+    executionWindow.setMaxBatchSize(
+        Math.min(MAX_WINDOW_SIZE, configuration.getLimits().getMaxBundleTransactions()));
     List<OpenOperation> open = operations.stream().filter(item -> !item.isDone()).toList();
     open.forEach(operation -> applyEvent((MutableOperation) operation, Event.EXECUTE));
     CollectorConnection collector = collectors.selectCollector();
