@@ -15,10 +15,9 @@ public class EncodedRow {
   /** The {@link #valueLength} of a deletion. */
   public static final int DELETED = -1;
 
-  private static final int INITIAL_KEY_BYTES = 64;
   private static final byte[] NO_BYTES = new byte[0];
 
-  public byte[] key = new byte[INITIAL_KEY_BYTES];
+  public byte[] key = NO_BYTES;
   public int keyLength;
 
   /** Holds the version as a uvarint and then, unless the row is a deletion, the stored guards. */

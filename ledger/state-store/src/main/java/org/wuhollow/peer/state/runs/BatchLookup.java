@@ -8,6 +8,7 @@ import org.wuhollow.core.codec.ArrayView;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.state.EncodedRow;
 import org.wuhollow.peer.state.ProbeBatch;
+import org.wuhollow.peer.state.StateEntry;
 
 /**
  * Probes many keys at once. A single look-up is a chain of cache misses; here each link is a loop
@@ -24,7 +25,11 @@ final class BatchLookup {
 
   private final ProbeBatch ownKeys = new ProbeBatch();
   private final RunCache cache = new RunCache();
-  private final BlockCursor blockRow = new BlockCursor();
+  private final BlockCursor.GroupDecoder decoder = new BlockCursor.GroupDecoder();
+  private final BlockCursor blockRow = new BlockCursor(decoder);
+
+  /** By batch index, and created on first use. */
+  private final @Nullable BlockCursor[] valueRows = new BlockCursor[MAX_KEYS];
 
   /**
    * The keys without a result. The first {@code pendingCount} elements of all arrays are parallel.
@@ -72,7 +77,7 @@ final class BatchLookup {
 
   /**
    * Returns the newest row, or null, of each of at most {@link #MAX_KEYS} keys, and prefetches
-   * their values.
+   * their values. Pass the rows to {@link #copyEntry} before the next look-up.
    */
   @Nullable EncodedRow[] findRows(
       List<ByteString> keys, KeyHasher hasher, MemTableView[] memTables, Run[] runs) {
@@ -103,6 +108,25 @@ final class BatchLookup {
     }
     Prefetch.keepLoads(loadedSum);
     return rows;
+  }
+
+  /** Returns the key's newest row in the runs, or null, for {@link #copyEntry}. */
+  @Nullable EncodedRow findRow(byte[] key, long hash, Run[] runs) {
+    for (Run run : runs) {
+      if (run.findTable(key, 0, key.length).findRow(key, hash, blockRow)) {
+        return blockRow;
+      }
+    }
+    return null;
+  }
+
+  /** Returns null for an absent or deleted row. */
+  @Nullable StateEntry copyEntry(@Nullable EncodedRow row) {
+    try {
+      return row == null || row.isDeleted() ? null : row.copyEntry();
+    } finally {
+      decoder.reset();
+    }
   }
 
   private void searchMemTable(ProbeBatch batch, MemTableView view, VersionConsumer consumer) {
@@ -323,7 +347,11 @@ final class BatchLookup {
     int count = takePendingKeys();
     for (int i = 0; i < count; i++) {
       int index = batchIndexes[i];
-      var cursor = new BlockCursor();
+      BlockCursor cursor = valueRows[index];
+      if (cursor == null) {
+        cursor = new BlockCursor(decoder);
+        valueRows[index] = cursor;
+      }
       cursor.openBlock(tables[i], searches[i].getBlock());
       if (cursor.moveToKey(
           ownKeys.getKeyBuffer(), ownKeys.getKeyOffset(index), ownKeys.getKeyLength(index))) {

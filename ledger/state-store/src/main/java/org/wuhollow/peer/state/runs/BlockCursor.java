@@ -27,6 +27,13 @@ class BlockCursor extends Cursor {
   /** Created for the first value, since many cursors read none. */
   private @Nullable GroupDecoder decoder;
 
+  BlockCursor() {}
+
+  /** The caller resets {@code sharedDecoder} after each value that it loads. */
+  BlockCursor(GroupDecoder sharedDecoder) {
+    decoder = sharedDecoder;
+  }
+
   /** Moves before the first row of a block. */
   final void openBlock(Table table, int block) {
     BlockIndex index = table.getIndex().blocks();
@@ -80,7 +87,7 @@ class BlockCursor extends Cursor {
       decoder = new GroupDecoder();
     }
     valueOffset = 0;
-    return decoder.decodeCurrentValue();
+    return decoder.decodeCurrentValue(this);
   }
 
   /** Loads the first cache lines of the current row's value group, and returns a sum of bytes. */
@@ -182,8 +189,10 @@ class BlockCursor extends Cursor {
     }
   }
 
-  /** Decodes a group's values in order, up to that of the current row. */
-  private final class GroupDecoder {
+  /** Decodes a group's values in order, up to that of a cursor's current row. */
+  static final class GroupDecoder {
+    private static final int MAX_RETAINED_BYTES = 4 * TableFormat.MAX_GROUP_BYTES;
+
     private final ValueCodec codec = new ValueCodec();
     private int loadedGroupIndex = -1;
     private byte[] group = FIRST_KEY;
@@ -192,12 +201,21 @@ class BlockCursor extends Cursor {
     private int nextRowOffset;
     private byte[] value = FIRST_KEY;
 
-    byte[] decodeCurrentValue() {
-      if (loadedGroupIndex != groupIndex) {
-        readGroup(Objects.requireNonNull(valueFile));
+    /** Forgets the group, and releases the buffers of a large value. */
+    void reset() {
+      loadedGroupIndex = -1;
+      if (value.length > MAX_RETAINED_BYTES) {
+        group = FIRST_KEY;
+        value = FIRST_KEY;
       }
-      while (nextRowOffset < position) {
-        long header = ByteArrays.readLong(metadataBuffer, nextRowOffset);
+    }
+
+    private byte[] decodeCurrentValue(BlockCursor row) {
+      if (loadedGroupIndex != row.groupIndex) {
+        readGroup(row, Objects.requireNonNull(row.valueFile));
+      }
+      while (nextRowOffset < row.position) {
+        long header = ByteArrays.readLong(row.metadataBuffer, nextRowOffset);
         nextRowOffset += TableFormat.getRowLength(header);
         int length = TableFormat.getValueLength(header);
         if (length > TableFormat.MAX_INLINE_VALUE_BYTES) {
@@ -218,19 +236,19 @@ class BlockCursor extends Cursor {
       }
     }
 
-    private void readGroup(MappedFile file) {
-      int offset = getGroupOffset(groupIndex);
-      groupLength = getGroupOffset(groupIndex + 1) - offset;
+    private void readGroup(BlockCursor row, MappedFile file) {
+      int offset = row.getGroupOffset(row.groupIndex);
+      groupLength = row.getGroupOffset(row.groupIndex + 1) - offset;
       file.checkBounds(offset, groupLength);
       if (groupLength > group.length) {
         group = new byte[Math.max(groupLength, 2 * group.length)];
       }
-      prepareRead(file, offset, groupLength);
+      row.prepareRead(file, offset, groupLength);
       file.readSection(offset, groupLength, group);
       codec.reset();
       groupPosition = TableFormat.CHECKSUM_BYTES;
-      nextRowOffset = groupRowOffset;
-      loadedGroupIndex = groupIndex;
+      nextRowOffset = row.groupRowOffset;
+      loadedGroupIndex = row.groupIndex;
     }
   }
 }

@@ -41,8 +41,8 @@ final class SortedRunSnapshot implements StateSnapshot {
   @Override
   public @Nullable StateEntry get(StateKey key) {
     try {
-      EncodedRow row = findRow(key.getBytes());
-      return row == null || row.isDeleted() ? null : row.copyEntry();
+      BatchLookup lookup = LOOKUPS.get();
+      return lookup.copyEntry(findRow(key.getBytes(), lookup));
     } catch (InternalError e) {
       throw MappedFile.describeMappingError(e);
     }
@@ -58,8 +58,7 @@ final class SortedRunSnapshot implements StateSnapshot {
         @Nullable EncodedRow[] rows =
             lookup.findRows(stateKeys.subList(start, end), hasher, memTables, runs);
         for (int i = 0; i < rows.length; i++) {
-          EncodedRow row = rows[i];
-          entries[start + i] = row == null || row.isDeleted() ? null : row.copyEntry();
+          entries[start + i] = lookup.copyEntry(rows[i]);
         }
       }
     } catch (InternalError e) {
@@ -129,7 +128,7 @@ final class SortedRunSnapshot implements StateSnapshot {
     runSet.release();
   }
 
-  private @Nullable EncodedRow findRow(byte[] key) {
+  private @Nullable EncodedRow findRow(byte[] key, BatchLookup lookup) {
     long hash = hasher.computeHash(key, 0, key.length);
     for (MemTableView view : memTables) {
       int versionOffset = view.table().findVersion(key, 0, key.length, hash, view.sizeBytes());
@@ -139,16 +138,10 @@ final class SortedRunSnapshot implements StateSnapshot {
         return row;
       }
     }
-    if (key.length > 0 && LOOKUPS.get().isProvenAbsent(key, cacheManager, endVersion)) {
+    if (key.length > 0 && lookup.isProvenAbsent(key, cacheManager, endVersion)) {
       return null;
     }
-    for (Run run : runs) {
-      EncodedRow row = run.findTable(key, 0, key.length).findRow(key, hash);
-      if (row != null) {
-        return row;
-      }
-    }
-    return null;
+    return lookup.findRow(key, hash, runs);
   }
 
   private void scanRange(

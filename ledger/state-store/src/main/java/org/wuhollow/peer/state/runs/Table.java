@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.MalformedDataException;
-import org.wuhollow.peer.state.EncodedRow;
 import org.wuhollow.peer.state.StateDamagedException;
 import org.wuhollow.storage.FileSystem;
 
@@ -89,14 +88,15 @@ final class Table {
     }
   }
 
-  /** Returns the key's row without the key, or null if the table has none. */
-  @Nullable EncodedRow findRow(byte[] key, long hash) {
+  /**
+   * Moves {@code block} to the key's row, without setting its key. Returns false if none exists.
+   */
+  boolean findRow(byte[] key, long hash, BlockCursor block) {
     if (getIndex().filter().findMissingBits(hash, BloomFilter.selectBits(hash)) != 0) {
-      return null;
+      return false;
     }
-    BlockCursor block = new BlockCursor();
     block.openBlock(this, getIndex().blocks().findBlock(key));
-    return block.moveToKey(key, 0, key.length) ? block : null;
+    return block.moveToKey(key, 0, key.length);
   }
 
   synchronized Index loadIndex() {
