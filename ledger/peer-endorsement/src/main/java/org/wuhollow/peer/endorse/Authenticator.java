@@ -63,6 +63,11 @@ public final class Authenticator {
     recordedDelegations.recordBlock(block);
   }
 
+  /** See {@link CredentialStore#areIdentitiesStable}. */
+  boolean areIdentitiesStable(long firstHeight, LedgerSnapshot snapshot) {
+    return credentials.areIdentitiesStable(firstHeight, snapshot);
+  }
+
   /** Rivals see proposals too, so only the creator's organization may present one. */
   static void checkConnection(
       Proposal proposal, int connectionOrganizationId, NetworkConfiguration configuration) {

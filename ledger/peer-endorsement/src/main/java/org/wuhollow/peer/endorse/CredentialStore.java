@@ -64,6 +64,15 @@ public final class CredentialStore {
     stableHeights = new StableHeights(isStable ? previous.first() : block.height(), block.height());
   }
 
+  /**
+   * Returns true only if no block above {@code firstHeight}, up to the snapshot, has an identity
+   * call.
+   */
+  boolean areIdentitiesStable(long firstHeight, LedgerSnapshot snapshot) {
+    StableHeights stable = stableHeights;
+    return stable.contains(firstHeight) && stable.contains(snapshot.getHeight());
+  }
+
   /** Throws UNAUTHORIZED unless the identity may act at the snapshot's height. */
   public Credential loadCredential(LedgerSnapshot snapshot, int organizationId, String identity) {
     CachedCredential cached = cache.get(organizationId, identity);

@@ -299,7 +299,9 @@ public final class Endorser {
       if (proposal.organizationId() == organizationId) {
         authority.checkToken(proposal, signed.getTokenId());
         RequestFailure.throwIfPresent(references.checkReference(proposal, snapshot.getHeight()));
-        authority.checkHeight(proposal);
+        if (!authenticator.areIdentitiesStable(proposal.checkedHeight(), snapshot)) {
+          authority.checkHeight(proposal);
+        }
       }
     }
 
