@@ -33,8 +33,15 @@ final class StatusIndexReader implements Closeable {
     }
   }
 
+  private static final int UNKNOWN = -1;
+
   private final StatusIndexFile file;
   private final FileHandle handle;
+
+  /** Both are read once, since a merge reads thousands of partitions of an immutable file. */
+  private long sizeBytes = UNKNOWN;
+
+  private int knownSplitBits = UNKNOWN;
 
   StatusIndexReader(FileSystem fileSystem, Path directory, StatusIndexFile file)
       throws IOException {
@@ -47,7 +54,10 @@ final class StatusIndexReader implements Closeable {
   }
 
   long getSizeBytes() throws IOException {
-    return handle.getSize();
+    if (sizeBytes == UNKNOWN) {
+      sizeBytes = handle.getSize();
+    }
+    return sizeBytes;
   }
 
   List<Position> findCandidates(Hash id) throws IOException {
@@ -90,10 +100,14 @@ final class StatusIndexReader implements Closeable {
   }
 
   private int readSplitBits() throws IOException {
+    if (knownSplitBits != UNKNOWN) {
+      return knownSplitBits;
+    }
     ByteBuffer header = readBytes(0, HEADER_BYTES);
     requireIntact(header.getLong() == StatusIndexFile.MAGIC_AND_VERSION);
     int splitBits = header.getInt();
     requireIntact(splitBits >= 0 && splitBits <= StatusIndexFile.MAX_SPLIT_BITS);
+    knownSplitBits = splitBits;
     return splitBits;
   }
 
@@ -101,11 +115,11 @@ final class StatusIndexReader implements Closeable {
     ByteBuffer offsets = readBytes(HEADER_BYTES + (long) Long.BYTES * partition, 2 * Long.BYTES);
     long startOffset = offsets.getLong();
     long length = offsets.getLong() - startOffset - 2 * Integer.BYTES;
-    requireIntact(startOffset >= 0 && startOffset < handle.getSize());
+    requireIntact(startOffset >= 0 && startOffset < getSizeBytes());
     // The length is stored twice, so that a damaged offset cannot cause a huge allocation.
     ByteBuffer prefix = readBytes(startOffset, 2 * Integer.BYTES);
     requireIntact(length >= 0 && prefix.getInt() == length);
-    requireIntact(length <= handle.getSize() && length % StatusIndexFile.ENTRY_BYTES == 0);
+    requireIntact(length <= getSizeBytes() && length % StatusIndexFile.ENTRY_BYTES == 0);
     ByteBuffer entries = readBytes(startOffset + prefix.limit(), (int) length);
     requireIntact(prefix.getInt() == file.computeChecksum(splitBits, partition, entries));
     for (int offset = Integer.BYTES; offset < length; offset += StatusIndexFile.ENTRY_BYTES) {

@@ -1,11 +1,11 @@
 package org.wuhollow.peer.reference;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
@@ -26,8 +26,10 @@ final class IdentityCustomers {
 
   private final LedgerView ledger;
   private final int organizationId;
-  private final Cache<String, Optional<String>> customersByIdentity =
-      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_COUNT).build();
+
+  /** Emptied when it is full, since an order of use would cost each reader a write. */
+  private final Map<String, Optional<String>> customersByIdentity = new ConcurrentHashMap<>();
+
   private boolean hasCustomer;
   private long scannedHeight = -1;
 
@@ -40,7 +42,7 @@ final class IdentityCustomers {
     if (identity.equals(Proposal.ADMIN_IDENTITY)) {
       return Optional.empty();
     }
-    Optional<String> cached = customersByIdentity.getIfPresent(identity);
+    Optional<String> cached = customersByIdentity.get(identity);
     if (cached != null) {
       return cached;
     }
@@ -50,6 +52,9 @@ final class IdentityCustomers {
         return Optional.empty();
       }
       Optional<String> customer = decodeCustomer(entry);
+      if (customersByIdentity.size() >= MAX_CACHED_COUNT) {
+        customersByIdentity.clear();
+      }
       customersByIdentity.put(identity, customer);
       return customer;
     }

@@ -43,6 +43,9 @@ final class RecentEntries<E extends RunEntry<E>> {
   private volatile long height;
   private boolean isClosed;
 
+  /** The flushing thread waits on the same monitor, and every block would wake it. */
+  private int heightWaiterCount;
+
   RecentEntries(long startHeight, Supplier<EntryTable<E>> tableFactory) {
     this.tableFactory = tableFactory;
     table = tableFactory.get();
@@ -71,7 +74,9 @@ final class RecentEntries<E extends RunEntry<E>> {
             && height - sealedHeight >= EARLY_SEAL_BLOCKS)) {
       sealThrough(height);
     }
-    notifyAll();
+    if (heightWaiterCount > 0) {
+      notifyAll();
+    }
   }
 
   synchronized Lookup<E> findEntries(RunKey key) {
@@ -144,8 +149,13 @@ final class RecentEntries<E extends RunEntry<E>> {
   /** Returns false if the block at {@code minHeight} has not been added within the timeout. */
   synchronized boolean awaitHeight(long minHeight, Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (height < minHeight && deadlineNanos - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    heightWaiterCount++;
+    try {
+      while (height < minHeight && deadlineNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+    } finally {
+      heightWaiterCount--;
     }
     return height >= minHeight;
   }
