@@ -70,6 +70,7 @@ final class NodeChannel extends ManagedChannel {
 
   private volatile boolean hasSentSinceLastRead;
   private volatile boolean isCertificateRefused;
+  private volatile int maxUnansweredProbeCount = 1;
 
   NodeChannel(
       NodeDefinition node,
@@ -165,6 +166,9 @@ final class NodeChannel extends ManagedChannel {
   @Override
   public <I, O> ClientCall<I, O> newCall(MethodDescriptor<I, O> method, CallOptions options) {
     shutdownBlockerCount.incrementAndGet();
+    if (options.getOption(Transport.TOLERATES_SERVER_PAUSE)) {
+      maxUnansweredProbeCount = TransportLimits.PROBE_COUNT_DURING_PAUSE;
+    }
     return new MonitoredCall<>(
         delegate.newCall(
             method.toBuilder(
@@ -328,7 +332,8 @@ final class NodeChannel extends ManagedChannel {
 
   /** Probes a silent server while the client waits for it. An idle connection sends nothing. */
   private final class SilenceDetector extends IdleStateHandler {
-    private boolean isProbeUnanswered;
+    private int unansweredProbeCount;
+    private boolean hasRead;
 
     SilenceDetector() {
       super(TransportLimits.PROBE_INTERVAL.toMillis(), 0, 0, MILLISECONDS);
@@ -337,18 +342,19 @@ final class NodeChannel extends ManagedChannel {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
       hasSentSinceLastRead = false;
-      isProbeUnanswered = false;
+      unansweredProbeCount = 0;
+      hasRead = true;
       super.channelRead(context, message);
     }
 
     @Override
     protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
-      if (isProbeUnanswered) {
+      if (unansweredProbeCount >= (hasRead ? maxUnansweredProbeCount : 1)) {
         var unused = context.close();
       } else if (hasSentSinceLastRead
           || waitingCallCount.get() > 0
           || delegate.getState(false) != ConnectivityState.READY) {
-        isProbeUnanswered = true;
+        unansweredProbeCount++;
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(TransportLimits.PROBE_INTERVAL);
         var unused =
             ClientCalls.futureUnaryCall(

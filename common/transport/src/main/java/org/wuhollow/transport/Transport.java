@@ -45,6 +45,13 @@ public final class Transport implements AutoCloseable {
   public static final CallOptions.Key<Boolean> IS_IDLE_BETWEEN_REQUESTS =
       CallOptions.Key.createWithDefault("is-idle-between-requests", false);
 
+  /**
+   * Marks a stream whose requests would be repeated after a disconnection, although a paused server
+   * still executes them. Its connection outlasts a longer silence.
+   */
+  public static final CallOptions.Key<Boolean> TOLERATES_SERVER_PAUSE =
+      CallOptions.Key.createWithDefault("tolerates-server-pause", false);
+
   private final TrafficCounters counters = new TrafficCounters();
   private final TrafficTracing tracing = new TrafficTracing(counters);
   private final AddressOverrides addressOverrides = AddressOverrides.readEnvironment();

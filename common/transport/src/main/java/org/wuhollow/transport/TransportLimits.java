@@ -67,6 +67,9 @@ public final class TransportLimits {
    */
   static final Duration PROBE_INTERVAL = Duration.ofSeconds(3);
 
+  /** For {@link Transport#TOLERATES_SERVER_PAUSE}, which then disconnects after 12 s. */
+  static final int PROBE_COUNT_DURING_PAUSE = 3;
+
   static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(1);

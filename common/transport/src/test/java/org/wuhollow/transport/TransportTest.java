@@ -441,6 +441,36 @@ class TransportTest {
   }
 
   @Test
+  void onlyAStreamThatToleratesAPauseOutlastsTheFirstUnansweredProbe() throws Exception {
+    int relayPort = port;
+    port = findFreePort();
+    startServer(issueNode(north, "orderer1"));
+    Transport transport = openTransport(issueNode(south, "south-peer1"));
+    try (var relay = new PausableRelay(relayPort, port)) {
+      var tolerantBlocks =
+          DeliveryServiceGrpc.newBlockingStub(transport.createChannel(1))
+              .withOption(Transport.TOLERATES_SERVER_PAUSE, true)
+              .deliver(DeliverRequest.getDefaultInstance());
+      StreamWriter<Block> tolerantWriter = deliveryWriter.get(60, SECONDS);
+      tolerantWriter.offer(createBlock(0));
+      assertThat(tolerantBlocks.next()).isEqualTo(createBlock(0));
+      Channel plainChannel = transport.createChannel(1);
+      getIdentity(plainChannel, false);
+
+      relay.pause();
+      assertThatThrownBy(
+              () ->
+                  DeliveryServiceGrpc.newBlockingStub(plainChannel)
+                      .getHead(HeadRequest.getDefaultInstance()))
+          .hasMessageStartingWith("UNAVAILABLE");
+      relay.resume();
+
+      tolerantWriter.offer(createBlock(1));
+      assertThat(tolerantBlocks.next()).isEqualTo(createBlock(1));
+    }
+  }
+
+  @Test
   void acceptedCertificateIsRefusedAfterItsExpiry() throws Exception {
     var time = new AtomicReference<>(now);
     InstantSource source = time::get;

@@ -23,6 +23,10 @@ public final class PeerCommitQueue {
     deliveryDelayMs = newDeliveryDelayMs;
   }
 
+  public void suspend(long endTimeMs) {
+    idleTimeMs = Math.max(idleTimeMs, (double) endTimeMs);
+  }
+
   void addBlock(long height, Block block, long nowMs) {
     if (height > highestHeight && Double.isFinite(transactionsPerSecond)) {
       highestHeight = height;

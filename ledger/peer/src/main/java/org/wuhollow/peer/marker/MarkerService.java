@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.NodeContext;
+import org.wuhollow.peer.concurrent.ThreadPriorities;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.replication.MarkerServiceGrpc;
 import org.wuhollow.protocol.replication.OptionalMarker;
@@ -104,11 +105,23 @@ public final class MarkerService extends MarkerServiceGrpc.MarkerServiceImplBase
             0,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
-            Thread.ofPlatform().name("markers").daemon().factory());
+            this::createThread);
     private @Nullable MarkerFile file;
 
     OrdererQueue(NodeDefinition orderer) {
       this.orderer = orderer;
+    }
+
+    /** The own orderer's votes wait for this thread, so the history must not delay it. */
+    private Thread createThread(Runnable loop) {
+      Runnable task =
+          () -> {
+            if (orderer.getOrganizationId() == organizationId) {
+              var _ = ThreadPriorities.raiseCurrentThread();
+            }
+            loop.run();
+          };
+      return Thread.ofPlatform().name("markers").daemon().unstarted(task);
     }
 
     void answerRequest(OptionalMarker request, StreamObserver<OptionalMarker> responses) {

@@ -103,7 +103,7 @@ final class Heartbeats {
     return earlierCommitRank.equals(lastCommitRank);
   }
 
-  /** Returns the round trip to the nearest quorum, which faulty orderers cannot inflate. */
+  /** Returns the round trip to the nearest running quorum, which faulty orderers cannot inflate. */
   long getQuorumRoundTripMs() {
     return quorumRoundTripMs;
   }
@@ -155,6 +155,7 @@ final class Heartbeats {
         });
     quorumRoundTripMs =
         contacts.values().stream()
+            .filter(contact -> contact.silentMs < silenceTimeoutMs)
             .mapToLong(contact -> contact.roundTripMs)
             .filter(roundTripMs -> roundTripMs >= 0)
             .sorted()

@@ -128,7 +128,13 @@ final class LeaderMonitor {
   }
 
   private @Nullable Suspicion findExpiredTimeout(ViewState viewState) {
-    long timeoutMs = Timeouts.PROGRESS_TIMEOUT_MS * getBackoffFactor();
+    // No other leader would be faster than the quorum's round trips allow.
+    long timeoutMs =
+        Math.max(
+            Timeouts.PROGRESS_TIMEOUT_MS * getBackoffFactor(),
+            Math.min(
+                2 * getExpectedWaitMs(),
+                Timeouts.PROGRESS_TIMEOUT_MS * Timeouts.MAX_BACKOFF_FACTOR));
     if (!viewState.isOpen()) {
       // A view starts in twice the message delays of a decision.
       boolean isSlow = recordWait(viewState, viewAgeMs / 2, timeoutMs);

@@ -90,6 +90,33 @@ class StallAtPeakTest {
   }
 
   @Test
+  void keepsTheLeaderWhileABareQuorumIsSlowForEveryLeader() {
+    PeakScenario scenario = createBareQuorum(SMALL_TRANSACTION_BYTES);
+    long view = scenario.getView();
+
+    for (int delayMs = 50; delayMs <= 900; delayMs += 50) {
+      scenario.delayMessagesOf(1, delayMs);
+      scenario.delayMessagesOf(2, delayMs);
+      scenario.runFor(250);
+    }
+    scenario.runFor(5_000);
+
+    assertThat(scenario.getView()).isEqualTo(view);
+  }
+
+  @Test
+  void throttleEndsSoonAfterRestartedPeersHaveCaughtUp() {
+    PeakScenario scenario = new PeakScenario(1, SMALL_TRANSACTION_BYTES);
+    scenario.cluster.getCommitQueue().suspend(scenario.cluster.getTimeMs() + 3_000);
+    scenario.runFor(3_000);
+    assertThat(scenario.cluster.getOrderer(1).getStatus().isThrottling()).isTrue();
+
+    scenario.runFor(7_000);
+
+    assertThat(scenario.cluster.getOrderer(1).getStatus().isThrottling()).isFalse();
+  }
+
+  @Test
   void constantDelayToThePeersLimitsNoLane() {
     PeakScenario scenario = new PeakScenario(1, SMALL_TRANSACTION_BYTES);
     long delayTimeMs = scenario.cluster.getTimeMs();

@@ -102,8 +102,10 @@ public final class Admission {
     }
     if (!queue.offer(organizationId, new AdmissionQueue.Entry(bundle, transactionCount, nowMs))) {
       metrics.countEvent("bundle_queue_full");
-      return createRefusal(
-          SubmitResponse.Status.OVERLOADED, "the organization's queue at this orderer is full");
+      // Receiving a bundle again costs nearly as much as ordering it.
+      return createDeferral(
+          "the organization's queue at this orderer is full",
+          queue.getWaitMs(organizationId, nowMs));
     }
     ledgerQuota.recordAdmission(organizationId, bundle.size(), nowMs);
     metrics.countAdmittedBytes(configuration.getOrganizationName(organizationId), bundle.size());

@@ -78,7 +78,7 @@ public final class AdmissionQueue {
   private boolean isFull(OrganizationQueue queue, long nowMs) {
     long shareBytes = Math.min(MAX_ORGANIZATION_BYTES, MAX_TOTAL_BYTES / nonEmptyQueues.size());
     // After a stall, a large organization's backlog may use the memory that the others leave.
-    boolean mayExceedShare = stalls.getToleratedWaitMs(nowMs) > 0 && sizeBytes < MAX_TOTAL_BYTES;
+    boolean mayExceedShare = stalls.isAfterLongStall(nowMs) && sizeBytes < MAX_TOTAL_BYTES;
     return (queue.sizeBytes >= shareBytes && !mayExceedShare)
         || sizeBytes > 2 * MAX_TOTAL_BYTES
         || getWaitMs(queue.organizationId, nowMs) > MAX_WAIT_MS;

@@ -15,6 +15,9 @@ public final class AdmissionThrottle {
   private static final long ACTIVATION_LAG_MS = 800;
   private static final long TARGET_LAG_MS = 600;
 
+  /** Peers that lag less wait for blocks, as when they have just restarted. */
+  private static final long IDLE_LAG_MS = 100;
+
   /** The time over which a deviation from the target lag is corrected. */
   private static final double CORRECTION_TIME_MS = 2_500;
 
@@ -54,7 +57,8 @@ public final class AdmissionThrottle {
             allowedRate == MIN_NETWORK_RATE,
             nowMs);
     if (organizationRate == 0) {
-      if (lagMs > ACTIVATION_LAG_MS) {
+      // Restarting peers lag although nothing is ordered, and their rate says nothing.
+      if (lagMs > ACTIVATION_LAG_MS && orderedRate > 0) {
         organizationRate = Math.max(MIN_ORGANIZATION_RATE, allowedRate / organizationCount);
       }
     } else if (isLagConstant || (lagMs < TARGET_LAG_MS && organizationRate > 2 * allowedRate)) {
@@ -65,7 +69,7 @@ public final class AdmissionThrottle {
       double step = Math.sqrt(Math.clamp(allowedRate / Math.max(1, orderedRate), 0.25, 2));
       if (lagMs < TARGET_LAG_MS / 2) {
         // Peers that keep up commit only what is ordered, so their rate understates their capacity.
-        step = Math.max(step, 1.15);
+        step = Math.max(step, lagMs < IDLE_LAG_MS ? 1.5 : 1.15);
       }
       organizationRate =
           Math.clamp(organizationRate * step, MIN_ORGANIZATION_RATE, 4 * allowedRate);

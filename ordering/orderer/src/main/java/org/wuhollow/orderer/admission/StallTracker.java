@@ -5,6 +5,9 @@ package org.wuhollow.orderer.admission;
  * backlog of such a stall is no overload: it shrinks without refusals.
  */
 public final class StallTracker {
+  /** Saturated orderers have shorter gaps between blocks. */
+  public static final long LONG_STALL_MS = 1_000;
+
   private static final long MAX_STALL_TIME_MS = 10_000;
 
   /**
@@ -36,9 +39,13 @@ public final class StallTracker {
   }
 
   void recordEmptyQueue(long nowMs) {
-    if (nowMs - endTimeMs > RESTART_MS) {
+    if (nowMs - endTimeMs > RESTART_MS || !isAfterLongStall(nowMs)) {
       toleratedWaitMs = 0;
     }
+  }
+
+  boolean isAfterLongStall(long nowMs) {
+    return getToleratedLagMs(nowMs) >= LONG_STALL_MS;
   }
 
   /** Returns the part of the peers' lag that the backlog of one stall explains. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.orderer.admission.AdmissionQueue;
+import org.wuhollow.orderer.admission.StallTracker;
 import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.runtime.CoalescingTimer;
 import org.wuhollow.orderer.runtime.EpochContext;
@@ -64,9 +65,6 @@ public final class OwnLane {
    * would let admitted bundles wait many seconds on orderers that lack CPU.
    */
   private static final long MAX_ORDERING_DELAY_MS = 1_500;
-
-  /** A network that has finalized no block for this long is stalled, not saturated. */
-  private static final long MIN_STALL_MS = 300;
 
   private static final long RETRANSMISSION_CHECK_MS = 100;
   private static final long MIN_RETRANSMISSION_DELAY_MS = 400;
@@ -274,7 +272,7 @@ public final class OwnLane {
     if (hasWindowSpace() || mayBeIsolated()) {
       return false;
     }
-    return context.getTimeMs() - lastFinalTimeMs >= MIN_STALL_MS
+    return context.getTimeMs() - lastFinalTimeMs >= StallTracker.LONG_STALL_MS
         || batchesBySequence.values().stream()
             .filter(this::isOverdue)
             .anyMatch(
@@ -423,7 +421,7 @@ public final class OwnLane {
             .setBatch(batch.message.getBatch())
             .addAllAcks(batch.acks.values())
             .build();
-    if (isOverdue(batch) && context.getTimeMs() - lastFinalTimeMs >= MIN_STALL_MS) {
+    if (isOverdue(batch) && context.getTimeMs() - lastFinalTimeMs >= StallTracker.LONG_STALL_MS) {
       lastStallEndTimeMs = context.getTimeMs();
     }
     batch.certificate = certificate;

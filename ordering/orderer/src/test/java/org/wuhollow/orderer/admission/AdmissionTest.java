@@ -167,6 +167,17 @@ class AdmissionTest {
     }
   }
 
+  @Test
+  void refusalOfAFullQueueDefersTheRetryByItsWait() {
+    assertThat(admitBundle(1, 0, 0)).isTrue();
+
+    SubmitResponse refusal =
+        admission.admitBundle(1, admission.getQueue().getNext().bundle(), configuration, 900);
+
+    assertThat(refusal.getStatus()).isEqualTo(SubmitResponse.Status.OVERLOADED);
+    assertThat(refusal.getRetryAfterMs()).isEqualTo(900);
+  }
+
   /** A fluid model in simulated time: organization 1 offers little, and the others overload. */
   @Test
   void overloadKeepsPeersBusyWithBoundedLagAndSparesLightOrganization() {

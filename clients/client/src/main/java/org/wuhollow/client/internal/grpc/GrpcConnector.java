@@ -97,6 +97,7 @@ abstract class GrpcConnector implements Connector {
     var stream = new GrpcStream<SubmitRequest, SubmitResponse>(bindChannel(channel, listener));
     OrderingServiceGrpc.newStub(channel)
         .withOption(Transport.IS_IDLE_BETWEEN_REQUESTS, true)
+        .withOption(Transport.TOLERATES_SERVER_PAUSE, true)
         .withMaxInboundMessageSize(MAX_ORDERER_RESPONSE_BYTES)
         .submit(stream);
     return stream;
