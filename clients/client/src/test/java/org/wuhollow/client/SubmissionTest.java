@@ -89,6 +89,17 @@ class SubmissionTest extends SimulatedClientTest {
         .containsExactly(11, 41, 61);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, true", "40, false"})
+  void leavesAWitnessOnceAllItsPeersAreBusy(int secondPeerPercent, boolean isStillWitness) {
+    network.getPeer(31).utilizationPercent = 40;
+    network.getPeer(32).utilizationPercent = secondPeerPercent;
+    assertAllCommitted(
+        network.runLoad(client, 200, 200, index -> createIncrement("k" + index)), 100);
+    assertThat(ledger.getEndorsers(ledger.orderedBundles.getLast(), 0))
+        .isEqualTo(OrganizationSet.of(1, isStillWitness ? 3 : 2, 5));
+  }
+
   @Test
   void satisfiesPolicyThatNamesOrganizationsWithoutSurplus() {
     Policy policy =

@@ -165,6 +165,21 @@ public final class PeerGroup {
         > MAX_REFUSED_FRACTION * (proposalRate.getPerSecond(nowMs) + 1);
   }
 
+  /**
+   * Returns the lowest utilization of a peer that can serve, in multiples of the one at which load
+   * spreads. A peer that has not been asked lately counts as idle.
+   */
+  public int getLoadLevel() {
+    int minPercent = 100;
+    for (Peer peer : peers) {
+      if (!peer.breaker.isOpen()) {
+        minPercent =
+            Math.min(minPercent, peer.hasCurrentUtilization() ? peer.getUtilizationPercent() : 0);
+      }
+    }
+    return (int) (minPercent / Peer.SPILLOVER_UTILIZATION_PERCENT);
+  }
+
   /** Returns the delay that is no sign of a fault. */
   public long getToleranceMs() {
     return selector.getToleranceMs();

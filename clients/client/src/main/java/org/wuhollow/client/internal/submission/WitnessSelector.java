@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.routing.PeerGroup;
@@ -41,12 +42,28 @@ final class WitnessSelector {
   private static final Endorsers NO_ENDORSERS = new Endorsers(List.of(), null);
 
   private record Candidate(
-      int id, boolean isRefusing, boolean isSlow, boolean isExtra, boolean isFar, int distance) {}
+      int id,
+      boolean isRefusing,
+      boolean isSlow,
+      boolean isExtra,
+      int loadLevel,
+      boolean isFar,
+      int distance) {
+    boolean isHealthy() {
+      return !isRefusing && !isSlow;
+    }
+  }
 
+  /** Enough for a policy of three organizations, and one to spare. */
+  private static final int LEADING_EXTRA_COUNT = 3;
+
+  // A saturated organization sheds its own operations first, so to others it looks neither refusing
+  // nor slow. Only its load level shows it.
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.comparing(Candidate::isRefusing)
           .thenComparing(Candidate::isSlow)
           .thenComparing(Candidate::isExtra)
+          .thenComparingInt(Candidate::loadLevel)
           .thenComparing(Candidate::isFar)
           .thenComparingInt(Candidate::distance);
 
@@ -56,6 +73,7 @@ final class WitnessSelector {
   private final Map<Need, Endorsers> selections = new HashMap<>();
   // A round sends each organization one request.
   private final Map<Integer, Boolean> admissionsById = new HashMap<>();
+  private List<Integer> leadingIds = List.of();
   private List<Integer> rankedIds = List.of();
 
   WitnessSelector(
@@ -140,6 +158,23 @@ final class WitnessSelector {
     if (isSufficient(need, parties)) {
       return parties;
     }
+    List<Integer> usableIds =
+        getLeadingIds().stream().filter(id -> isUsable(id, need, overloadedIds)).toList();
+    OrganizationSet endorsers = completeEndorsers(need, parties, usableIds);
+    return isSufficient(need, endorsers)
+        ? endorsers
+        : completeEndorsers(need, parties, rankAllCandidates(need, overloadedIds));
+  }
+
+  private boolean isUsable(int id, Need need, List<Integer> overloadedIds) {
+    return id != need.avoidedId()
+        && !need.refusingIds().contains(id)
+        && !overloadedIds.contains(id)
+        && configuration.findOrganization(id) != null
+        && topology.getGroup(id).checkAvailability();
+  }
+
+  private SequencedSet<Integer> rankAllCandidates(Need need, List<Integer> overloadedIds) {
     SequencedSet<Integer> candidateIds = new LinkedHashSet<>(getRankedIds());
     Stream.concat(need.refusingIds().stream(), Stream.of(need.avoidedId()))
         .filter(candidateIds::contains)
@@ -149,6 +184,12 @@ final class WitnessSelector {
     getRankedIds().stream()
         .filter(id -> !topology.getGroup(id).checkAvailability())
         .forEachOrdered(candidateIds::addLast);
+    return candidateIds;
+  }
+
+  /** Adds the first {@code candidateIds} that suffice, or all of them. */
+  private OrganizationSet completeEndorsers(
+      Need need, OrganizationSet parties, Iterable<Integer> candidateIds) {
     List<Integer> witnessIds = new ArrayList<>();
     for (int id : candidateIds) {
       witnessIds.add(id);
@@ -175,11 +216,7 @@ final class WitnessSelector {
               .toList());
     }
     for (int id : need.overridable().toArray()) {
-      if (id == need.avoidedId()
-          || need.refusingIds().contains(id)
-          || overloadedIds.contains(id)
-          || configuration.findOrganization(id) == null
-          || !topology.getGroup(id).checkAvailability()) {
+      if (!isUsable(id, need, overloadedIds)) {
         return need.required();
       }
     }
@@ -199,6 +236,34 @@ final class WitnessSelector {
 
   private static OrganizationSet addWitnesses(OrganizationSet parties, List<Integer> witnessIds) {
     return parties.union(OrganizationSet.copyOf(witnessIds));
+  }
+
+  /**
+   * Returns a prefix of {@link #getRankedIds} that nearly always suffices. Rating all of 240
+   * organizations would take a fifth of a client's time.
+   */
+  private List<Integer> getLeadingIds() {
+    if (leadingIds.isEmpty()) {
+      int idCount = configuration.getMessage().getNextOrganizationId();
+      Stream<Candidate> candidatesInBundle =
+          rateMembers(IntStream.of(organizationsInBundle.toArray()))
+              .filter(Candidate::isHealthy)
+              .sorted(PREFERENCE);
+      Stream<Candidate> extraCandidates =
+          rateMembers(
+                  IntStream.range(1, idCount)
+                      .map(distance -> (topology.getOrganizationId() + distance) % idCount))
+              .filter(extra -> extra.isExtra() && extra.isHealthy())
+              .filter(extra -> extra.loadLevel() == 0 && !extra.isFar())
+              .limit(LEADING_EXTRA_COUNT);
+      leadingIds = Stream.concat(candidatesInBundle, extraCandidates).map(Candidate::id).toList();
+    }
+    return leadingIds;
+  }
+
+  private Stream<Candidate> rateMembers(IntStream ids) {
+    return ids.filter(id -> configuration.findOrganization(id) != null)
+        .mapToObj(this::rateCandidate);
   }
 
   private List<Integer> getRankedIds() {
@@ -221,6 +286,7 @@ final class WitnessSelector {
         group.isRefusing() || group.getEndorsementLimit().isReached(),
         group.isMuchSlowerThan(ownGroup),
         !organizationsInBundle.contains(id),
+        group.getLoadLevel(),
         !group.getSite().equals(ownGroup.getSite()),
         // Counting upwards from the client's own ID spreads witness work over the organizations.
         Math.floorMod(
