@@ -101,7 +101,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   int proposalCount;
   int queryCount;
   int bundlingWindowMs;
-  int utilizationPercent;
+  int reportedUtilizationPercent;
 
   /** Given with each result of a proposal that has conflicted. */
   List<RecentDebit> recentDebits = List.of();
@@ -231,7 +231,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   private SessionResponse.Builder createResponse() {
     return SessionResponse.newBuilder()
         .setHeight(getHeight() + heightExaggeration)
-        .setUtilizationPercent(utilizationPercent)
+        .setUtilizationPercent(reportedUtilizationPercent)
         .setConfigurationNumber(ledger.configuration.getNumber());
   }
 

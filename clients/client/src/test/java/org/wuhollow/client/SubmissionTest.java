@@ -92,8 +92,8 @@ class SubmissionTest extends SimulatedClientTest {
   @ParameterizedTest
   @CsvSource({"5, true", "40, false"})
   void leavesAWitnessOnceAllItsPeersAreBusy(int secondPeerPercent, boolean isStillWitness) {
-    network.getPeer(31).utilizationPercent = 40;
-    network.getPeer(32).utilizationPercent = secondPeerPercent;
+    network.getPeer(31).reportedUtilizationPercent = 40;
+    network.getPeer(32).reportedUtilizationPercent = secondPeerPercent;
     assertAllCommitted(
         network.runLoad(client, 200, 200, index -> createIncrement("k" + index)), 100);
     assertThat(ledger.getEndorsers(ledger.orderedBundles.getLast(), 0))

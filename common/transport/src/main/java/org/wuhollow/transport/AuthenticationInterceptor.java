@@ -74,7 +74,8 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
       call.close(NODE_REMOVED, new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    Objects.requireNonNull(CallMeter.CONTEXT_KEY.get()).chargeCall(connection.memory);
+    Objects.requireNonNull(CallMeter.CONTEXT_KEY.get())
+        .chargeCall(connection.accepted.getMemoryLease());
     call.setOnReadyThreshold(TransportLimits.READY_THRESHOLD_BYTES);
     Context context =
         Context.current()
@@ -82,7 +83,9 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
                 CallerIdentity.CONTEXT_KEY,
                 caller,
                 CallerVersion.CONTEXT_KEY,
-                CallerVersion.fromHeaders(headers));
+                CallerVersion.fromHeaders(headers),
+                ReadBatcher.SOCKET_KEY,
+                connection.accepted.getSocket());
     var checkedCall = new CheckedCall<>(call, connection, caller);
     return new SimpleForwardingServerCallListener<>(
         Contexts.interceptCall(context, checkedCall, headers, next)) {
@@ -99,19 +102,17 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
 
   private final class Connection {
     private final SSLSession session;
-    private final Budget.Lease memory;
+    private final ServerConnection accepted;
     private volatile Verdict verdict = new Verdict(-1, null);
 
     Connection(Attributes attributes) {
       session = Objects.requireNonNull(attributes.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
       CallerIdentity caller = Objects.requireNonNullElse(getIdentity(), new CallerIdentity(0, 0));
-      memory =
-          acceptor
-              .admitCaller(
-                  attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
-                  attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
-                  caller)
-              .getMemoryLease();
+      accepted =
+          acceptor.admitCaller(
+              attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR),
+              attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+              caller);
     }
 
     @Nullable CallerIdentity getIdentity() {

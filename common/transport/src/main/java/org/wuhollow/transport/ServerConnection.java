@@ -57,6 +57,10 @@ final class ServerConnection extends ChannelDuplexHandler {
     memoryLease.acquire(CONNECTION_BYTES);
   }
 
+  Channel getSocket() {
+    return socket;
+  }
+
   Budget.Lease getMemoryLease() {
     return Objects.requireNonNull(memory);
   }

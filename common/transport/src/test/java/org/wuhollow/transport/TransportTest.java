@@ -83,6 +83,7 @@ class TransportTest {
   private int port;
   private ServerLimits limits = ServerLimits.forProcess();
   private volatile long handlerDelayMs;
+  private volatile Runnable headHandlerHook = () -> {};
   private volatile ByteString headCommitHash = ByteString.EMPTY;
 
   @BeforeEach
@@ -119,6 +120,22 @@ class TransportTest {
     assertThat(callAs(issueNode(south, "south-peer1"))).isEqualTo(new CallerIdentity(2, 3));
     assertThat(callAs(south.issueClientCredential(now, VALIDITY)))
         .isEqualTo(new CallerIdentity(2, 0));
+  }
+
+  @Test
+  void connectionWithBatchedReadsAnswersEveryCall() throws IOException {
+    var batcher = new ReadBatcher();
+    Duration delay = Duration.ofMillis(20);
+    headHandlerHook = () -> batcher.addCurrentConnection(delay::toNanos);
+    startServer(issueNode(north, "orderer1"));
+    Channel channel = openTransport(south.issueClientCredential(now, VALIDITY)).getChannel(1);
+    getIdentity(channel, false);
+
+    long startNanos = System.nanoTime();
+    for (int index = 0; index < 10; index++) {
+      assertThat(getIdentity(channel, false)).isEqualTo(new CallerIdentity(2, 0));
+    }
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(delay);
   }
 
   @Test
@@ -768,6 +785,7 @@ class TransportTest {
           public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
             CallerIdentity caller = CallerIdentity.getCurrent();
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(handlerDelayMs));
+            headHandlerHook.run();
             responses.onNext(
                 HeadResponse.newBuilder()
                     .setCommitHash(headCommitHash)

@@ -3,9 +3,10 @@ package org.wuhollow.peer.endorse;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.RootWindows;
 import org.wuhollow.core.crypto.Hash;
@@ -24,31 +25,59 @@ public final class RootSigner {
   private static final int MAX_PENDING_DIGESTS = 16_384;
   private static final long WINDOW_UPDATE_INTERVAL_MS = 100;
 
+  /**
+   * From this window on, an endorser gets few proposals in each of many requests, and handles those
+   * of a window together. That delays the root by their execution time, which a shorter window
+   * would notice.
+   */
+  private static final long MIN_BATCHING_WINDOW_MS = 60;
+
+  private static final long BATCH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** An overloaded peer is never idle, so a root waits for at most this share of its window. */
+  private static final double MAX_BATCH_WAIT_SHARE = 0.25;
+
   private record PendingDigest(Hash digest, Consumer<RootSignature> callback) {}
 
   private final Hash networkId;
   private final int peerId;
   private final SigningKey key;
+  private final BatchingWindow.Scheduler scheduler;
+  private final LongSupplier nanoTime;
+  private final BooleanSupplier hasOpenRequests;
   private final RootRateMeter rates = new RootRateMeter();
   private final BatchingWindow<PendingDigest> window;
   private volatile long windowMs = RootWindows.MIN_WINDOW_MS;
-  private volatile long lastRootMs = getTimeMs() - RootWindows.MAX_WINDOW_MS;
-  private long windowUpdateMs = getTimeMs() - WINDOW_UPDATE_INTERVAL_MS;
+  private volatile long lastRootNanos;
+  private long windowUpdateMs;
 
-  public RootSigner(Hash networkId, int peerId, SigningKey key, ScheduledExecutorService executor) {
+  /** {@code hasOpenRequests} tells whether requests have arrived that have not been executed. */
+  public RootSigner(
+      Hash networkId,
+      int peerId,
+      SigningKey key,
+      BatchingWindow.Scheduler scheduler,
+      LongSupplier nanoTime,
+      BooleanSupplier hasOpenRequests) {
+    this.scheduler = scheduler;
+    this.nanoTime = nanoTime;
+    lastRootNanos = nanoTime.getAsLong() - TimeUnit.MILLISECONDS.toNanos(RootWindows.MAX_WINDOW_MS);
+    windowUpdateMs = getTimeMs() - WINDOW_UPDATE_INTERVAL_MS;
+    this.hasOpenRequests = hasOpenRequests;
     this.networkId = networkId;
     this.peerId = peerId;
     this.key = key;
     window =
         new BatchingWindow<>(
-            executor,
+            this::scheduleRoot,
+            nanoTime,
             Duration.ofMillis(RootWindows.MIN_WINDOW_MS),
             MAX_DIGESTS_PER_ROOT,
             MAX_PENDING_DIGESTS,
             this::signRoot);
   }
 
-  /** Calls {@code callback} on the executor. Throws OVERLOADED if too many digests wait. */
+  /** Calls {@code callback} on the scheduler. Throws OVERLOADED if too many digests wait. */
   public void signDigest(Hash subsetDigest, Consumer<RootSignature> callback) {
     if (!window.add(new PendingDigest(subsetDigest, callback))) {
       throw new RequestFailure(Failure.Code.OVERLOADED, "the peer's signing queue is full");
@@ -76,19 +105,48 @@ public final class RootSigner {
 
   /** Returns how long a digest that is added now would wait for its root. */
   public long estimateDelayMs() {
-    return Math.max(0, lastRootMs + windowMs - getTimeMs());
+    return TimeUnit.NANOSECONDS.toMillis(estimateDelayNanos());
+  }
+
+  /** Returns how long a request that arrives now can wait and still be in the next root. */
+  public long computeBatchDelayNanos() {
+    return windowMs < MIN_BATCHING_WINDOW_MS ? 0 : estimateDelayNanos();
   }
 
   public int getPendingCount() {
     return window.getPendingCount();
   }
 
-  private static long getTimeMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  private long getTimeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
+  }
+
+  private long estimateDelayNanos() {
+    return Math.max(
+        0, lastRootNanos + TimeUnit.MILLISECONDS.toNanos(windowMs) - nanoTime.getAsLong());
+  }
+
+  private void scheduleRoot(Runnable flush, long delayNanos) {
+    long maxWaitMs =
+        windowMs < MIN_BATCHING_WINDOW_MS ? 0 : (long) (MAX_BATCH_WAIT_SHARE * windowMs);
+    long deadlineNanos =
+        nanoTime.getAsLong() + delayNanos + TimeUnit.MILLISECONDS.toNanos(maxWaitMs);
+    scheduler.schedule(() -> flushAfterBatch(flush, deadlineNanos), delayNanos);
+  }
+
+  /** A request that had waited for this root would otherwise wait for another window. */
+  private void flushAfterBatch(Runnable flush, long deadlineNanos) {
+    if (nanoTime.getAsLong() - deadlineNanos < 0
+        && window.getPendingCount() < MAX_DIGESTS_PER_ROOT
+        && hasOpenRequests.getAsBoolean()) {
+      scheduler.schedule(() -> flushAfterBatch(flush, deadlineNanos), BATCH_POLL_NANOS);
+    } else {
+      flush.run();
+    }
   }
 
   private void signRoot(List<PendingDigest> batch) {
-    lastRootMs = getTimeMs();
+    lastRootNanos = nanoTime.getAsLong();
     MerkleTree tree = new MerkleTree(batch.stream().map(PendingDigest::digest).toList());
     ByteString signature = key.sign(SignatureDomain.ENDORSEMENT_ROOT, networkId, tree.getRoot());
     for (int i = 0; i < batch.size(); i++) {

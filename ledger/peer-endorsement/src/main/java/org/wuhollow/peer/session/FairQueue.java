@@ -68,6 +68,7 @@ final class FairQueue {
   private long virtualNanos;
   private long transitionEndNanos;
   private int size;
+  private int runningCount;
   private boolean isClosed;
 
   /** {@code coreLimits} maps an organization ID to the CPU that it may use even of an idle peer. */
@@ -158,6 +159,7 @@ final class FairQueue {
   synchronized void recordService(PendingRequest request, long elapsedNanos, long cpuNanos) {
     Account account = getAccount(request);
     account.runningCount--;
+    runningCount--;
     account.virtualNanos += elapsedNanos * (startsOperations(account) ? OWN_TIME_FACTOR : 1);
     long nowNanos = nanoTime.getAsLong();
     account.cpuBudget.chargeWork(cpuNanos, nowNanos);
@@ -192,6 +194,11 @@ final class FairQueue {
         .orElse(0);
   }
 
+  /** Returns whether no request waits or runs. */
+  synchronized boolean isIdle() {
+    return size == 0 && runningCount == 0;
+  }
+
   synchronized int size() {
     return size;
   }
@@ -214,6 +221,7 @@ final class FairQueue {
     PendingRequest request = account.entries.remove().request();
     virtualNanos = Math.max(virtualNanos, account.virtualNanos);
     account.runningCount++;
+    runningCount++;
     size--;
     if (account.entries.isEmpty()) {
       backlogged.remove(account);

@@ -70,6 +70,10 @@ final class InstalledContractWorkers implements AutoCloseable {
     queuesByContractId.values().forEach(queue -> queue.removeSession(session));
   }
 
+  synchronized boolean isIdle() {
+    return queuesByContractId.values().stream().allMatch(FairQueue::isIdle);
+  }
+
   synchronized int countQueuedRequests() {
     return queuesByContractId.values().stream().mapToInt(FairQueue::size).sum();
   }

@@ -45,6 +45,7 @@ import org.wuhollow.protocol.StatusResponse;
 import org.wuhollow.transport.Budget;
 import org.wuhollow.transport.CallerIdentity;
 import org.wuhollow.transport.CallerVersion;
+import org.wuhollow.transport.ReadBatcher;
 import org.wuhollow.transport.StreamWriter;
 import org.wuhollow.transport.TransportLimits;
 
@@ -103,6 +104,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private final Budget requestBudget = new Budget(REQUEST_BUDGET_BYTES);
   private final InstalledContractWorkers installedWorkers;
   private final HeightGate gate;
+  private final ReadBatcher foreignReads = new ReadBatcher();
   private final CollectorEndpoint collector;
   private final Set<Session> ownSessions = ConcurrentHashMap.newKeySet();
   private final List<Thread> workers = new ArrayList<>();
@@ -125,7 +127,9 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             ledger.getConfiguration().getNetworkId(),
             context.getNodeId(),
             context.getSigningKey(),
-            timer);
+            this::scheduleTask,
+            System::nanoTime,
+            this::hasOpenRequests);
     SessionMetrics metrics = new SessionMetrics(context.getMeterRegistry());
     claims = new KeyClaims(organizationId, conflicts, System::nanoTime, this::scheduleTask);
     var random = new SecureRandom();
@@ -212,6 +216,10 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     if (isOwn) {
       ownSessions.add(session);
       loadMeter.updateCollectorAdvice(countClients(), ledger.getConfiguration());
+    } else {
+      // The response would wait for the root anyway.
+      foreignReads.addCurrentConnection(
+          () -> session.hasRecentTurn() ? 0 : signer.computeBatchDelayNanos());
     }
     // gRPC ends the call by itself after a malformed request.
     ((ServerCallStreamObserver<SessionResponse>) responses).setOnCloseHandler(session::discard);
@@ -355,6 +363,10 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     } else {
       request.session().forwardToCollector(collector, request);
     }
+  }
+
+  private boolean hasOpenRequests() {
+    return foreignReads.hasHeldReads() || !queue.isIdle() || !installedWorkers.isIdle();
   }
 
   private int countClients() {
