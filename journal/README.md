@@ -51,6 +51,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Snapshots on demand](snapshots.md)
 - [Incremental snapshots and backups](incremental-snapshots.md)
 - [A manifest of the block log, and a simulation of recovery](block-manifest.md)
+- [Slow peers and slow links](slow-peers-and-links.md)
 - [Shortening the catch-up](catch-up-time.md)
 - [Members without peers count in `TrustRule`](members-without-peers.md)
 - [Every peer keeps all block hashes](block-hashes.md)

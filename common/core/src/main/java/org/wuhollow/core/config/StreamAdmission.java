@@ -2,6 +2,8 @@ package org.wuhollow.core.config;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.NodeDefinition;
 
@@ -22,9 +24,17 @@ public final class StreamAdmission {
   /** With this many streams, a node has none for grandchildren and no spare ones. */
   private static final int FULL_STREAM_COUNT = 5;
 
+  /**
+   * A peer keeps room for its children and the peers whose standby it is, within this many streams.
+   */
+  private static final int MAX_PEER_STREAM_COUNT = 6;
+
   private final int nodeId;
   private @Nullable DeliveryTree cachedTree;
   private long configurationNumber;
+
+  /** The peers that even a full node admits. */
+  private Set<Integer> reservedIds = Set.of();
 
   public StreamAdmission(int nodeId) {
     this.nodeId = nodeId;
@@ -34,18 +44,27 @@ public final class StreamAdmission {
   public boolean isAdmitted(
       NetworkConfiguration configuration, int callerId, List<Integer> subscriberIds) {
     NodeDefinition caller = configuration.findPeer(callerId);
-    boolean isFull =
+    if (caller == null) {
+      return true;
+    }
+    DeliveryTree tree = getTree(configuration);
+    List<Integer> peerIds =
         subscriberIds.stream()
-                .filter(id -> id != callerId && configuration.findPeer(id) != null)
-                .distinct()
-                .count()
-            >= FULL_STREAM_COUNT;
-    if (caller == null || hasReservation(configuration, callerId, isFull ? 1 : 2)) {
+            .filter(id -> id != callerId && configuration.findPeer(id) != null)
+            .distinct()
+            .toList();
+    boolean isFull =
+        peerIds.size() >= FULL_STREAM_COUNT
+            || (configuration.findPeer(nodeId) != null
+                && reservedIds.size()
+                        + peerIds.stream().filter(id -> !reservedIds.contains(id)).count()
+                    >= MAX_PEER_STREAM_COUNT);
+    if (hasReservation(configuration, tree, callerId, isFull ? 1 : 2)) {
       return true;
     }
     List<Integer> organizationIds =
         subscriberIds.stream()
-            .filter(id -> id != callerId && !hasReservation(configuration, id, 2))
+            .filter(id -> id != callerId && !hasReservation(configuration, tree, id, 2))
             .distinct()
             .map(configuration::findPeer)
             .filter(Objects::nonNull)
@@ -56,19 +75,30 @@ public final class StreamAdmission {
         && !organizationIds.contains(caller.getOrganizationId());
   }
 
+  private DeliveryTree getTree(NetworkConfiguration configuration) {
+    if (cachedTree != null && configurationNumber == configuration.getNumber()) {
+      return cachedTree;
+    }
+    DeliveryTree tree = new DeliveryTree(configuration.getOrderers(), configuration.getPeers());
+    cachedTree = tree;
+    configurationNumber = configuration.getNumber();
+    reservedIds =
+        configuration.getPeers().stream()
+            .map(NodeDefinition::getId)
+            .filter(id -> hasReservation(configuration, tree, id, 1))
+            .collect(Collectors.toSet());
+    return tree;
+  }
+
   /**
    * A peer has one at its nearest ancestors and its standby; an orderer's child at all orderers.
    */
   private boolean hasReservation(
-      NetworkConfiguration configuration, int peerId, int ancestorCount) {
-    if (cachedTree == null || configurationNumber != configuration.getNumber()) {
-      cachedTree = new DeliveryTree(configuration.getOrderers(), configuration.getPeers());
-      configurationNumber = configuration.getNumber();
-    }
-    List<NodeDefinition> ancestors = cachedTree.getAncestors(peerId);
+      NetworkConfiguration configuration, DeliveryTree tree, int peerId, int ancestorCount) {
+    List<NodeDefinition> ancestors = tree.getAncestors(peerId);
     return ancestors.isEmpty()
         || (ancestors.size() == 1 && configuration.findOrderer(nodeId) != null)
         || ancestors.stream().limit(ancestorCount).anyMatch(node -> node.getId() == nodeId)
-        || cachedTree.findStandby(peerId).filter(node -> node.getId() == nodeId).isPresent();
+        || tree.findStandby(peerId).filter(node -> node.getId() == nodeId).isPresent();
   }
 }

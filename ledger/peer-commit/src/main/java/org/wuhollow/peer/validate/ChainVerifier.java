@@ -9,6 +9,7 @@ import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Bundle;
 import org.wuhollow.protocol.Block;
@@ -72,6 +73,18 @@ public final class ChainVerifier {
       return verified;
     } catch (MalformedDataException | ConfigurationException e) {
       throw new InvalidBlockException(e);
+    }
+  }
+
+  /** Returns whether {@code block} is final, whole and the successor of this chain's last block. */
+  public boolean isNextBlock(Block block) {
+    Tip current = tip;
+    try {
+      BlockVerifier.verifyBlock(
+          current.configuration(), block, current.height() + 1, current.blockHash());
+      return true;
+    } catch (MalformedDataException | UnsupportedVersionException e) {
+      return false;
     }
   }
 

@@ -14,6 +14,12 @@ final class CatchUpPlanner {
   /** After a snapshot the peer replays, unless it is still behind after this long. */
   private static final Duration MIN_SNAPSHOT_INTERVAL = Duration.ofMinutes(10);
 
+  /**
+   * A snapshot takes CPU time from peers of a third of the members, and leaves this peer a
+   * backfill. It must save this much, so the peers of a site that returns after a minute replay.
+   */
+  private static final int MIN_SAVED_SECONDS = 30;
+
   /** The replay yields the link and the disk only to a snapshot that is this many times faster. */
   private static final int PAUSE_FACTOR = 2;
 
@@ -85,7 +91,7 @@ final class CatchUpPlanner {
         plan.sizeBytes()
                 < MAX_BYTES_PER_SKIPPED_BYTE
                     * (source.getLaterBlockBytes() - source.getWindowBlockBytes())
-            && CatchUpEstimates.estimateSnapshotSeconds(plan.sizeBytes())
+            && CatchUpEstimates.estimateSnapshotSeconds(plan.sizeBytes()) + MIN_SAVED_SECONDS
                 < estimateReplaySeconds(source, committedHeight);
     return mode == CatchUpMode.SNAPSHOT || isFaster ? Optional.of(plan) : Optional.empty();
   }

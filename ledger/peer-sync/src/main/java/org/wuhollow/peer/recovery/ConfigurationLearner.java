@@ -1,6 +1,7 @@
 package org.wuhollow.peer.recovery;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -24,16 +25,14 @@ record ConfigurationLearner(NodeContext context, PeerConnections connections, Pe
     NetworkConfiguration known;
     do {
       known = context.getConfiguration();
-      List<NodeDefinition> nodes =
-          Stream.concat(survey.listCandidates().stream(), known.getOrderers().stream()).toList();
       var request =
           DescribeLedgerRequest.newBuilder().setKnownConfigurationNumber(known.getNumber()).build();
       Map<NodeDefinition, LedgerDescription> answers =
-          connections.callAll(
-              nodes,
+          connections.callInOrder(
+              listNodes(known),
               TIMEOUT,
               stub -> stub.describeLedger(request),
-              this::isKnownConfigurationCurrent);
+              this::countMissingConfirmations);
       answers.replaceAll((_, answer) -> clearHeaders(answer, mayBeDiscarded));
       NetworkConfiguration learned =
           UpdateSelector.applySupportedUpdates(known, survey.getOwnOrganizationId(), answers);
@@ -43,8 +42,21 @@ record ConfigurationLearner(NodeContext context, PeerConnections connections, Pe
     } while (context.getConfiguration().getNumber() > known.getNumber());
   }
 
-  /** The own organization's peers do not count, since they may have been paused with this one. */
-  private boolean isKnownConfigurationCurrent(Map<NodeDefinition, LedgerDescription> answers) {
+  /** Lists those nodes first whose answers can end the search. */
+  private List<NodeDefinition> listNodes(NetworkConfiguration known) {
+    int ownId = survey.getOwnOrganizationId();
+    return Stream.concat(
+            PeerSurvey.moveOnePerOrganizationFirst(survey.listCandidates()).stream()
+                .sorted(Comparator.comparing(peer -> peer.getOrganizationId() == ownId)),
+            known.getOrderers().stream())
+        .toList();
+  }
+
+  /**
+   * Returns how many more organizations must report no update for the known configuration to be
+   * current. The own one does not count, since its peers may have been paused with this one.
+   */
+  private int countMissingConfirmations(Map<NodeDefinition, LedgerDescription> answers) {
     List<NodeDefinition> foreignPeers =
         SnapshotHeights.listPeers(
                 answers,
@@ -52,7 +64,7 @@ record ConfigurationLearner(NodeContext context, PeerConnections connections, Pe
             .stream()
             .filter(peer -> peer.getOrganizationId() != survey.getOwnOrganizationId())
             .toList();
-    return survey.createBlockRule().confirmsCopy(foreignPeers);
+    return survey.createBlockRule().countMissingOrganizations(foreignPeers);
   }
 
   private static LedgerDescription clearHeaders(

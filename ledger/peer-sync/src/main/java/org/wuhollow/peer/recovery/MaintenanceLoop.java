@@ -14,7 +14,7 @@ import org.wuhollow.storage.DamagedFileException;
 final class MaintenanceLoop {
   static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
 
-  /** A peer that commits none of the known blocks for this long asks for missed updates. */
+  /** A peer that gets none of the known blocks for this long asks for missed updates. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
   /** Returns false if it had nothing to do. */
@@ -134,10 +134,13 @@ final class MaintenanceLoop {
     }
   }
 
-  /** No node gives a removed peer the block that removes it, but other peers serve the update. */
+  /**
+   * No node gives a removed peer the block that removes it, but other peers serve the update. A
+   * peer with blocks in its pipeline lacks CPU or disk time instead, which the search would take.
+   */
   private void learnConfigurationIfStalled(long knownHeight) throws InterruptedException {
     long height = ledger.getHeight();
-    if (height != stalledHeight || height >= knownHeight) {
+    if (height != stalledHeight || height >= knownHeight || ledger.getBacklogAgeNanos() > 0) {
       stalledHeight = height;
       stallStartNanos = clock.getNanos();
     } else if (clock.hasReached(stallStartNanos + STALL_TIMEOUT.toNanos())) {

@@ -48,6 +48,7 @@ final class ParallelDownload {
    */
   private static final int MAX_LARGE_CALLS = 2;
 
+  private static final int TIMEOUT_MARGIN_FACTOR = 8;
   private static final double INITIAL_LATENCY_NANOS = 50e6;
 
   /** Receives each part on the caller's thread. */
@@ -73,9 +74,23 @@ final class ParallelDownload {
   private final int maxWindowParts;
   private final List<Source> sources = new ArrayList<>();
   private final Semaphore largeCallPermits = new Semaphore(MAX_LARGE_CALLS, true);
+  private int windowParts;
 
   ParallelDownload(
       PeerConnections connections, Collection<NodeDefinition> peers, int maxWindowParts) {
+    this(connections, peers, maxWindowParts, maxWindowParts);
+  }
+
+  /**
+   * The window grows from {@code initialWindowParts} only while parts arrive well within their
+   * timeout, because concurrent parts share the link and could all exceed it.
+   */
+  ParallelDownload(
+      PeerConnections connections,
+      Collection<NodeDefinition> peers,
+      int initialWindowParts,
+      int maxWindowParts) {
+    windowParts = initialWindowParts;
     this.maxWindowParts = maxWindowParts;
     this.connections = connections;
     peers.stream()
@@ -196,7 +211,7 @@ final class ParallelDownload {
   }
 
   private synchronized int getWindowParts() {
-    return Math.clamp((long) WINDOW_PARTS_PER_SOURCE * sources.size(), 1, maxWindowParts);
+    return Math.clamp((long) WINDOW_PARTS_PER_SOURCE * sources.size(), 1, windowParts);
   }
 
   private synchronized Source acquireSource() throws SourcesUnavailableException {
@@ -215,6 +230,8 @@ final class ParallelDownload {
     source.latencyNanos = 0.75 * source.latencyNanos + 0.25 * elapsedNanos;
     if (!hasSucceeded) {
       sources.remove(source);
+    } else if (elapsedNanos < connections.getPartTimeout().toNanos() / TIMEOUT_MARGIN_FACTOR) {
+      windowParts = Math.min(windowParts + 1, maxWindowParts);
     }
   }
 

@@ -14,9 +14,11 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,8 @@ final class PeerConnections implements AutoCloseable {
   private static final Duration FAILURE_MEMORY = Duration.ofMinutes(5);
   private static final Duration MIN_PART_TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_PART_TIMEOUT_FACTOR = 8;
+  private static final int MAX_NEEDED_CONCURRENT_CALLS = 16;
+  private static final Duration SILENCE_INTERVAL = Duration.ofMillis(500);
   private static final Set<Status.Code> CONNECTION_FAILURES =
       Set.of(Status.Code.UNAVAILABLE, Status.Code.UNAUTHENTICATED, Status.Code.DEADLINE_EXCEEDED);
 
@@ -121,18 +125,61 @@ final class PeerConnections implements AutoCloseable {
       Function<NodeDefinition, Call<T>> calls,
       Predicate<Map<NodeDefinition, T>> isEnough)
       throws InterruptedException {
+    return callPeers(
+        List.copyOf(peers),
+        timeout,
+        calls,
+        answers -> isEnough.test(answers) ? 0 : 1,
+        peers.size());
+  }
+
+  /**
+   * Calls the peers in order until {@code countMissing} is 0 for the answers, or all calls have
+   * ended. Each call can need a TLS handshake, so only as many run at once as answers are missing.
+   * Many concurrent handshakes on a busy core would all exceed {@code timeout}.
+   */
+  <T> Map<NodeDefinition, T> callInOrder(
+      List<NodeDefinition> peers,
+      Duration timeout,
+      Call<T> call,
+      ToIntFunction<Map<NodeDefinition, T>> countMissing)
+      throws InterruptedException {
+    return callPeers(peers, timeout, _ -> call, countMissing, 0);
+  }
+
+  /** Each call that ends without use adds a spare concurrent call, and silence doubles them. */
+  private <T> Map<NodeDefinition, T> callPeers(
+      List<NodeDefinition> peers,
+      Duration timeout,
+      Function<NodeDefinition, Call<T>> calls,
+      ToIntFunction<Map<NodeDefinition, T>> countMissing,
+      int initialSpareCount)
+      throws InterruptedException {
     BlockingQueue<Map.Entry<NodeDefinition, Optional<T>>> results = new LinkedBlockingQueue<>();
     Map<NodeDefinition, T> answers = new LinkedHashMap<>();
     List<Thread> threads = new ArrayList<>();
-    for (NodeDefinition peer : peers) {
-      threads.add(
-          Thread.startVirtualThread(
-              () -> results.add(Map.entry(peer, tryCall(peer, timeout, calls.apply(peer))))));
-    }
+    int spareCount = initialSpareCount;
+    int missingCount = countMissing.applyAsInt(answers);
     try {
-      for (int i = 0; i < threads.size() && !isEnough.test(answers); i++) {
-        Map.Entry<NodeDefinition, Optional<T>> result = results.take();
+      for (int endedCount = 0; missingCount > 0 && endedCount < peers.size(); ) {
+        int concurrentCount = Math.min(missingCount, MAX_NEEDED_CONCURRENT_CALLS) + spareCount;
+        while (threads.size() < Math.min(peers.size(), endedCount + concurrentCount)) {
+          NodeDefinition peer = peers.get(threads.size());
+          threads.add(
+              Thread.startVirtualThread(
+                  () -> results.add(Map.entry(peer, tryCall(peer, timeout, calls.apply(peer))))));
+        }
+        Map.Entry<NodeDefinition, Optional<T>> result =
+            results.poll(SILENCE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        if (result == null) {
+          spareCount = Math.min(peers.size(), 2 * spareCount + 2);
+          continue;
+        }
+        endedCount++;
         result.getValue().ifPresent(answer -> answers.put(result.getKey(), answer));
+        int previousMissingCount = missingCount;
+        missingCount = countMissing.applyAsInt(answers);
+        spareCount += missingCount < previousMissingCount ? 0 : 1;
       }
     } finally {
       threads.forEach(Thread::interrupt);

@@ -26,6 +26,9 @@ final class PeerSurvey {
   private static final int MAX_PEERS_PER_FOREIGN_ORGANIZATION = 2;
   private static final int MAX_REPLAY_CANDIDATES = 24;
 
+  /** Four fill a download's window and its link. The fifth allows for a failure. */
+  private static final int REPLAY_SOURCE_COUNT = 5;
+
   /** Organizations that are asked beyond the required count, in case some are down. */
   private static final int SPARE_ORGANIZATION_COUNT = 4;
 
@@ -113,14 +116,8 @@ final class PeerSurvey {
   /** Returns the answers in the order of {@code peers}. */
   Map<NodeDefinition, LedgerDescription> describeLedgers(
       List<NodeDefinition> peers, long committedHeight) throws InterruptedException {
-    DescribeLedgerRequest request =
-        DescribeLedgerRequest.newBuilder()
-            .setKnownConfigurationNumber(configuration.get().getNumber())
-            .setCommittedHeight(committedHeight)
-            .build();
     Map<NodeDefinition, LedgerDescription> answers =
-        connections.callAll(
-            peers, TIMEOUT, stub -> checkDescription(stub.describeLedger(request)), _ -> false);
+        connections.callAll(peers, TIMEOUT, createDescribeCall(committedHeight), _ -> false);
     Map<NodeDefinition, LedgerDescription> ordered = new LinkedHashMap<>();
     peers.stream()
         .filter(answers::containsKey)
@@ -144,12 +141,26 @@ final class PeerSurvey {
   List<NodeDefinition> findHolders(
       List<NodeDefinition> candidates, long firstHeight, long lastHeight)
       throws InterruptedException {
-    Map<NodeDefinition, LedgerDescription> ledgers = describeLedgers(candidates, 0);
-    ledgers
-        .values()
-        .removeIf(
-            ledger -> ledger.getFirstHeight() > firstHeight || ledger.getHeight() < lastHeight);
-    return List.copyOf(ledgers.keySet());
+    return listHolders(describeLedgers(candidates, 0), firstHeight, lastHeight);
+  }
+
+  /** Returns a few peers that hold all blocks of a range, and asks no more than that needs. */
+  List<NodeDefinition> findReplaySources(long firstHeight, long lastHeight)
+      throws InterruptedException {
+    Map<NodeDefinition, LedgerDescription> ledgers =
+        connections.callInOrder(
+            moveOnePerOrganizationFirst(listReplayCandidates()),
+            TIMEOUT,
+            createDescribeCall(0),
+            answers -> REPLAY_SOURCE_COUNT - listHolders(answers, firstHeight, lastHeight).size());
+    return listHolders(ledgers, firstHeight, lastHeight);
+  }
+
+  /** Returns the first peer of each organization, and then the rest. */
+  static List<NodeDefinition> moveOnePerOrganizationFirst(List<NodeDefinition> peers) {
+    return Stream.concat(selectOnePerOrganization(peers, peers.size()).stream(), peers.stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the first peer of each organization, up to {@code maxCount}. */
@@ -179,6 +190,22 @@ final class PeerSurvey {
               byFailure.thenComparingInt(ledger -> ledger.getValue().getSnapshotsCount())));
     }
     return entryByOrganization.values().stream().map(Map.Entry::getKey).toList();
+  }
+
+  private PeerConnections.Call<LedgerDescription> createDescribeCall(long committedHeight) {
+    DescribeLedgerRequest request =
+        DescribeLedgerRequest.newBuilder()
+            .setKnownConfigurationNumber(configuration.get().getNumber())
+            .setCommittedHeight(committedHeight)
+            .build();
+    return stub -> checkDescription(stub.describeLedger(request));
+  }
+
+  private static List<NodeDefinition> listHolders(
+      Map<NodeDefinition, LedgerDescription> ledgers, long firstHeight, long lastHeight) {
+    return SnapshotHeights.listPeers(
+        ledgers,
+        ledger -> ledger.getFirstHeight() <= firstHeight && ledger.getHeight() >= lastHeight);
   }
 
   private static LedgerDescription checkDescription(LedgerDescription ledger) {

@@ -30,6 +30,7 @@ final class StripedReplay implements HistorySource {
   private static final int MAX_STRIPES_PER_ROUND = 128;
   private static final int MAX_STRIPE_BLOCKS = 64;
   private static final long STRIPE_BYTES = 512 << 10;
+  private static final int INITIAL_WINDOW_PARTS = 2;
 
   private final PeerConnections connections;
   private final PeerSurvey survey;
@@ -62,15 +63,15 @@ final class StripedReplay implements HistorySource {
       throws InterruptedException {
     isRefused = false;
     try (connections) {
-      List<NodeDefinition> sources =
-          survey.findHolders(survey.listReplayCandidates(), chain.getHeight() + 1, lastHeight);
+      List<NodeDefinition> sources = survey.findReplaySources(chain.getHeight() + 1, lastHeight);
       LOG.info(
           "Replaying blocks {} to {} from {} peers",
           chain.getHeight() + 1,
           lastHeight,
           sources.size());
       var download =
-          new ParallelDownload(connections, sources, ParallelDownload.CATCH_UP_WINDOW_PARTS);
+          new ParallelDownload(
+              connections, sources, INITIAL_WINDOW_PARTS, ParallelDownload.CATCH_UP_WINDOW_PARTS);
       while (!isRefused && chain.getHeight() < lastHeight) {
         try {
           replayRound(download, chain, lastHeight, acceptor);
@@ -89,7 +90,6 @@ final class StripedReplay implements HistorySource {
       throws IOException, InterruptedException {
     long firstHeight = chain.getHeight() + 1;
     long blockCount = stripeBlockCount;
-    NetworkConfiguration configuration = chain.getConfiguration();
     AtomicLong maxBlockBytes = new AtomicLong(1);
     download.<List<Block>>downloadParts(
         (int)
@@ -98,41 +98,42 @@ final class StripedReplay implements HistorySource {
           long height = firstHeight + index * blockCount;
           BlockRange range =
               BlockDownload.createRange(height, Math.min(lastHeight, height + blockCount - 1));
-          return stub -> verifyStripe(configuration, range, stub.readBlocks(range).getBlocksList());
+          return stub -> verifyStripe(range, stub.readBlocks(range).getBlocksList());
         },
         (index, blocks) -> {
           replayPermit.acquire();
           replayPermit.release();
           if (chain.getHeight() + 1 == firstHeight + index * blockCount) {
             for (Block block : blocks) {
-              if (!isRefused
-                  && isOfLaterConfiguration(
-                      BlockHeader.decode(block.getSignedHeader().getHeader()), configuration)) {
-                BlockVerifier.verifyHeader(chain.getConfiguration(), block.getSignedHeader());
-              }
               maxBlockBytes.accumulateAndGet(block.getSerializedSize(), Math::max);
-              isRefused = isRefused || !acceptor.acceptBlock(block);
+              isRefused = isRefused || !acceptBlock(chain, block, acceptor);
             }
           }
         });
     stripeBlockCount = Math.clamp(STRIPE_BYTES / maxBlockBytes.get(), 1, MAX_STRIPE_BLOCKS);
   }
 
-  /** The acceptor verifies each block again. This check tells which source sent a wrong one. */
-  static List<Block> verifyStripe(
-      NetworkConfiguration configuration, BlockRange range, List<StoredBlock> stripe) {
+  /** The acceptor verifies the block. Only a refused one is verified here, to blame its source. */
+  private static boolean acceptBlock(ChainVerifier chain, Block block, BlockAcceptor acceptor)
+      throws InterruptedException {
+    NetworkConfiguration configuration = chain.getConfiguration();
+    if (acceptor.acceptBlock(block)) {
+      return true;
+    }
+    BlockVerifier.verifyPayloads(
+        BlockVerifier.verifyHeader(configuration, block.getSignedHeader()), block);
+    return false;
+  }
+
+  /** Checks only the heights and the length of {@code stripe}. */
+  static List<Block> verifyStripe(BlockRange range, List<StoredBlock> stripe) {
     long height = range.getFirstHeight();
     long sizeBytes = 0;
     for (StoredBlock stored : stripe) {
-      SignedHeader signed = stored.getBlock().getSignedHeader();
-      BlockHeader header = BlockHeader.decode(signed.getHeader());
+      BlockHeader header = BlockHeader.decode(stored.getBlock().getSignedHeader().getHeader());
       if (header.height() != height++) {
         throw new MalformedDataException("block " + header.height() + " is out of order");
       }
-      if (!isOfLaterConfiguration(header, configuration)) {
-        BlockVerifier.verifyHeader(configuration, signed);
-      }
-      BlockVerifier.verifyPayloads(header, stored.getBlock());
       sizeBytes += BlockSummaries.estimateBytes(BlockSummaries.summarize(stored));
     }
     if (height != range.getLastHeight() + 1
@@ -143,11 +144,5 @@ final class StripedReplay implements HistorySource {
               Locale.ROOT, "its blocks end at %d, expected %d", height - 1, range.getLastHeight()));
     }
     return stripe.stream().map(StoredBlock::getBlock).toList();
-  }
-
-  /** Such a header can be verified only once the chain has reached it. */
-  private static boolean isOfLaterConfiguration(
-      BlockHeader header, NetworkConfiguration configuration) {
-    return header.configurationNumber() > configuration.getNumber();
   }
 }

@@ -37,9 +37,13 @@ record TrustRule(OrganizationSet countedIds, int ownOrganizationId, boolean need
 
   /** As {@link #includesTrustedPeer}, except that of two members each accepts the other's word. */
   boolean confirmsCopy(Collection<NodeDefinition> holders) {
-    return includesTrustedPeer(holders)
-        || countOrganizations(holders.stream().map(NodeDefinition::getOrganizationId))
-            >= getMinOrganizationCount();
+    return includesTrustedPeer(holders) || countMissingOrganizations(holders) <= 0;
+  }
+
+  /** Returns how many more organizations than those of {@code peers} make one of them correct. */
+  int countMissingOrganizations(Collection<NodeDefinition> peers) {
+    return getMinOrganizationCount()
+        - (int) countOrganizations(peers.stream().map(NodeDefinition::getOrganizationId));
   }
 
   boolean isSatisfiedByOrganizations(Set<Integer> organizationIds) {

@@ -34,7 +34,7 @@ final class BlockReceiver implements LocalPeer {
   /** After the history source has failed, one stream serves for this long. */
   private static final long HISTORY_RETRY_DELAY_MS = 20_000;
 
-  /** After this long without a block or readiness, the orderers may have changed unnoticed. */
+  /** After this long without a block, a commit or readiness, the orderers may have changed. */
   private static final long CONFIGURATION_LEASE_MS = 10_000;
 
   private static final Failed HALTED = new Failed(Reason.UNAVAILABLE, "this peer is halted");
@@ -78,8 +78,10 @@ final class BlockReceiver implements LocalPeer {
       new Subscription(0, (_, _) -> {}, new LinkedBlockingQueue<>());
 
   private volatile Subscription subscription = initialSubscription;
+  private volatile DeliveryClient.@Nullable BlockStream openStream;
   private volatile long lastBlockTimeMs;
   private volatile long configurationLeaseEndMs = Long.MIN_VALUE;
+  private long leaseCommittedHeight;
   private HistorySource history = HistorySource.NONE;
   private long nextHistoryTimeMs;
 
@@ -163,6 +165,23 @@ final class BlockReceiver implements LocalPeer {
   }
 
   @Override
+  public long getStreamedBytes() {
+    DeliveryClient.BlockStream stream = openStream;
+    return stream == null ? 0 : stream.getReceivedBytes();
+  }
+
+  @Override
+  public long getPartialBytes() {
+    DeliveryClient.BlockStream stream = openStream;
+    return stream == null ? 0 : stream.getPartialBytes();
+  }
+
+  @Override
+  public boolean isNextBlock(Block block) {
+    return verifier.isNextBlock(block);
+  }
+
+  @Override
   public ChainVerifier.HeadVerdict verifyHead(int nodeId, SignedHeader head) {
     if (!discardedChains.admitHead(nodeId, head)) {
       ChainVerifier.HeadVerdict verdict = verifier.verifyHead(head);
@@ -195,9 +214,12 @@ final class BlockReceiver implements LocalPeer {
   @Override
   public void setReady(boolean isReady) {
     long nowMs = clockMs.getAsLong();
-    if (isReady && nowMs < configurationLeaseEndMs) {
+    // A peer that works through its backlog accepts no block meanwhile, but is not isolated.
+    long committedHeight = ledger.getHeight();
+    if ((isReady || committedHeight > leaseCommittedHeight) && nowMs < configurationLeaseEndMs) {
       configurationLeaseEndMs = nowMs + CONFIGURATION_LEASE_MS;
     }
+    leaseCommittedHeight = committedHeight;
     ledger.setReady(isReady);
   }
 
@@ -225,7 +247,10 @@ final class BlockReceiver implements LocalPeer {
       current = subscription;
       Failed failure;
       try (var stream = client.openStream(current.sourceId(), verifier.getHeight() + 1, current)) {
+        openStream = stream;
         failure = receiveStream(stream, current.events());
+      } finally {
+        openStream = null;
       }
       if (failure != null) {
         current.onFailure().accept(failure.reason(), failure.description());

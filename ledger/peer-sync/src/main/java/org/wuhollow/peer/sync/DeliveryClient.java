@@ -31,6 +31,12 @@ public interface DeliveryClient {
   interface BlockStream extends AutoCloseable {
     void requestBlocks(int count);
 
+    /** Returns the bytes of requested blocks that have arrived, also of an incomplete one. */
+    long getReceivedBytes();
+
+    /** Returns the bytes that have arrived of an incomplete block, or 0. */
+    long getPartialBytes();
+
     @Override
     void close();
   }

@@ -2,6 +2,7 @@ package org.wuhollow.peer.sync;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -57,11 +59,14 @@ public final class GrpcDeliveryClient implements DeliveryClient {
       channel = streamChannels.acquireChannel(node);
     } catch (IllegalArgumentException nodeWasRemoved) {
       observer.onEnd("node " + nodeId + " is not in the configuration");
-      return new CallStream(_ -> {}, () -> {});
+      return new CallStream(_ -> {}, () -> {}, new ByteCounter());
     }
+    var counter = new ByteCounter();
     var hasFailed = new AtomicBoolean();
     ClientCall<DeliverRequest, Block> call =
-        channel.newCall(DeliveryServiceGrpc.getDeliverMethod(), CallOptions.DEFAULT);
+        channel.newCall(
+            DeliveryServiceGrpc.getDeliverMethod(),
+            CallOptions.DEFAULT.withStreamTracerFactory(counter));
     call.start(
         new ClientCall.Listener<>() {
           @Override
@@ -81,13 +86,15 @@ public final class GrpcDeliveryClient implements DeliveryClient {
     return new CallStream(
         call::request,
         () -> {
-          if (hasFailed.get()) {
+          // After a cancellation, the source's socket would still send what it has buffered.
+          if (hasFailed.get() || counter.partialBytes.get() > 0) {
             channel.shutdownNow();
           } else {
             call.cancel("the peer has changed its source", null);
             streamChannels.releaseChannel(node, channel);
           }
-        });
+        },
+        counter);
   }
 
   @Override
@@ -134,7 +141,41 @@ public final class GrpcDeliveryClient implements DeliveryClient {
     return node;
   }
 
-  private record CallStream(IntConsumer onRequest, Runnable onClose) implements BlockStream {
+  /** Counts the response bytes of one call as they arrive. */
+  private static final class ByteCounter extends ClientStreamTracer.Factory {
+    private final AtomicLong receivedBytes = new AtomicLong();
+    private final AtomicLong partialBytes = new AtomicLong();
+
+    @Override
+    public ClientStreamTracer newClientStreamTracer(
+        ClientStreamTracer.StreamInfo info, Metadata headers) {
+      return new ClientStreamTracer() {
+        @Override
+        public void inboundWireSize(long sizeBytes) {
+          receivedBytes.addAndGet(sizeBytes);
+          partialBytes.addAndGet(sizeBytes);
+        }
+
+        @Override
+        public void inboundMessageRead(int sequence, long wireSize, long uncompressedSize) {
+          partialBytes.set(0);
+        }
+      };
+    }
+  }
+
+  private record CallStream(IntConsumer onRequest, Runnable onClose, ByteCounter counter)
+      implements BlockStream {
+    @Override
+    public long getReceivedBytes() {
+      return counter.receivedBytes.get();
+    }
+
+    @Override
+    public long getPartialBytes() {
+      return counter.partialBytes.get();
+    }
+
     @Override
     public void requestBlocks(int count) {
       onRequest.accept(count);

@@ -4,6 +4,7 @@ import java.util.function.BiConsumer;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.sync.SourceSelector.Reason;
 import org.wuhollow.peer.validate.ChainVerifier;
+import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.SignedHeader;
 
 /** What the monitors observe and control of their own peer. No method blocks. */
@@ -22,6 +23,15 @@ interface LocalPeer {
 
   /** Returns the total time spent waiting for sources, which excludes the ledger's backpressure. */
   long getWaitedMs();
+
+  /** Returns the bytes that the present stream has delivered, also of an incomplete block. */
+  long getStreamedBytes();
+
+  /** Returns the bytes that the present stream has delivered of an incomplete block, or 0. */
+  long getPartialBytes();
+
+  /** Returns whether {@code block} is the final block after the last received one. */
+  boolean isNextBlock(Block block);
 
   /** Raises the known height if the {@code head} of {@code nodeId} is final. */
   ChainVerifier.HeadVerdict verifyHead(int nodeId, SignedHeader head);

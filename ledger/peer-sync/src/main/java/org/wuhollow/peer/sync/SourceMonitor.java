@@ -9,11 +9,15 @@ import org.wuhollow.protocol.HeadRequest;
  * Feeds a {@link SourceSelector} with the heads of the peer's neighbors, and applies its choice.
  * Confined to the scheduler.
  */
-final class SourceMonitor {
+final class SourceMonitor implements AutoCloseable {
   /** Between checks that no stall depends on, and between all checks of an idle peer. */
   static final long SLOW_INTERVAL_MS = 2_000;
 
   private static final long INTERVAL_MS = 100;
+
+  /** Between polls while blocks flow, or while this peer's own validation is the limit. */
+  private static final long QUIET_INTERVAL_MS = 500;
+
   private static final long IDLE_THRESHOLD_MS = 5_000;
 
   /** The first polls of a stall take half the interval: failures on one path add their delays. */
@@ -37,6 +41,7 @@ final class SourceMonitor {
   private final SyncScheduler scheduler;
   private final ChangeListener listener;
   private final HeadPoller poller;
+  private final SourceProber prober;
 
   private volatile Sources sources;
   private SourceSelector selector;
@@ -50,6 +55,7 @@ final class SourceMonitor {
   private int unansweredPollCount;
   private int preferredIndex;
   private long lastSuspicionMs;
+  private long lastNeighborPollMs;
   private long parentBacklogMs;
   private long standbyBacklogMs;
 
@@ -66,13 +72,26 @@ final class SourceMonitor {
     this.listener = listener;
     // A neighbor is asked so often that its false claim would displace every source in turn.
     poller = new HeadPoller(peer, client, scheduler, () -> {});
+    prober =
+        new SourceProber(
+            peer,
+            client,
+            scheduler,
+            nodeId -> changeSource(Reason.LAGGING, nodeId, "sends the next block faster"));
     lastSuspicionMs = scheduler.getTimeMs();
+    lastNeighborPollMs = lastSuspicionMs - QUIET_INTERVAL_MS;
     setConfiguration(client.getReachableConfiguration(peer.getConfiguration()));
   }
 
   void start() {
     openStream(0);
     scheduler.schedule(0, this::pollPreferredSource);
+  }
+
+  /** For the time after the scheduler has stopped. */
+  @Override
+  public void close() {
+    prober.close();
   }
 
   /** Returns the number of peers between this one and its orderer. Thread-safe. */
@@ -114,12 +133,18 @@ final class SourceMonitor {
     long nowMs = scheduler.getTimeMs();
     if (nowMs - Math.max(peer.getLastBlockTimeMs(), lastSuspicionMs) > SLOW_INTERVAL_MS) {
       lastSuspicionMs = nowMs;
-      abandonSource(Reason.LAGGING, description);
+      if (prober.isProbeNeeded()) {
+        prober.probeNextNode(
+            sources.rankedIds().stream().filter(id -> id != selector.getSourceId()).toList());
+      } else {
+        abandonSource(Reason.LAGGING, description);
+      }
     }
   }
 
   private void setConfiguration(NetworkConfiguration configuration) {
     configurationNumber = configuration.getNumber();
+    prober.close();
     parentBacklogMs = 0;
     sources = Sources.forPeer(peerId, configuration.getOrderers(), configuration.getPeers());
     selector =
@@ -166,10 +191,16 @@ final class SourceMonitor {
     stalledPollCount = isStalled && !isIdle() ? stalledPollCount + 1 : 0;
     polledHeight = height;
     polledKnownHeight = peer.getKnownHeight();
-    sources.listNeighborIds().stream()
-        .filter(nodeId -> nodeId != selector.getSourceId())
-        .limit(stalledPollCount + 1L)
-        .forEach(this::requestHead);
+    long nowMs = scheduler.getTimeMs();
+    boolean isQuiet =
+        !isStalled && (!isWaiting || nowMs - peer.getLastBlockTimeMs() < INTERVAL_MS / 2);
+    if (!isQuiet || nowMs - lastNeighborPollMs >= QUIET_INTERVAL_MS) {
+      lastNeighborPollMs = nowMs;
+      sources.listNeighborIds().stream()
+          .filter(nodeId -> nodeId != selector.getSourceId())
+          .limit(stalledPollCount + 1L)
+          .forEach(this::requestHead);
+    }
     unansweredPollCount = isStalled ? unansweredPollCount + 1 : 0;
     // A neighbor that answers may be stalled too, and one that is ahead may have no spare stream.
     if ((height < polledKnownHeight ? stalledPollCount : unansweredPollCount)
@@ -213,6 +244,7 @@ final class SourceMonitor {
               && head.response().getFirstHeight() <= peer.getReceivedHeight() + 1
               && !selector.isInBackoff(nodeId)
               && !selector.isCatchingUp()
+              && !prober.isProbeNeeded()
               && isPreferred(nodeId)) {
             changeSource(Reason.PREFERRED, nodeId, "is preferred and current");
           }
@@ -237,7 +269,12 @@ final class SourceMonitor {
   }
 
   private void compareSource() {
-    selector.findLeadingNode().ifPresent(id -> changeSource(Reason.LAGGING, id, "is ahead of it"));
+    List<Integer> leadingIds = selector.listLeadingNodes();
+    if (prober.isProbeNeeded()) {
+      prober.probeNextNode(leadingIds);
+    } else if (!leadingIds.isEmpty()) {
+      changeSource(Reason.LAGGING, leadingIds.getFirst(), "is ahead of it");
+    }
   }
 
   private void changeSource(Reason reason, int nodeId, String description) {
@@ -257,6 +294,7 @@ final class SourceMonitor {
 
   private void openStream(long delayMs) {
     long number = ++streamNumber;
+    prober.close();
     preferredIndex = 0;
     scheduleForStream(
         number,

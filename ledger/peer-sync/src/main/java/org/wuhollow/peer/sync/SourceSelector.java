@@ -5,7 +5,6 @@ import static java.util.Comparator.comparingLong;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -98,8 +97,8 @@ final class SourceSelector {
         (lead, _) -> new Lead(height, lead.targetHeight(), lead.gapBlocks(), lead.startWaitedMs()));
   }
 
-  /** Returns the node with the lowest threshold among those whose lead has reached theirs. */
-  Optional<Integer> findLeadingNode() {
+  /** Returns the nodes whose lead has reached their threshold, the lowest threshold first. */
+  List<Integer> listLeadingNodes() {
     long height = receivedHeight.getAsLong();
     leadByNodeId.remove(sourceId);
     leadByNodeId.values().removeIf(lead -> lead.provenHeight() <= height);
@@ -112,8 +111,9 @@ final class SourceSelector {
     return leadByNodeId.entrySet().stream()
         .filter(entry -> nowWaitedMs - entry.getValue().startWaitedMs() >= getThresholdMs(entry))
         .filter(entry -> sources.rankedIds().contains(entry.getKey()))
-        .min(comparingLong(this::getThresholdMs))
-        .map(Map.Entry::getKey);
+        .sorted(comparingLong(this::getThresholdMs))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Leaves the source for {@code nodeId}. */

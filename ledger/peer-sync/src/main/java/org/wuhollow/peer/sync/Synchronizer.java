@@ -197,6 +197,7 @@ public final class Synchronizer implements AutoCloseable {
   @Override
   public void close() {
     scheduler.stop();
+    sourceMonitor.close();
     Threads.stopLoop(receiverThread);
     client.close();
     service.close();

@@ -26,6 +26,19 @@ class CatchUpPlannerTest {
     assertThat(planSnapshot(height)).isEmpty();
   }
 
+  /**
+   * The window has its default of 1,000 blocks, and the cold replay runs at twice the live rate.
+   */
+  @Test
+  void peerThatReturnsAfterAMinuteReplays() {
+    long startHeight = HEAD_HEIGHT - 105 * BLOCKS_PER_SECOND;
+    long height = replayFor(startHeight, 16, 2 * BLOCKS_PER_SECOND);
+    LedgerDescription source =
+        describeSource(height).toBuilder().setWindowBlockBytes(1_000 * BLOCK_BYTES).build();
+
+    assertThat(planner.planSnapshot(source, height)).isEmpty();
+  }
+
   @Test
   void farBehindPeerFetchesTheChangesAtOnceAndPausesItsReplay() {
     CatchUpPlanner.SnapshotPlan plan = planSnapshot(70_000).orElseThrow();

@@ -31,9 +31,7 @@ class RecoveryFuzzTest {
     ByteMutator.Target target =
         bytes ->
             StripedReplay.verifyStripe(
-                chain.getGenesis(),
-                BlockDownload.createRange(1, 3),
-                StoredBlockList.parseFrom(bytes).getBlocksList());
+                BlockDownload.createRange(1, 3), StoredBlockList.parseFrom(bytes).getBlocksList());
     target.acceptBytes(stripe.build().toByteString());
 
     assertThat(

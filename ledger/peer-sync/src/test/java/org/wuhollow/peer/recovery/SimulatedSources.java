@@ -35,6 +35,8 @@ final class SimulatedSources implements RecoverySources, AutoCloseable {
   /** The link fails after this many more blocks. */
   long remainingBlockCount = Long.MAX_VALUE;
 
+  int updateRequestCount;
+
   private final FileSystem peerDisk;
   private final int organizationPeerCount;
 
@@ -74,7 +76,9 @@ final class SimulatedSources implements RecoverySources, AutoCloseable {
   }
 
   @Override
-  public void learnConfiguration(Ledger openLedger) {}
+  public void learnConfiguration(Ledger openLedger) {
+    updateRequestCount++;
+  }
 
   @Override
   public Optional<LedgerDescription> describeOwnOrganization(long committedHeight) {

@@ -21,6 +21,13 @@ final class ScriptedNetwork implements DeliveryClient {
     volatile boolean isDown;
     volatile long maxDeliveredHeight = Long.MAX_VALUE;
     volatile long firstHeight = 1;
+
+    /** What the node sends on each stream, if blocks have a {@link #blockBytes}. */
+    volatile long bytesPerMs = Long.MAX_VALUE;
+
+    /** For a {@link #blockFilter} that returns a smaller block. */
+    volatile long maxBlockBytes = Long.MAX_VALUE;
+
     volatile UnaryOperator<Block> blockFilter = UnaryOperator.identity();
     volatile UnaryOperator<HeadResponse.Builder> headFilter = UnaryOperator.identity();
     volatile long reportedHeight = -1;
@@ -33,6 +40,13 @@ final class ScriptedNetwork implements DeliveryClient {
 
   volatile boolean isCertificateAccepted = true;
 
+  /** If positive, a block arrives only once {@link #transferBytes} has sent this many bytes. */
+  volatile long blockBytes;
+
+  /** The streams that carry a block share this rate equally. */
+  volatile long linkBytesPerMs = 100_000;
+
+  private final Thread testThread = Thread.currentThread();
   private final TestChain chain;
   private final Map<Integer, Node> nodeById = new ConcurrentHashMap<>();
   private final List<Stream> streams = new CopyOnWriteArrayList<>();
@@ -45,7 +59,7 @@ final class ScriptedNetwork implements DeliveryClient {
     this.onBlockRequest = onBlockRequest;
   }
 
-  /** Returns null before the first stream. */
+  /** Returns the receiver's last stream, or null before its first one. */
   Stream findLastStream() {
     return lastStream;
   }
@@ -57,6 +71,14 @@ final class ScriptedNetwork implements DeliveryClient {
   /** Makes the open streams react to new blocks and changed behavior. */
   void deliverBlocks() {
     streams.forEach(stream -> stream.requestBlocks(0));
+  }
+
+  void transferBytes(long durationMs) {
+    List<Stream> sending = streams.stream().filter(Stream::hasBlockToSend).toList();
+    for (Stream stream : sending) {
+      stream.addBytes(
+          durationMs * Math.min(stream.node.bytesPerMs, linkBytesPerMs / sending.size()));
+    }
   }
 
   @Override
@@ -72,7 +94,10 @@ final class ScriptedNetwork implements DeliveryClient {
   @Override
   public BlockStream openStream(int nodeId, long startHeight, BlockObserver observer) {
     var stream = new Stream(nodeId, startHeight, observer);
-    lastStream = stream;
+    // A probe runs on the scheduler.
+    if (!Thread.currentThread().equals(testThread)) {
+      lastStream = stream;
+    }
     streams.add(stream);
     stream.node.openedStreamCount.incrementAndGet();
     return stream;
@@ -105,6 +130,8 @@ final class ScriptedNetwork implements DeliveryClient {
     private int requestedCount;
     private int windowBlockCount;
     private boolean hasEnded;
+    private long receivedBytes;
+    private long partialBytes;
 
     Stream(int nodeId, long nextHeight, BlockObserver observer) {
       this.nodeId = nodeId;
@@ -132,11 +159,33 @@ final class ScriptedNetwork implements DeliveryClient {
         observer.onEnd("unavailable");
         return;
       }
-      while (requestedCount > 0
-          && nextHeight <= Math.min(chain.getHeight(), node.maxDeliveredHeight)) {
+      while (hasBlockToSend() && partialBytes >= Math.min(blockBytes, node.maxBlockBytes)) {
+        partialBytes = 0;
         requestedCount--;
         observer.onBlock(node.blockFilter.apply(chain.getBlock(nextHeight++)));
       }
+    }
+
+    private synchronized boolean hasBlockToSend() {
+      return !hasEnded
+          && requestedCount > 0
+          && nextHeight <= Math.min(chain.getHeight(), node.maxDeliveredHeight);
+    }
+
+    private synchronized void addBytes(long sizeBytes) {
+      receivedBytes += sizeBytes;
+      partialBytes += sizeBytes;
+      sendBlocks(0);
+    }
+
+    @Override
+    public synchronized long getReceivedBytes() {
+      return receivedBytes;
+    }
+
+    @Override
+    public synchronized long getPartialBytes() {
+      return partialBytes;
     }
 
     @Override

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.sync.SourceSelector.Reason;
 import org.wuhollow.peer.validate.ChainVerifier;
+import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.SignedHeader;
@@ -154,6 +155,22 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
   @Override
   public long getWaitedMs() {
     return network.isEnabled(ModelParameter.SOURCE_LOOP) ? getTimeMs() : waitClock.getTotalMs();
+  }
+
+  /** A simulated block arrives whole. */
+  @Override
+  public long getPartialBytes() {
+    return 0;
+  }
+
+  @Override
+  public long getStreamedBytes() {
+    return 0;
+  }
+
+  @Override
+  public boolean isNextBlock(Block block) {
+    return false;
   }
 
   @Override

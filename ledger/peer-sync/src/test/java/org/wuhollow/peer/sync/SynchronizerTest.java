@@ -6,9 +6,8 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.block.Batches;
@@ -34,7 +34,6 @@ import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.SignedHeader;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Runs peer 6, whose parent is orderer 11, against scripted nodes in simulated time. */
 class SynchronizerTest {
@@ -121,23 +120,115 @@ class SynchronizerTest {
     }
   }
 
-  @Test
-  @ExpectedFailure("a peer on a slow link never gets a block that takes over 4.5 s")
-  void receivesABlockThatTakesSecondsFromAnySource() throws Exception {
-    long transferMs = 15_000;
-    List<ScriptedNetwork.Node> nodes = IntStream.range(0, 100).mapToObj(network::getNode).toList();
-    nodes.forEach(node -> node.maxDeliveredHeight = 0);
-    appendBlocks(1);
-    Map<ScriptedNetwork.Stream, Long> openingTimesMs = new HashMap<>();
-    synchronizer.start(HistorySource.NONE);
+  /** Appends a block of {@code sizeBytes}, and returns the time until the peer has committed it. */
+  private long measureTransferMs(long sizeBytes, Runnable appendBlock) throws InterruptedException {
+    long startMs = scheduler.getTimeMs();
+    long height = chain.getHeight() + 1;
+    network.blockBytes = sizeBytes;
+    appendBlock.run();
+    transferBytesPeriodically();
+    waitUntil("the block arrives", () -> ledger.get().getHeight() >= height);
+    return scheduler.getTimeMs() - startMs;
+  }
 
-    waitUntil(
-        "one stream stays open for the block's transfer",
+  private void transferBytesPeriodically() {
+    network.transferBytes(10);
+    scheduler.schedule(10, this::transferBytesPeriodically);
+  }
+
+  @Test
+  void receivesABlockThatTakesSecondsFromAnySource() throws Exception {
+    appendBlocks(1);
+    startCurrentPeer();
+    network.linkBytesPerMs = 250;
+
+    assertThat(measureTransferMs(15_000 * 250, () -> appendBlocks(1))).isBetween(15_000L, 18_000L);
+    assertThat(getSourceChangeCount("lagging")).isZero();
+  }
+
+  @Test
+  void briefSilencesOfTheSourceDoNotInterruptASlowTransfer() throws Exception {
+    appendBlocks(1);
+    startCurrentPeer();
+    network.linkBytesPerMs = 250;
+    ScriptedNetwork.Node parent = network.getNode(PARENT_ID);
+    for (long startMs = 8_000; startMs < 25_000; startMs += 2_000) {
+      scheduler.schedule(startMs, () -> parent.bytesPerMs = 0);
+      scheduler.schedule(startMs + 900, () -> parent.bytesPerMs = Long.MAX_VALUE);
+    }
+
+    assertThat(measureTransferMs(15_000 * 250, () -> appendBlocks(1))).isLessThan(28_000);
+    assertThat(getSourceChangeCount("lagging")).isZero();
+  }
+
+  @Test
+  void headsOfALaterConfigurationDoNotInterruptASlowTransfer() throws Exception {
+    appendBlocks(1);
+    startCurrentPeer();
+    network.linkBytesPerMs = 250;
+    Runnable appendUpdate =
         () -> {
-          long nowMs = scheduler.getTimeMs();
-          return nowMs - openingTimesMs.computeIfAbsent(network.findLastStream(), _ -> nowMs)
-              >= transferMs;
-        });
+          chain.appendWindowUpdate(30);
+          appendBlocks(1);
+        };
+
+    assertThat(measureTransferMs(15_000 * 250, appendUpdate)).isLessThan(18_000);
+  }
+
+  @Test
+  void neighborThatSendsASmallForgedBlockDoesNotInterruptASlowTransfer() throws Exception {
+    appendBlocks(1);
+    startCurrentPeer();
+    network.linkBytesPerMs = 250;
+    network.getNode(STANDBY_ID).maxBlockBytes = 100;
+    network.getNode(STANDBY_ID).blockFilter = block -> block.toBuilder().clearPayloads().build();
+
+    assertThat(measureTransferMs(15_000 * 250, () -> appendBlocks(1))).isLessThan(18_000);
+    assertThat(network.getNode(STANDBY_ID).openedStreamCount).hasPositiveValue();
+    assertThat(getSourceChangeCount("lagging")).isZero();
+  }
+
+  /** The link needs 10 ms or 2 s for the block, and a trickling node needs 1,000 s. */
+  @ParameterizedTest
+  @CsvSource({"100000, false, 400", "500, false, 4000", "100000, true, 4000", "500, true, 6000"})
+  void sourceThatTricklesABlockIsReplaced(long linkBytesPerMs, boolean doOthersTrickle, long maxMs)
+      throws Exception {
+    appendBlocks(1);
+    startCurrentPeer();
+    network.linkBytesPerMs = linkBytesPerMs;
+    (doOthersTrickle ? List.of(PARENT_ID, STANDBY_ID, 12) : List.of(PARENT_ID))
+        .forEach(nodeId -> network.getNode(nodeId).bytesPerMs = 1);
+
+    assertThat(measureTransferMs(1_000_000, () -> appendBlocks(1))).isLessThan(maxMs);
+  }
+
+  @Test
+  void peerThatOnlyCommitsItsBacklogDoesNotAskForUpdates() throws Exception {
+    IntStream.rangeClosed(12, 14).forEach(nodeId -> network.getNode(nodeId).isDown = true);
+    var commitPermits = new Semaphore(0);
+    ledger.get().addCommitListener(_ -> commitPermits.acquireUninterruptibly());
+    appendBlocks(1);
+    synchronizer.start(history);
+    try {
+      advanceTimeWithoutCommit(100);
+      Conditions.waitUntil("block 1 is in its commit", commitPermits::hasQueuedThreads);
+      appendBlocks(1);
+      advanceTimeWithoutCommit(8_000);
+    } finally {
+      commitPermits.release(3);
+    }
+    advanceTime(8_000);
+    appendBlocks(1);
+    waitUntil("block 3 arrives", () -> ledger.get().getHeight() == 3);
+
+    assertThat(history.updateRequestCount).hasValue(1);
+  }
+
+  private void advanceTimeWithoutCommit(long durationMs) throws InterruptedException {
+    long endMs = scheduler.getTimeMs() + durationMs;
+    do {
+      scheduler.awaitIdleReceiver(synchronizer.getStatus().sourceId());
+    } while (scheduler.runNextTask(endMs));
   }
 
   static Stream<Named<UnaryOperator<Block>>> listAlterations() {

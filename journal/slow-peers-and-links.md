@@ -1,0 +1,5 @@
+# Slow peers and slow links
+
+## A slow link or a trickling source
+
+## Connections
