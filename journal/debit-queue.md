@@ -80,4 +80,4 @@ The last row's two slow runs were in one cluster, while a build started on the h
 ## An account that credits keep refilling
 
 If credits cover only a part of an account's debits, the rest time out as `CONFLICT`. By reading: each credit stays in the balance until the debit that it covers has committed, so the balance does not fall below about a commit latency of credits.
-The owner's peer therefore finds a small debit covered, and a rejection would be false. The bank's queue serves it at the rate of the credits. This was left as it is, and not run again.
+The owner's peer therefore finds a small debit covered, and a rejection would be false. The bank's queue serves it at the rate of the credits. Such a debit now [ends after 5 s](bugs/refilled-account-times-debits-out.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The SDK had the banks reserve each payment although it knew that a required member was unreachable. The banks charged the abandoned reservations to the payer.
 
-**Fix.** An attempt with a debit waits for an unreachable required member before it asks any bank. A client's first attempt in an outage still abandons its reservations.
+**Fix.** An attempt with a debit waits for an unreachable required member before it asks any bank. A [later fix](stalls-lock-out-payer.md) covers a client's first attempt in an outage.
 
 **Cost.** None.
 

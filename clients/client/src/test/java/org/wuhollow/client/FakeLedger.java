@@ -65,6 +65,9 @@ final class FakeLedger {
   /** Must endorse each increment besides the caller and the guard. A rejection reads their keys. */
   OrganizationSet furtherRequiredOrganizations = OrganizationSet.EMPTY;
 
+  /** The organization that must also endorse the increments of one key. */
+  final Map<String, Integer> payeeIdsByKey = new HashMap<>();
+
   private final EventLoop loop;
   private final Runnable commitListener;
   private final EndorsementVerifier verifier = new EndorsementVerifier();

@@ -534,6 +534,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
             ? new FakeLedger.Counter(0, Versions.ABSENT)
             : ledger.getCounter(arguments.get("key"));
     int guardId = Integer.parseInt(arguments.getOrDefault("guard", "" + proposal.organizationId()));
+    int payeeId = ledger.payeeIdsByKey.getOrDefault(arguments.get("key"), guardId);
     ByteString value =
         ByteString.copyFrom(new byte[Integer.parseInt(arguments.getOrDefault("value_bytes", "8"))]);
     KeyEntry entry =
@@ -547,7 +548,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     return new TransactionResult(
             contract.getVersion(),
             ledger.identityVersion,
-            OrganizationSet.of(proposal.organizationId(), guardId)
+            OrganizationSet.of(proposal.organizationId(), guardId, payeeId)
                 .union(ledger.furtherRequiredOrganizations),
             List.of(entry),
             List.of(),

@@ -33,8 +33,40 @@ class ReservationOrderTest extends SimulatedClientTest {
 
     assertAllCommitted(network.runLoad(client, 20, 5, index -> createPayment("k" + index)), 6_500);
 
-    // The first attempt finds the outage.
-    assertThat(bankPeer.proposalCount).isBetween(20, 21);
+    assertThat(bankPeer.proposalCount).isEqualTo(20);
+  }
+
+  @Test
+  void reservesNothingWhileThePayeeIsPaused() {
+    network.getPeers(3).forEach(peer -> peer.resumeTimeMs = loop.getTimeMs() + 3_000);
+    loop.schedule(2_900, () -> assertThat(bankPeer.proposalCount).isZero());
+
+    assertAllCommitted(network.runLoad(client, 20, 10, index -> createPayment("k" + index)), 4_500);
+
+    assertThat(bankPeer.proposalCount).isEqualTo(20);
+  }
+
+  @Test
+  void reservesNothingForAnAttemptThatThePayeeRefuses() {
+    network.getPeer(31).scriptedFailures.add(Failure.Code.KEY_BUSY);
+
+    assertAllCommitted(List.of(network.run(client, createPayment("k"))), 2_000);
+
+    assertThat(bankPeer.proposalCount).isOne();
+  }
+
+  @Test
+  void pausedPayeeHoldsUpNoOtherPaymentOfItsRoundForLong() {
+    ledger.furtherRequiredOrganizations = OrganizationSet.EMPTY;
+    network.getPeers(3).forEach(peer -> peer.resumeTimeMs = loop.getTimeMs() + 4_000);
+    ledger.payeeIdsByKey.put("blocked", 3);
+    var blocked = network.submit(client, createPayment("blocked"));
+
+    assertAllCommitted(List.of(network.run(client, createPayment("k"))), 1_500);
+
+    assertThat(blocked).isNotDone();
+    assertThat(bankPeer.proposalCount).isOne();
+    assertAllCommitted(List.of(loop.await(blocked)), 5_000);
   }
 
   @Test
@@ -43,6 +75,6 @@ class ReservationOrderTest extends SimulatedClientTest {
 
     assertAllCommitted(List.of(network.run(client, createPayment("k"))), 6_000);
 
-    assertThat(bankPeer.proposalCount).isEqualTo(2);
+    assertThat(bankPeer.proposalCount).isOne();
   }
 }

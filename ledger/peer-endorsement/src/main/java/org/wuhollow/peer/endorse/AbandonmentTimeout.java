@@ -17,14 +17,30 @@ final class AbandonmentTimeout {
   private static final long ORDERING_NANOS = Duration.ofMillis(500).toNanos();
   private static final long SAMPLE_LIFETIME_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A longer interval between two blocks can be a stall of the orderers, or of this peer. */
+  private static final long MAX_FLOW_STEP_NANOS = Duration.ofMillis(100).toNanos();
+
   private record Sample(long commitNanos, long timeNanos) {}
 
   private final Map<Integer, Sample> samplesByMemberId = new HashMap<>();
   private long blockTimeoutNanos;
   private long measuredNanos;
+  private long flowNanos;
 
   long getTimeoutNanos() {
     return Math.max(Math.max(MIN_TIMEOUT_NANOS, blockTimeoutNanos + ORDERING_NANOS), measuredNanos);
+  }
+
+  /**
+   * Returns the total time for which blocks have flowed. A member's delays are measured in it, so
+   * that no stall counts against the member.
+   */
+  long getFlowNanos() {
+    return flowNanos;
+  }
+
+  void recordBlockInterval(long intervalNanos) {
+    flowNanos += Math.min(intervalNanos, MAX_FLOW_STEP_NANOS);
   }
 
   void setBlockTimeout(Duration blockTimeout) {

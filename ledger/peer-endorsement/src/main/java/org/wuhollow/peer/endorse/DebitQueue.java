@@ -33,6 +33,9 @@ final class DebitQueue {
 
   private static final long OVERTAKING_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** For this long, a debit whose funds the earlier ones have taken can wait for credits. */
+  private static final long CREDIT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final int MAX_WAITERS_PER_MEMBER = 8_192;
 
   /** Receives the effects of a scan. */
@@ -42,8 +45,18 @@ final class DebitQueue {
     /** A debit of a non-guard has caused a discard, at the expense of another member. */
     void onAbandonedDebit(Debit debit);
 
-    /** A non-guard has not used its turn, for which another member has waited. */
+    /**
+     * A non-guard has not used its turn while blocks flowed, for which another member has waited.
+     */
     void onUnusedTurn(int memberId);
+  }
+
+  /** The answer to a request for a turn. */
+  enum Decision {
+    GRANTED,
+    WAITING,
+    /** Earlier debits have spent its funds, and the credits since then do not reach it. */
+    FUNDS_UNAVAILABLE
   }
 
   private enum State {
@@ -56,13 +69,24 @@ final class DebitQueue {
 
   private static final class Waiter {
     final long arrivalNanos;
+
+    /** Once the table's total of valid debits exceeds this, only later credits can cover it. */
+    final BigInteger maxValidUnits;
+
     Reservations.Attempt attempt;
     Reservations.Outflow outflow;
     State state = State.WAITING;
     boolean exceedsLimit;
     long expiryNanos;
+    long turnFlowNanos;
 
-    Waiter(Reservations.Attempt attempt, Reservations.Outflow outflow, long nowNanos) {
+    Waiter(
+        Reservations.Attempt attempt,
+        Reservations.Outflow outflow,
+        ReservationTable table,
+        long nowNanos) {
+      maxValidUnits =
+          table.getTotalValidUnits().add(table.getSettledBalance()).subtract(outflow.units());
       this.attempt = attempt;
       this.outflow = outflow;
       arrivalNanos = nowNanos;
@@ -96,8 +120,8 @@ final class DebitQueue {
     return waiters.isEmpty();
   }
 
-  /** Returns whether it is the turn of {@code attempt}, which otherwise keeps its position. */
-  boolean requestTurn(
+  /** An {@code attempt} that is {@code WAITING} keeps its position. */
+  Decision requestTurn(
       Reservations.Attempt attempt,
       Reservations.Outflow outflow,
       boolean hasNewBalance,
@@ -109,7 +133,7 @@ final class DebitQueue {
     }
     boolean isNew = waiter == null;
     if (waiter == null) {
-      waiter = new Waiter(attempt, outflow, nowNanos);
+      waiter = new Waiter(attempt, outflow, table, nowNanos);
       waiters.put(attempt.operation(), waiter);
     }
     waiter.attempt = attempt;
@@ -127,7 +151,22 @@ final class DebitQueue {
         && waiterCountsByMemberId.getOrDefault(waiter.getMemberId(), 0) > MAX_WAITERS_PER_MEMBER) {
       waiters.remove(attempt.operation());
     }
-    return waiter.state == State.GRANTED;
+    if (lacksFunds(waiter, nowNanos)) {
+      waiters.remove(attempt.operation());
+      return Decision.FUNDS_UNAVAILABLE;
+    }
+    return waiter.state == State.GRANTED ? Decision.GRANTED : Decision.WAITING;
+  }
+
+  /**
+   * Each credit stays in the balance until the debit that it covers has committed. So an account
+   * whose debits exceed its credits never shows a balance that would justify a rejection.
+   */
+  private boolean lacksFunds(Waiter waiter, long nowNanos) {
+    return waiter.state == State.WAITING
+        && !waiter.exceedsLimit
+        && nowNanos - waiter.arrivalNanos > CREDIT_TIMEOUT_NANOS
+        && table.getTotalValidUnits().compareTo(waiter.maxValidUnits) > 0;
   }
 
   /** Ends the turn of an operation whose debit the table now holds. */
@@ -155,7 +194,9 @@ final class DebitQueue {
       Waiter waiter = remaining.next();
       if (nowNanos - waiter.expiryNanos > 0) {
         remaining.remove();
-        if (waiter.state == State.GRANTED && waiter.outflow.foreignLimit() != null) {
+        if (waiter.state == State.GRANTED
+            && waiter.outflow.foreignLimit() != null
+            && abandonment.getFlowNanos() - waiter.turnFlowNanos > TURN_TIMEOUT_NANOS / 2) {
           lapsedMemberIds.add(waiter.getMemberId());
         }
       }
@@ -220,7 +261,8 @@ final class DebitQueue {
         && units.compareTo(table.getPendingUnits()) <= 0;
   }
 
-  private static void startTurn(Waiter waiter, State state, long nowNanos) {
+  private void startTurn(Waiter waiter, State state, long nowNanos) {
+    waiter.turnFlowNanos = abandonment.getFlowNanos();
     waiter.state = state;
     waiter.expiryNanos = nowNanos + TURN_TIMEOUT_NANOS;
   }

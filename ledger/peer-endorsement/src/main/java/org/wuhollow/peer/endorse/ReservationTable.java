@@ -25,6 +25,7 @@ final class ReservationTable {
    * @param isForeign whether its caller's member is no guard of the account
    */
   record Debit(
+      Hash id,
       BigInteger units,
       long expiryHeight,
       OperationId operation,
@@ -41,6 +42,7 @@ final class ReservationTable {
 
   private final Map<Integer, BigInteger> foreignUnitsByMemberId = new HashMap<>();
   private BigInteger pendingUnits = BigInteger.ZERO;
+  private BigInteger totalValidUnits = BigInteger.ZERO;
   private BigInteger balance = BigInteger.ZERO;
 
   /**
@@ -85,6 +87,11 @@ final class ReservationTable {
     return pendingById.sequencedValues();
   }
 
+  /** Returns the sum of all debits that have become valid since this table was created. */
+  BigInteger getTotalValidUnits() {
+    return totalValidUnits;
+  }
+
   boolean isPending(Hash id) {
     return pendingById.containsKey(id);
   }
@@ -122,10 +129,10 @@ final class ReservationTable {
     generation = Math.incrementExact(generation);
   }
 
-  void addDebit(Hash id, Debit debit) {
-    Debit earlier = pendingById.get(id);
+  void addDebit(Debit debit) {
+    Debit earlier = pendingById.get(debit.id());
     if (earlier == null || earlier.units().compareTo(debit.units()) < 0) {
-      pendingById.put(id, debit);
+      pendingById.put(debit.id(), debit);
       BigInteger increase =
           earlier == null ? debit.units() : debit.units().subtract(earlier.units());
       reservedUnits = reservedUnits.add(increase);
@@ -141,6 +148,9 @@ final class ReservationTable {
     }
     addPendingUnits(debit, debit.units().negate());
     retentionHeight = Math.max(retentionHeight, height);
+    if (isValid) {
+      totalValidUnits = totalValidUnits.add(debit.units());
+    }
     if (isValid && height > balanceHeight) {
       validDebits.addLast(new ValidDebit(height, debit.units()));
     } else {

@@ -5,9 +5,12 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -41,6 +44,9 @@ public final class Reservations {
 
   private static final double LAPSE_SHARE = 0.15 / 20;
 
+  /** One pause of a client abandons its debits at all accounts, and counts once. */
+  private static final long MIN_LAPSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /**
    * One transaction that asks for reservations.
    *
@@ -64,7 +70,21 @@ public final class Reservations {
       @Nullable BigInteger foreignLimit) {}
 
   private record PendingTransaction(
-      long expiryHeight, int memberId, long startNanos, List<ReservationTable> tables) {}
+      long expiryHeight,
+      int memberId,
+      long startNanos,
+      long startFlowNanos,
+      List<ReservationTable> tables) {}
+
+  private static final class Lapses {
+    final TimeBudget budget;
+    long nextChargeNanos;
+
+    Lapses(long nowNanos) {
+      budget = new TimeBudget(LAPSE_SHARE, nowNanos);
+      nextChargeNanos = nowNanos;
+    }
+  }
 
   /** The tables with one base ID. */
   private static final class TableSet {
@@ -72,6 +92,9 @@ public final class Reservations {
     final Map<ByteString, ReservationTable> tablesByDebitKey = new HashMap<>();
     final Map<Hash, PendingTransaction> pendingById = new HashMap<>();
     final Map<ReservationTable, DebitQueue> queues = new HashMap<>();
+
+    /** Discarded debits that have held up another member, and that a stall may have delayed. */
+    final Set<Hash> suspectedIds = new HashSet<>();
 
     TableSet(long baseId) {
       this.baseId = baseId;
@@ -82,7 +105,7 @@ public final class Reservations {
   private final LongSupplier nanoTime;
   private final DebitQueue.Listener queueListener = new QueueListener();
   private final Queue<Attempt> dueTurns = new ConcurrentLinkedQueue<>();
-  private final Map<Integer, TimeBudget> lapsesByMemberId = new HashMap<>();
+  private final Map<Integer, Lapses> lapsesByMemberId = new HashMap<>();
   private final AbandonmentTimeout abandonment = new AbandonmentTimeout();
   private TableSet current;
   private long lastBlockNanos;
@@ -114,7 +137,9 @@ public final class Reservations {
   }
 
   private synchronized void settleDebits(long height, List<CommittedTransaction> transactions) {
-    lastBlockNanos = nanoTime.getAsLong();
+    long nowNanos = nanoTime.getAsLong();
+    abandonment.recordBlockInterval(nowNanos - lastBlockNanos);
+    lastBlockNanos = nowNanos;
     for (int i = 0; i < transactions.size() && !current.pendingById.isEmpty(); i++) {
       CommittedTransaction transaction = transactions.get(i);
       // The first copy of a duplicate has the verdict, and can be above a table's height.
@@ -139,6 +164,31 @@ public final class Reservations {
     }
     abandonment.updateTimeout(lastBlockNanos);
     scanQueues(lastBlockNanos);
+    chargeSuspectedDebits();
+  }
+
+  /** A debit is its member's fault once it lacks a verdict after blocks have flowed for a while. */
+  private void chargeSuspectedDebits() {
+    for (Iterator<Hash> ids = current.suspectedIds.iterator(); ids.hasNext(); ) {
+      PendingTransaction pending = current.pendingById.get(ids.next());
+      if (pending == null) {
+        ids.remove();
+      } else if (abandonment.getFlowNanos() - pending.startFlowNanos()
+          > abandonment.getTimeoutNanos() / 2) {
+        ids.remove();
+        chargeLapse(pending.memberId());
+      }
+    }
+  }
+
+  /** A member that is already refused gets no further debt, which bounds its wait. */
+  private void chargeLapse(int memberId) {
+    long nowNanos = nanoTime.getAsLong();
+    Lapses lapses = lapsesByMemberId.computeIfAbsent(memberId, _ -> new Lapses(nowNanos));
+    if (nowNanos - lapses.nextChargeNanos >= 0 && lapses.budget.getDelayNanos(nowNanos) == 0) {
+      lapses.budget.chargeWork(LAPSE_COST_NANOS, nowNanos);
+      lapses.nextChargeNanos = nowNanos + MIN_LAPSE_INTERVAL_NANOS;
+    }
   }
 
   private void scanQueues(long nowNanos) {
@@ -159,11 +209,11 @@ public final class Reservations {
     idsByRequester.forEach(Requester::sendKeyTurns);
   }
 
-  private static void addDebit(
+  private void addDebit(
       TableSet set, ReservationTable table, Attempt attempt, Outflow outflow, long nowNanos) {
     table.addDebit(
-        attempt.id(),
         new ReservationTable.Debit(
+            attempt.id(),
             outflow.units(),
             attempt.expiryHeight(),
             attempt.operation(),
@@ -178,6 +228,7 @@ public final class Reservations {
                         attempt.expiryHeight(),
                         attempt.operation().organizationId(),
                         nowNanos,
+                        abandonment.getFlowNanos(),
                         new ArrayList<>(1)))
             .tables();
     if (!tables.contains(table)) {
@@ -189,9 +240,9 @@ public final class Reservations {
     }
   }
 
-  private static RequestFailure createBusyFailure(String prefix, Outflow outflow) {
+  private static RequestFailure createFailure(Failure.Code code, String prefix, Outflow outflow) {
     return new RequestFailure(
-        Failure.Code.KEY_BUSY,
+        code,
         prefix
             + StateKeys.getContractKey(AccountKeys.getAccountKey(outflow.debitKey()))
                 .toStringUtf8());
@@ -266,15 +317,17 @@ public final class Reservations {
       }
     }
 
-    /** Returns the account's table, or throws {@code KEY_BUSY}. */
+    /** Returns the account's table, or throws {@code KEY_BUSY} or {@code FUNDS_UNAVAILABLE}. */
     private ReservationTable admitOutflow(
         TableSet set, Attempt attempt, Outflow outflow, long nowNanos) {
       int memberId = attempt.operation().organizationId();
       BigInteger limit = outflow.foreignLimit();
-      TimeBudget lapses = limit == null ? null : lapsesByMemberId.get(memberId);
-      if (lapses != null && lapses.getDelayNanos(nowNanos) > 0) {
-        throw createBusyFailure(
-            "the caller's member has abandoned too many reservations to debit ", outflow);
+      Lapses lapses = limit == null ? null : lapsesByMemberId.get(memberId);
+      if (lapses != null && lapses.budget.getDelayNanos(nowNanos) > 0) {
+        throw createFailure(
+            Failure.Code.KEY_BUSY,
+            "the caller's member has abandoned too many reservations to debit ",
+            outflow);
       }
       ReservationTable table =
           set.tablesByDebitKey.computeIfAbsent(outflow.debitKey(), _ -> new ReservationTable());
@@ -284,15 +337,21 @@ public final class Reservations {
               || !table.isCovered(attempt.id(), outflow.units())
               || (limit != null
                   && table.getForeignUnits(memberId).add(outflow.units()).compareTo(limit) > 0);
-      boolean hasTurn =
-          !needsTurn
-              || table.isPending(attempt.id())
-              || set.queues
+      DebitQueue.Decision decision =
+          !needsTurn || table.isPending(attempt.id())
+              ? DebitQueue.Decision.GRANTED
+              : set.queues
                   .computeIfAbsent(
                       table, _ -> new DebitQueue(table, abandonment, queueListener, nowNanos))
                   .requestTurn(attempt, outflow, hasNewBalance, nowNanos);
-      if (!hasTurn || !table.isCovered(attempt.id(), outflow.units())) {
-        throw createBusyFailure("other transactions have reserved the funds of ", outflow);
+      if (decision == DebitQueue.Decision.FUNDS_UNAVAILABLE) {
+        throw createFailure(
+            Failure.Code.FUNDS_UNAVAILABLE, "earlier debits have spent the funds of ", outflow);
+      }
+      if (decision == DebitQueue.Decision.WAITING
+          || !table.isCovered(attempt.id(), outflow.units())) {
+        throw createFailure(
+            Failure.Code.KEY_BUSY, "other transactions have reserved the funds of ", outflow);
       }
       return table;
     }
@@ -316,27 +375,14 @@ public final class Reservations {
       dueTurns.add(attempt);
     }
 
-    /** A debit is not its client's fault if no block has arrived since it could have committed. */
     @Override
     public void onAbandonedDebit(ReservationTable.Debit debit) {
-      if (lastBlockNanos - debit.startNanos() > abandonment.getTimeoutNanos() / 2) {
-        chargeLapse(debit.operation().organizationId());
-      }
+      current.suspectedIds.add(debit.id());
     }
 
     @Override
     public void onUnusedTurn(int memberId) {
       chargeLapse(memberId);
-    }
-
-    /** A member that is already refused gets no further debt, which bounds its wait. */
-    private void chargeLapse(int memberId) {
-      long nowNanos = nanoTime.getAsLong();
-      TimeBudget lapses =
-          lapsesByMemberId.computeIfAbsent(memberId, _ -> new TimeBudget(LAPSE_SHARE, nowNanos));
-      if (lapses.getDelayNanos(nowNanos) == 0) {
-        lapses.chargeWork(LAPSE_COST_NANOS, nowNanos);
-      }
     }
   }
 }

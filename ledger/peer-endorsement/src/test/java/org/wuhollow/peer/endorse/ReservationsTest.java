@@ -29,7 +29,6 @@ import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class ReservationsTest {
   private static final ByteString DEBIT_KEY = StateKeys.create(1, "cash-debit/1");
@@ -190,13 +189,12 @@ class ReservationsTest {
 
   /** Each block credits one debit's amount, and three debits arrive. A commit takes two blocks. */
   @Test
-  @ExpectedFailure(
-      "debits of an account that credits keep refilling time out instead of being rejected")
   void debitsBeyondTheCreditsAreDecidedWithinTheirTimeout() {
     var client = new Client(1, null);
     SequencedMap<Integer, Integer> arrivalHeightsByNumber = new LinkedHashMap<>();
     Map<Integer, Integer> numbersByCommitHeight = new HashMap<>();
     long balance = 10;
+    int paidCount = 0;
     for (int height = 1; height <= 150; height++) {
       for (int index = 0; index < 3; index++) {
         arrivalHeightsByNumber.put(10_000 + 3 * height + index, height);
@@ -205,10 +203,15 @@ class ReservationsTest {
         // Without a balance, the owner's peer would record a rejection.
         if (balance < 10) {
           arrivalHeightsByNumber.remove(number);
-        } else if (!numbersByCommitHeight.containsKey(height + 2)
-            && tryReserve(client, number, height, balance, 10)) {
+          continue;
+        }
+        Failure.Code refusal = findRefusal(client, number, height, balance, 10);
+        if (refusal == null) {
+          assertThat(numbersByCommitHeight.put(height + 2, number)).isNull();
+          paidCount++;
+        }
+        if (refusal != Failure.Code.KEY_BUSY) {
           arrivalHeightsByNumber.remove(number);
-          numbersByCommitHeight.put(height + 2, number);
         }
       }
       nowNanos += TimeUnit.MILLISECONDS.toNanos(400);
@@ -221,11 +224,86 @@ class ReservationsTest {
 
     // 75 blocks are the default timeout of 30 s.
     assertThat(arrivalHeightsByNumber.values()).allMatch(arrivalHeight -> arrivalHeight > 75);
+    assertThat(paidCount).isGreaterThan(140);
+  }
+
+  @Test
+  void debitThatItsFundsCoverWaitsBehindFailingDebitsWithoutALimit() {
+    var client = new Client(1, null);
+    reservations.setBlockTimeout(Duration.ofSeconds(20));
+    reserve(reservations, 1, 5, 100, 100);
+    for (int second = 0; second < 15; second++) {
+      assertThat(findRefusal(client, 2, 5, 100, 100)).isEqualTo(Failure.Code.KEY_BUSY);
+      nowNanos += TimeUnit.SECONDS.toNanos(1);
+    }
+    reservations.recordBlock(6, List.of(createVerdict(1, ValidityFlag.READ_CONFLICT)));
+
+    assertThat(tryReserve(client, 2, 6, 100, 100)).isTrue();
+  }
+
+  /** Blocks flow between the stalls, and the delayed debit arrives in the second one after each. */
+  @Test
+  void anyNumberOfStallsLocksNoMemberOut() {
+    var payer = new Client(2, BigInteger.valueOf(100));
+    var other = new Client(3, BigInteger.valueOf(100));
+    long height = 1;
+    for (int number = 10; number <= 300; number += 10) {
+      assertThat(tryReserve(payer, number, height, 100, 60)).as("debit %d", number).isTrue();
+      nowNanos += TimeUnit.SECONDS.toNanos(2);
+      reservations.recordBlock(++height, List.of());
+      reserve(reservations, other, number + 1, height, 100, 60);
+      reservations.recordBlock(
+          ++height,
+          List.of(
+              createVerdict(number, ValidityFlag.READ_CONFLICT),
+              createVerdict(number + 1, ValidityFlag.READ_CONFLICT)));
+      for (int count = 0; count < 10; count++) {
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(50);
+        reservations.recordBlock(++height, List.of());
+      }
+    }
+  }
+
+  @Test
+  void turnsThatExpireDuringPausesOfThePeerAreNotCharged() {
+    var payer = new Client(2, BigInteger.valueOf(100));
+    var other = new Client(3, BigInteger.valueOf(100));
+    long height = 1;
+    for (int number = 10; number <= 100; number += 10) {
+      assertThat(tryReserve(payer, number, height, 100, 100)).as("debit %d", number).isTrue();
+      assertThat(tryReserve(other, number + 1, height, 100, 100)).isFalse();
+      assertThat(tryReserve(payer, number + 2, height, 100, 100)).isFalse();
+      reservations.recordBlock(
+          ++height, List.of(createVerdict(number, ValidityFlag.READ_CONFLICT)));
+      nowNanos += TimeUnit.SECONDS.toNanos(1);
+      reservations.recordBlock(++height, List.of());
+      reserve(reservations, payer, number + 2, height, 100, 100);
+      reservations.recordBlock(
+          ++height, List.of(createVerdict(number + 2, ValidityFlag.READ_CONFLICT)));
+    }
+
+    assertThat(tryReserve(other, 200, height, 100, 100)).isTrue();
+  }
+
+  /** Only the payer's commits make blocks, so they never flow while the rival holds the funds. */
+  @Test
+  void memberThatAbandonsDebitsOnAQuietNetworkIsRefusedToo() {
+    var rival = new Client(2, BigInteger.valueOf(100));
+    var payer = new Client(3, BigInteger.valueOf(100));
+    int abandonedCount = 0;
+    for (int height = 1; height <= 100; height++) {
+      abandonedCount += tryReserve(rival, 1_000 + height, height, 100, 100) ? 1 : 0;
+      nowNanos += TimeUnit.SECONDS.toNanos(1);
+      reserve(reservations, payer, 2_000 + height, height, 100, 1);
+      reservations.recordBlock(
+          height + 1, List.of(createVerdict(2_000 + height, ValidityFlag.VALID)));
+    }
+
+    assertThat(abandonedCount).isLessThan(30);
   }
 
   /** After each stall, the first block comes from another lane than the payer's debit. */
   @Test
-  @ExpectedFailure("repeated stalls lock a correct member out of cross-bank payments")
   void debitsThatAStallDelaysAreNotCharged() {
     var payer = new Client(2, BigInteger.valueOf(100));
     var other = new Client(3, BigInteger.valueOf(100));
@@ -306,12 +384,18 @@ class ReservationsTest {
   }
 
   private boolean tryReserve(Client client, int number, long height, long balance, long units) {
+    Failure.Code refusal = findRefusal(client, number, height, balance, units);
+    assertThat(refusal).isIn(null, Failure.Code.KEY_BUSY);
+    return refusal == null;
+  }
+
+  private Failure.@Nullable Code findRefusal(
+      Client client, int number, long height, long balance, long units) {
     try {
       reserve(reservations, client, number, height, balance, units);
-      return true;
+      return null;
     } catch (RequestFailure e) {
-      assertThat(e.getFailure().getCode()).isEqualTo(Failure.Code.KEY_BUSY);
-      return false;
+      return e.getFailure().getCode();
     }
   }
 

@@ -1,7 +1,9 @@
 package org.wuhollow.client.internal.submission;
 
+import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.ResultKind;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.EndorseResponse;
 import org.wuhollow.protocol.Failure;
@@ -59,6 +62,8 @@ final class EndorsementCollector {
   // The trailing organizations are asked once the leading ones have answered.
   private final Set<Integer> leadingIds = new HashSet<>();
   private final Set<Integer> trailingIds = new HashSet<>();
+  // The attempts that debit an account which the caller's member does not guard, by its arbiter.
+  private final Map<Integer, BitSet> foreignDebitsByArbiterId = new HashMap<>();
   // The rejections that will be dropped once all their arbiters have answered.
   private final Map<Integer, RetryCause> mismatchesByIndex = new LinkedHashMap<>();
   private EventLoop.@Nullable Timer stragglerTimer;
@@ -94,7 +99,7 @@ final class EndorsementCollector {
         listener.retry(attempt.operation, endorsers.overload());
         continue;
       }
-      if (hasReservation(attempt) && !prepareReservations(attempt, endorsers.foreignIds())) {
+      if (hasReservation(attempt) && !prepareReservations(index, endorsers.foreignIds())) {
         continue;
       }
       if (attempt.result.kind() == ResultKind.REJECTION && endorsers.foreignIds().size() > 1) {
@@ -120,10 +125,12 @@ final class EndorsementCollector {
   /**
    * A bank cannot release the reservation of a dropped attempt, which holds up other payments and
    * counts against the payer. So an attempt that is likely to fail gets none: it waits for a
-   * required organization that is unreachable, and first asks the one that has last refused it.
-   * Returns false if the attempt has left the round.
+   * required organization that is unreachable, and first asks the one that has last refused it. The
+   * arbiter of an account that its member does not guard is otherwise asked last. Returns false if
+   * the attempt has left the round.
    */
-  private boolean prepareReservations(Attempt attempt, List<Integer> foreignIds) {
+  private boolean prepareReservations(int index, List<Integer> foreignIds) {
+    Attempt attempt = endorsedSet.getAttempt(index);
     OrganizationSet required = attempt.result.requiredOrganizations();
     for (int id : foreignIds) {
       PeerGroup group = topology.getGroup(id);
@@ -134,14 +141,37 @@ final class EndorsementCollector {
         return false;
       }
     }
-    List<Integer> refusingIds = attempt.operation.getRefusingOrganizationIds();
-    if (attempt.operation.hasConflicted()
-        && !refusingIds.isEmpty()
-        && foreignIds.contains(refusingIds.getLast())) {
-      leadingIds.add(refusingIds.getLast());
-      foreignIds.stream().filter(id -> isDebitArbiter(attempt, id)).forEach(trailingIds::add);
+    for (int id : foreignIds) {
+      if (isRepeatFor(attempt, id)) {
+        leadingIds.add(id);
+        foreignIds.stream()
+            .filter(otherId -> isDebitArbiter(attempt, otherId))
+            .forEach(trailingIds::add);
+      } else if (isForeignDebitArbiter(attempt, id)) {
+        foreignDebitsByArbiterId.computeIfAbsent(id, key -> new BitSet()).set(index);
+      }
     }
     return true;
+  }
+
+  private static boolean isRepeatFor(Attempt attempt, int organizationId) {
+    List<Integer> refusingIds = attempt.operation.getRefusingOrganizationIds();
+    return attempt.operation.hasConflicted()
+        && !refusingIds.isEmpty()
+        && refusingIds.getLast() == organizationId;
+  }
+
+  private boolean isForeignDebitArbiter(Attempt attempt, int organizationId) {
+    return attempt.hasArbitratedKey(
+        configuration,
+        organizationId,
+        entry -> AccountKeys.isDebitKey(entry.stateKey()) && !isOwnKey(entry.stateKey()));
+  }
+
+  private boolean isOwnKey(ByteString stateKey) {
+    OrganizationSet guards =
+        configuration.getGuardRules(StateKeys.getContractId(stateKey)).deriveGuards(stateKey);
+    return guards != null && guards.contains(topology.getOrganizationId());
   }
 
   private boolean isDebitArbiter(Attempt attempt, int organizationId) {
@@ -153,12 +183,57 @@ final class EndorsementCollector {
   private void sendRequests() {
     leadingIds.retainAll(openRequests.keySet());
     for (OrganizationRequest request : openRequests.values()) {
-      int id = request.organizationId;
-      if (request.call == null
-          && (leadingIds.isEmpty() || leadingIds.contains(id) || !trailingIds.contains(id))) {
+      if (request.call == null && !isTrailing(request) && !waitsForOtherEndorsers(request)) {
         request.indexes.and(incomplete);
         request.send();
       }
+    }
+  }
+
+  private boolean isTrailing(OrganizationRequest request) {
+    int id = request.organizationId;
+    return !leadingIds.isEmpty() && !leadingIds.contains(id) && trailingIds.contains(id);
+  }
+
+  private boolean waitsForOtherEndorsers(OrganizationRequest request) {
+    return foreignDebitsByArbiterId.containsKey(request.organizationId)
+        && openRequests.values().stream()
+            .anyMatch(other -> !selectDebitsAwaiting(request, other).isEmpty());
+  }
+
+  /**
+   * Returns the foreign debits for which {@code arbiter} waits until {@code other} has answered. It
+   * waits for no request that can itself wait, so that there is no cycle.
+   */
+  private BitSet selectDebitsAwaiting(OrganizationRequest arbiter, OrganizationRequest other) {
+    BitSet indexes = new BitSet();
+    BitSet debits = foreignDebitsByArbiterId.get(arbiter.organizationId);
+    if (debits != null
+        && arbiter.call == null
+        && !foreignDebitsByArbiterId.containsKey(other.organizationId)
+        && !isTrailing(other)) {
+      indexes.or(debits);
+      indexes.and(other.indexes);
+      indexes.and(incomplete);
+    }
+    return indexes;
+  }
+
+  /**
+   * Gives the debits that wait for {@code slow} their own round, if they hold up other attempts.
+   */
+  private void separateDebitsAwaiting(OrganizationRequest slow) {
+    BitSet separated = new BitSet();
+    for (OrganizationRequest arbiter : openRequests.values()) {
+      if (arbiter.indexes.stream().anyMatch(i -> incomplete.get(i) && !slow.indexes.get(i))) {
+        separated.or(selectDebitsAwaiting(arbiter, slow));
+      }
+    }
+    if (!separated.isEmpty()) {
+      incomplete.andNot(separated);
+      listener.regroup(
+          endorsedSet.getAttempts(separated).stream().map(attempt -> attempt.operation).toList(),
+          0);
     }
   }
 
@@ -265,6 +340,7 @@ final class EndorsementCollector {
     private final BitSet indexes = new BitSet();
     private @Nullable PeerCall call;
     private int startInFlightCount;
+    private long sendTimeMs;
 
     OrganizationRequest(int organizationId, long executionHeight) {
       this.organizationId = organizationId;
@@ -292,6 +368,7 @@ final class EndorsementCollector {
                     entry -> hasConflicted || (!entry.isRead() && group.hasExactReaders()));
       }
       EndorseRequest request = endorsedSet.createRequest(indexes);
+      sendTimeMs = loop.getTimeMs();
       group.getEndorsementLimit().setClientCount(context.advice().getClientCount());
       startInFlightCount = group.getEndorsementLimit().acquire(indexes.cardinality());
       call =
@@ -359,7 +436,7 @@ final class EndorsementCollector {
       long nowMs = loop.getTimeMs();
       group
           .getEndorsementLimit()
-          .recordCompletions(indexes.cardinality(), startInFlightCount, nowMs - startTimeMs);
+          .recordCompletions(indexes.cardinality(), startInFlightCount, nowMs - sendTimeMs);
       WitnessSelector selector = new WitnessSelector(topology, configuration, requiredInBundle);
       int refusalCount = 0;
       int position = 0;
@@ -410,6 +487,7 @@ final class EndorsementCollector {
       leadingIds.remove(organizationId);
       RetryCause cause = RetryCause.fromSilence(organizationId, group);
       replaceAsWitness(cause);
+      separateDebitsAwaiting(this);
       for (int index : indexes.stream().filter(incomplete::get).toArray()) {
         listener.onDelay(endorsedSet.getAttempt(index).operation, cause);
       }
