@@ -87,13 +87,15 @@ public record IndexFactory(
   }
 
   /**
-   * Copies the runs above the last local one from the other peers, as far as they have them. The
-   * index must not be open.
+   * Copies the runs above the last local one from the other peers, as far as they have them and up
+   * to {@code lastHeight}. The index must not be open.
    */
-  public <E extends RunEntry<E>> void copyMissingRuns(IndexKind kind, RunEntry.Decoder<E> decoder)
+  public <E extends RunEntry<E>> void copyMissingRuns(
+      IndexKind kind, RunEntry.Decoder<E> decoder, LongSupplier lastHeight)
       throws IOException, InterruptedException {
     try (RunDirectory<E> runs = openDirectory(kind, decoder, /* maxFilterBytes= */ 0)) {
-      new OrganizationPeerSource<E>(peers.get(), kind, (_, _) -> true).copyLaterRuns(runs);
+      new OrganizationPeerSource<E>(peers.get(), kind, (_, _) -> true)
+          .copyLaterRuns(runs, lastHeight);
     }
   }
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,13 +46,19 @@ final class OrganizationPeerSource<E extends RunEntry<E>> implements GapSource<E
     }
   }
 
-  /** Appends runs until no peer has a later one. */
-  void copyLaterRuns(RunDirectory<E> runs) throws IOException, InterruptedException {
+  /**
+   * Appends runs until they reach {@code lastHeight}, or no peer has a later one. Under load the
+   * latter need never happen, since each request makes its source flush another run.
+   */
+  void copyLaterRuns(RunDirectory<E> runs, LongSupplier lastHeight)
+      throws IOException, InterruptedException {
     try {
       for (boolean hasCopied = true; hasCopied; ) {
         long height =
             runs.listRuns().stream().mapToLong(run -> run.getSpan().last() + 1).max().orElse(0);
-        hasCopied = copyRun(height, span -> span.last() >= height, runs);
+        hasCopied =
+            height <= lastHeight.getAsLong()
+                && copyRun(height, span -> span.last() >= height, runs);
       }
     } finally {
       peers.closeConnections();

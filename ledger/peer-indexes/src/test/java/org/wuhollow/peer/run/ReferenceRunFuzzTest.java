@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,13 +41,19 @@ class ReferenceRunFuzzTest {
   private ByteString content;
 
   @BeforeEach
-  void encodeRun() throws Exception {
+  void encodeContent() {
+    content = encodeRun(SPAN);
+  }
+
+  private ByteString encodeRun(HeightSpan span) {
     var disk = new InMemoryFileSystem();
     var table = new EntryTable<>(IndexKind.REFERENCES, Holder::read);
     holders.forEach(table::addEntry);
     try (var runs = new RunDirectory<>(disk, DIRECTORY, OWNER, Holder::read)) {
-      runs.addTable(SPAN, table);
-      content = ByteString.copyFrom(runs.listRuns().getFirst().readPages(0, PageFile.BATCH_PAGES));
+      runs.addTable(span, table);
+      return ByteString.copyFrom(runs.listRuns().getFirst().readPages(0, PageFile.BATCH_PAGES));
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
     }
   }
 
@@ -97,12 +104,7 @@ class ReferenceRunFuzzTest {
 
   @Test
   void mutatedResponseAddsTheSourcesRunOrNone() {
-    ReferencePages fields =
-        ReferencePages.newBuilder()
-            .setFirstHeight(SPAN.first())
-            .setLastHeight(SPAN.last())
-            .setPageCount(content.size() / PageFile.PAGE_BYTES)
-            .build();
+    ReferencePages fields = createResponse(SPAN, content).toBuilder().clearPages().build();
     List<HeightSpan> copiedSpans = new ArrayList<>();
     mutator.countRefusals(
         fields.toByteString(),
@@ -116,8 +118,8 @@ class ReferenceRunFuzzTest {
           try (var runs =
               new RunDirectory<>(new InMemoryFileSystem(), DIRECTORY, OWNER, Holder::read)) {
             new OrganizationPeerSource<Holder>(
-                    new FixedResponsePeer(response), IndexKind.REFERENCES, (_, _) -> true)
-                .copyLaterRuns(runs);
+                    new ScriptedPeer(_ -> response), IndexKind.REFERENCES, (_, _) -> true)
+                .copyLaterRuns(runs, () -> Long.MAX_VALUE);
             for (IndexRun run : runs.listRuns()) {
               assertHasAllHolders(run);
               copiedSpans.add(run.getSpan());
@@ -127,6 +129,32 @@ class ReferenceRunFuzzTest {
         InvalidProtocolBufferException.class);
 
     assertThat(copiedSpans).containsOnly(SPAN);
+  }
+
+  @Test
+  void copyEndsAtTheLastHeightAlthoughTheSourceKeepsAddingRuns() throws Exception {
+    var peer =
+        new ScriptedPeer(
+            request -> {
+              assertThat(request.getHeight()).isLessThan(100);
+              var span = new HeightSpan(request.getHeight(), request.getHeight() + 9);
+              return createResponse(span, encodeRun(span));
+            });
+    try (var runs = new RunDirectory<>(new InMemoryFileSystem(), DIRECTORY, OWNER, Holder::read)) {
+      new OrganizationPeerSource<Holder>(peer, IndexKind.REFERENCES, (_, _) -> true)
+          .copyLaterRuns(runs, () -> 25);
+
+      assertThat(runs.listRuns().getLast().getSpan().last()).isEqualTo(29);
+    }
+  }
+
+  private static ReferencePages createResponse(HeightSpan span, ByteString pages) {
+    return ReferencePages.newBuilder()
+        .setFirstHeight(span.first())
+        .setLastHeight(span.last())
+        .setPageCount(pages.size() / PageFile.PAGE_BYTES)
+        .setPages(pages)
+        .build();
   }
 
   private void assertHasAllHolders(IndexRun run) {
@@ -148,7 +176,8 @@ class ReferenceRunFuzzTest {
         new Hash(index, 0, 0, 0));
   }
 
-  private record FixedResponsePeer(ReferencePages response) implements OrganizationPeers {
+  private record ScriptedPeer(Function<ReadReferencePagesRequest, ReferencePages> responses)
+      implements OrganizationPeers {
     @Override
     public List<NodeDefinition> listPeers() {
       return List.of(NodeDefinition.getDefaultInstance());
@@ -162,7 +191,7 @@ class ReferenceRunFuzzTest {
         OrganizationPeers.ResponseConsumer consumer)
         throws IOException {
       for (int index = 0; index < requestCount; index++) {
-        consumer.acceptResponse(index, response);
+        consumer.acceptResponse(index, responses.apply(requests.apply(index)));
       }
       return true;
     }

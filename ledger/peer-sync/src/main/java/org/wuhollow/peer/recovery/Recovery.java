@@ -72,7 +72,7 @@ public final class Recovery {
       Ledger ledger =
           new LedgerOpener(context, snapshots, references::startOnce, replayListener).openLedger();
       try {
-        references.awaitCompletion(progress);
+        references.awaitCompletion(ledger.getHeight(), progress);
       } catch (InterruptedException e) {
         ledger.close();
         throw e;

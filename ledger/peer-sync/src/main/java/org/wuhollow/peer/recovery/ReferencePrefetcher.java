@@ -19,6 +19,7 @@ final class ReferencePrefetcher implements AutoCloseable {
 
   private final NodeContext context;
   private final Thread thread;
+  private volatile long lastHeight = Long.MAX_VALUE;
 
   ReferencePrefetcher(NodeContext context) {
     this.context = context;
@@ -32,7 +33,9 @@ final class ReferencePrefetcher implements AutoCloseable {
     }
   }
 
-  void awaitCompletion(RecoveryProgress progress) throws InterruptedException {
+  /** The peer indexes the blocks above {@code ledgerHeight} itself. */
+  void awaitCompletion(long ledgerHeight, RecoveryProgress progress) throws InterruptedException {
+    lastHeight = ledgerHeight;
     if (thread.isAlive()) {
       progress.setPhase(RecoveryProgress.Phase.FETCHING_REFERENCES);
       thread.join();
@@ -49,7 +52,7 @@ final class ReferencePrefetcher implements AutoCloseable {
     try {
       if (self != null) {
         IndexFactory.forNode(context, self.getOrganizationId(), () -> new ReferenceClient(context))
-            .copyMissingRuns(IndexKind.REFERENCES, Holder::read);
+            .copyMissingRuns(IndexKind.REFERENCES, Holder::read, () -> lastHeight);
       }
     } catch (IOException e) {
       LOG.warn("Cannot copy the reference index: {}", e.getMessage());
