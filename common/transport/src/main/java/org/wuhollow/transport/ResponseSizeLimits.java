@@ -30,7 +30,7 @@ final class ResponseSizeLimits {
           Map.entry(OptionalMarker.class, SMALL_RESPONSE_BYTES),
           Map.entry(AnnouncementResponse.class, SMALL_RESPONSE_BYTES),
           Map.entry(NodeDescription.class, SMALL_RESPONSE_BYTES),
-          Map.entry(ReplicateResponse.class, SMALL_RESPONSE_BYTES),
+          Map.entry(ReplicateResponse.class, TransportLimits.MAX_REQUEST_BYTES),
           Map.entry(LedgerDescription.class, DESCRIPTION_BYTES),
           Map.entry(BlockSummaryList.class, SUMMARY_LIST_BYTES));
 

@@ -1,5 +1,7 @@
 package org.wuhollow.orderer.node;
 
+import org.wuhollow.orderer.rpc.InboundLinks;
+import org.wuhollow.protocol.replication.OrdererMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -86,6 +88,7 @@ public final class OrdererNode implements AutoCloseable {
 
   private final NodeContext context;
   private final EventLoop loop;
+  private final InboundLinks inboundLinks;
   private final Orderer orderer;
   private final DeliveryEndpoint delivery;
   private final BundleReceiver bundleReceiver;
@@ -96,8 +99,9 @@ public final class OrdererNode implements AutoCloseable {
   private OrdererNode(NodeContext context, EventLoop loop, Wiring wiring) {
     this.context = context;
     this.loop = loop;
+    inboundLinks = new InboundLinks(loop, this::handleMessage);
     OrdererEnvironment environment =
-        wiring.environmentDecorator().apply(createEnvironment(context, loop));
+        wiring.environmentDecorator().apply(createEnvironment(context, loop, inboundLinks));
     orderer =
         new Orderer(
             environment,
@@ -157,7 +161,11 @@ public final class OrdererNode implements AutoCloseable {
         failure);
   }
 
-  private static OrdererEnvironment createEnvironment(NodeContext context, EventLoop loop) {
+  private void handleMessage(int senderId, OrdererMessage message) {
+    orderer.handleMessage(senderId, message);
+  }
+
+  private static OrdererEnvironment createEnvironment(NodeContext context, EventLoop loop, InboundLinks inboundLinks) {
     OrdererMetrics metrics = new OrdererMetrics(context.getMeterRegistry());
     long cacheBytes =
         Math.min(
@@ -176,7 +184,7 @@ public final class OrdererNode implements AutoCloseable {
         new Ed25519Signer(
             context.getGenesisConfiguration().getNetworkId(), context.getSigningKey()),
         loop,
-        new StreamMessageSender(context.getTransport(), loop, metrics),
+        new StreamMessageSender(context.getNodeId(), context.getTransport(), inboundLinks, loop, metrics),
         context.getFileSystem(),
         context.getDataDirectory(),
         new SecureRandom(),
@@ -193,7 +201,7 @@ public final class OrdererNode implements AutoCloseable {
               List.of(
                   new OrderingEndpoint(orderer, bundleReceiver, loop),
                   new ReplicationEndpoint(
-                      context.getNodeId(), orderer, loop, context::getConfiguration),
+                      context.getNodeId(), orderer, inboundLinks, loop, context::getConfiguration),
                   new UpdateEndpoint(orderer.getBlockSource()),
                   new AnnouncementEndpoint(orderer, loop),
                   delivery));

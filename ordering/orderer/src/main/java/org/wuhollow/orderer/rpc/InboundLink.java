@@ -1,5 +1,9 @@
 package org.wuhollow.orderer.rpc;
 
+import java.util.Map;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -33,13 +37,25 @@ final class InboundLink {
     void cancel();
   }
 
+  /** The orderer can use either, and each has one stream at a time. */
+  enum Source {
+    /** Of its call to this orderer. */
+    REQUESTS,
+    /** Of this orderer's call to it. */
+    RESPONSES
+  }
+
   private final Scheduler scheduler;
+  private final ReplyRoute replyRoute = new ReplyRoute();
   private final Consumer<OrdererMessage> handler;
   private final TokenBucket rate;
   private final Deque<OrdererMessage> waitingMessages = new ArrayDeque<>();
   private long waitingBytes;
-  private @Nullable EnvelopeStream stream;
-  private boolean isRequestOpen;
+  private final Map<Source, EnvelopeStream> streams = new EnumMap<>(Source.class);
+
+  /** Those of {@link #streams} from which no envelope is requested. */
+  private final List<EnvelopeStream> pausedStreams = new ArrayList<>();
+
   private boolean isHandlingScheduled;
   private boolean isResumeScheduled;
 
@@ -51,13 +67,17 @@ final class InboundLink {
         new TokenBucket(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND, scheduler.getMonotonicTimeMs());
   }
 
+  ReplyRoute getReplyRoute() {
+    return replyRoute;
+  }
+
   /** Cancels the previous stream, so that further streams gain the sender nothing. */
-  void replaceStream(EnvelopeStream newStream) {
+  void replaceStream(Source source, EnvelopeStream newStream) {
     EnvelopeStream previous;
     synchronized (this) {
-      previous = stream;
-      stream = newStream;
-      isRequestOpen = false;
+      previous = streams.put(source, newStream);
+      pausedStreams.remove(previous);
+      pausedStreams.add(newStream);
     }
     if (previous != null) {
       previous.cancel();
@@ -65,16 +85,16 @@ final class InboundLink {
     requestIfAllowed();
   }
 
-  void acceptEnvelope(EnvelopeStream source, OrdererEnvelope envelope) {
+  void acceptEnvelope(EnvelopeStream stream, OrdererEnvelope envelope) {
     synchronized (this) {
       rate.charge(
           1
               + envelope.getMessagesCount()
               + (double) computeWeightedBytes(envelope) / BYTES_PER_MESSAGE);
-      if (!source.equals(stream)) {
+      if (!streams.containsValue(stream)) {
         return;
       }
-      isRequestOpen = false;
+      pausedStreams.add(stream);
       for (OrdererMessage message : envelope.getMessagesList()) {
         waitingMessages.add(message);
         waitingBytes += Encodings.computeWeightedBytes(message);
@@ -120,14 +140,13 @@ final class InboundLink {
 
   /** Requests outside the lock, because the stream can deliver before the request returns. */
   private void requestIfAllowed() {
-    EnvelopeStream requested = tryOpenRequest();
-    if (requested != null) {
-      requested.requestEnvelope();
+    for (EnvelopeStream stream = tryOpenRequest(); stream != null; stream = tryOpenRequest()) {
+      stream.requestEnvelope();
     }
   }
 
   private synchronized @Nullable EnvelopeStream tryOpenRequest() {
-    if (isRequestOpen || isResumeScheduled || waitingBytes >= MAX_WAITING_BYTES) {
+    if (pausedStreams.isEmpty() || isResumeScheduled || waitingBytes >= MAX_WAITING_BYTES) {
       return null;
     }
     long delayMs = rate.getDelayMs(scheduler.getMonotonicTimeMs());
@@ -136,8 +155,7 @@ final class InboundLink {
       scheduler.execute(() -> scheduler.schedule(delayMs, this::resumeReading));
       return null;
     }
-    isRequestOpen = true;
-    return stream;
+    return pausedStreams.removeFirst();
   }
 
   private void resumeReading() {

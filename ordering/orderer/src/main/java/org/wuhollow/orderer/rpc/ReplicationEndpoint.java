@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.rpc;
 
+import org.wuhollow.protocol.replication.ReplicateResponse;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -14,7 +15,6 @@ import org.wuhollow.orderer.OrdererWait;
 import org.wuhollow.orderer.VouchOutcome;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.protocol.replication.OrdererEnvelope;
-import org.wuhollow.protocol.replication.ReplicateResponse;
 import org.wuhollow.protocol.replication.ReplicationServiceGrpc;
 import org.wuhollow.protocol.replication.VouchRequest;
 import org.wuhollow.protocol.replication.VouchResponse;
@@ -25,8 +25,7 @@ import org.wuhollow.transport.StreamWriter;
 public final class ReplicationEndpoint extends ReplicationServiceGrpc.ReplicationServiceImplBase {
   private static final long MAX_WAITING_BYTES = 16 << 10;
 
-  private final Scheduler scheduler;
-  private final Map<Integer, InboundLink> links = new ConcurrentHashMap<>();
+  private final InboundLinks links;
   private final int selfId;
   private final Orderer orderer;
   private final Supplier<NetworkConfiguration> configurationSupplier;
@@ -35,10 +34,11 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
   public ReplicationEndpoint(
       int selfId,
       Orderer orderer,
+      InboundLinks links,
       Scheduler scheduler,
       Supplier<NetworkConfiguration> configurationSupplier) {
     this.selfId = selfId;
-    this.scheduler = scheduler;
+    this.links = links;
     this.orderer = orderer;
     this.configurationSupplier = configurationSupplier;
     this.inbox = new LoopInbox(scheduler, MAX_WAITING_BYTES);
@@ -47,25 +47,26 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
   @Override
   public StreamObserver<OrdererEnvelope> replicate(StreamObserver<ReplicateResponse> responses) {
     int senderId = CallerIdentity.getCurrent().nodeId();
-    StreamWriter<ReplicateResponse> writer = StreamWriter.forServer(responses, 1, () -> {});
+    StreamWriter<ReplicateResponse> writer = StreamWriter.forServer(responses, StreamMessageSender.MAX_QUEUED_BYTES, () -> {});
     var call = (ServerCallStreamObserver<ReplicateResponse>) responses;
     call.disableAutoRequest();
     // gRPC ends the call itself after a malformed request, and a second end closes the connection.
     call.setOnCloseHandler(writer::discard);
     var stream = new ReplicationStream(call, writer);
     InboundLink link =
-        configurationSupplier.get().findOrderer(senderId) == null ? null : getLink(senderId);
+        configurationSupplier.get().findOrderer(senderId) == null ? null : links.getLink(senderId);
     if (link == null) {
       writer.fail(
           Status.PERMISSION_DENIED.withDescription(
               "only an orderer of the configuration may call Replicate"));
     } else {
-      link.replaceStream(stream);
+      link.replaceStream(InboundLink.Source.REQUESTS, stream);
     }
     return new StreamObserver<>() {
       @Override
       public void onNext(OrdererEnvelope envelope) {
-        Objects.requireNonNull(link).acceptEnvelope(stream, envelope);
+        Objects.requireNonNull(link).getReplyRoute().recordRequest(envelope, writer);
+link.acceptEnvelope(stream, envelope);
       }
 
       @Override
@@ -79,12 +80,6 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
         writer.complete();
       }
     };
-  }
-
-  private InboundLink getLink(int senderId) {
-    return links.computeIfAbsent(
-        senderId,
-        _ -> new InboundLink(scheduler, message -> orderer.handleMessage(senderId, message)));
   }
 
   private record ReplicationStream(
