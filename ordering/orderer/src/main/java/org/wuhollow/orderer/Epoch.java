@@ -398,6 +398,15 @@ final class Epoch implements ConsensusApplication {
   }
 
   @Override
+  public void runWhenBatchesDurable(ByteString value, Runnable action) {
+    List<BatchDescriptor> batches =
+        BlockAssembler.parseAcceptedValue(value).getCertificatesList().stream()
+            .map(BatchCertificate::getBatch)
+            .toList();
+    store.getPayloads().runWhenDurable(batches, () -> context.getScheduler().execute(action));
+  }
+
+  @Override
   public void onDecided(DecisionPosition position, ByteString bytes) {
     deliveredSequence = Math.max(deliveredSequence, position.sequence());
     if (!assembler.needsDecision(position)) {
@@ -406,6 +415,10 @@ final class Epoch implements ConsensusApplication {
     OrderingValue value = BlockAssembler.parseAcceptedValue(bytes);
     if (!value.getConfigurationUpdate().isEmpty()) {
       requireApplicableUpdate(position, value.getConfigurationUpdate());
+    }
+    if (context.getConfiguration().isByzantine()) {
+      // A batch can leave with the header signatures.
+      ownLane.scheduleEarlyCut();
     }
     assembler.applyDecision(position, value).forEach(finalizer::addDecidedBlock);
     leaderLatency.recordDecision(assembler.getTip().getCursors(), context.getTimeMs());

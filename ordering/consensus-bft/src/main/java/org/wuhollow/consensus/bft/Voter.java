@@ -1,5 +1,7 @@
 package org.wuhollow.consensus.bft;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.NavigableMap;
@@ -111,7 +113,7 @@ final class Voter {
     }
     if (state == State.AWAITING_BASE && chain.findMissingAncestor(tipId) == null) {
       state = State.BASE_PREPARED;
-      castVote(Phase.PREPARE, tipId, ByteString.EMPTY);
+      castVote(Phase.PREPARE, tipId, ByteString.EMPTY, environment.durability()::runWhenViewRecorded);
     }
     if (isOpen()) {
       acceptProposals();
@@ -128,7 +130,7 @@ final class Voter {
       if (highestCommit.getView() == view) {
         committedSequences.headSet(highestCommit.getSequence()).clear();
       }
-      castVote(Phase.COMMIT, prepared.getEntryId(), ByteString.EMPTY);
+      castVote(Phase.COMMIT, prepared.getEntryId(), ByteString.EMPTY, environment.durability()::runWhenLockRecorded);
     }
   }
 
@@ -137,9 +139,7 @@ final class Voter {
     Entry entry = Entry.create(tipId, value);
     appendEntry(entry);
     SignedVote vote = environment.outbox().signVote(new Statement(Phase.PREPARE, view, tipId));
-    environment
-        .durability()
-        .runWhenViewRecorded(
+    runWhenEntryRecorded(entry,
             () -> {
               proposalConsumer.accept(new PrePrepare(view, entry, vote.signature()));
               ownVoteConsumer.accept(vote);
@@ -175,7 +175,7 @@ final class Voter {
       bufferedProposals.pollFirstEntry();
       if (verdict == ProposalVerdict.ACCEPTED) {
         appendEntry(proposal.entry());
-        castVote(Phase.PREPARE, tipId, proposal.signature());
+        castVote(Phase.PREPARE, tipId, proposal.signature(), action -> runWhenEntryRecorded(proposal.entry(), action));
       } else {
         refusedSequence = proposal.entry().getSequence();
       }
@@ -196,7 +196,21 @@ final class Voter {
     tipId = entry.id();
   }
 
-  private void castVote(Phase phase, EntryId entryId, ByteString leaderSignature) {
+  /** Syncs the write-ahead log and the batches at the same time. Drops {@code action} if the view ends first, since the view change waits only for the log. */
+  private void runWhenEntryRecorded(Entry entry, Runnable action) {
+    AtomicInteger pendingCount = new AtomicInteger(2);
+    Runnable finishSync =
+        () -> {
+          if (pendingCount.decrementAndGet() == 0 && store.getView() == view) {
+            action.run();
+          }
+        };
+    environment.durability().runWhenViewRecorded(finishSync);
+    environment.application().runWhenBatchesDurable(entry.value(), finishSync);
+  }
+
+  /** {@code gate} runs its argument once the vote may leave. */
+  private void castVote(Phase phase, EntryId entryId, ByteString leaderSignature, Executor gate) {
     if (environment.durability().attestor().isBacklogged()) {
       return;
     }
@@ -213,11 +227,7 @@ final class Voter {
           environment.outbox().broadcast(message);
           ownVoteConsumer.accept(vote);
         };
-    if (phase == Phase.PREPARE) {
-      environment.durability().runWhenViewRecorded(sendVote);
-    } else {
-      environment.durability().runWhenLockRecorded(sendVote);
-    }
+    gate.execute(sendVote);
   }
 
   private void retransmitUnlessCommitted(Message.@Nullable Vote vote) {

@@ -98,6 +98,11 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
   }
 
   @Override
+public void runWhenBatchesDurable(ByteString value, Runnable action) {
+execute(action);
+}
+
+@Override
   public void onDecided(DecisionPosition position, ByteString value) {
     lastPosition = position;
     decidedValues.add(value.toStringUtf8());

@@ -29,13 +29,11 @@ final class EarlyBatches {
   private record EarlyBatch(BatchCertificate certificate, Set<Integer> requesterIds) {}
 
   private final EpochContext context;
-  private final PayloadStore payloads;
   private final NavigableMap<BatchId, EarlyBatch> batches = new TreeMap<>();
   private final Map<Integer, Long> penaltyEndTimesMsByLane = new HashMap<>();
 
-  EarlyBatches(EpochContext context, PayloadStore payloads) {
+  EarlyBatches(EpochContext context) {
     this.context = context;
-    this.payloads = payloads;
   }
 
   boolean contains(BatchId id) {
@@ -50,7 +48,7 @@ final class EarlyBatches {
     batches.put(BatchId.of(certificate.getBatch()), new EarlyBatch(certificate, new HashSet<>()));
   }
 
-  /** Returns the durable batches that continue the incarnation of {@code cursor}. */
+  /** Returns the batches that continue the incarnation of {@code cursor}. */
   List<BatchCertificate> listSuccessors(BatchId cursor) {
     List<BatchCertificate> successors = new ArrayList<>();
     long sizeBytes = 0;
@@ -61,8 +59,7 @@ final class EarlyBatches {
       BatchDescriptor batch = early.certificate().getBatch();
       sizeBytes += batch.getSizeBytes();
       if (batch.getSequence() == cursor.sequence() + successors.size() + 1
-          && sizeBytes <= MAX_LANE_BYTES
-          && payloads.isDurable(batch)) {
+          && sizeBytes <= MAX_LANE_BYTES) {
         successors.add(early.certificate());
       }
     }

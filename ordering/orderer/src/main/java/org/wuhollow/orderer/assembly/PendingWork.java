@@ -79,7 +79,6 @@ public final class PendingWork {
     final long arrivalTimeMs;
     long firstForwardingTimeMs = NEVER;
     long lastForwardingTimeMs;
-    boolean isDurable;
 
     /** Most certificates are never needed, because their batches are ordered early. */
     boolean needsVerification;
@@ -129,7 +128,7 @@ public final class PendingWork {
     this.payloads = payloads;
     this.fetcher = fetcher;
     this.acceptor = acceptor;
-    earlyBatches = new EarlyBatches(context, payloads);
+    earlyBatches = new EarlyBatches(context);
     this.context = context;
     this.certificates = new Certificates(context);
     this.assembler = assembler;
@@ -193,7 +192,7 @@ public final class PendingWork {
       return false;
     }
     earlyBatches.addBatch(early);
-    payloads.runWhenDurable(batch, this::announceWork);
+    announceWork();
     return true;
   }
 
@@ -207,11 +206,11 @@ public final class PendingWork {
             < (leaderId == context.getSelfId() ? LEADER_BUDGET_FACTOR : 1);
   }
 
-  /** Only the leader needs a new certificate at once; a follower keeps it to watch the leader. */
+  /** Only a leader that does not order the lane early needs a new certificate at once. A follower keeps it to watch the leader. */
   public void publishOwnCertificate(BatchCertificate certificate) {
     OrdererMessage.Builder message = OrdererMessage.newBuilder().setCertificate(certificate);
     for (int ordererId : context.getOrdererIds()) {
-      if (ordererId == leaderId) {
+      if (ordererId == leaderId && !acceptor.isOrderedEarly(context.getSelfId())) {
         context.send(ordererId, message);
       } else {
         context.sendDeferred(ordererId, message);
@@ -238,17 +237,7 @@ public final class PendingWork {
         new Item(OrdererMessage.newBuilder().setCertificate(certificate), context.getTimeMs());
     item.needsVerification = needsVerification;
     itemsByLane.computeIfAbsent(id.laneId(), _ -> new TreeMap<>()).put(id, item);
-    Runnable onDurable =
-        () -> {
-          item.isDurable = true;
-          announceWork();
-        };
-    // Only a lying orderer withholds a certificate until its signers have lost their disks.
-    if (context.getConfiguration().isByzantine()) {
-      payloads.runWhenDurable(certificate.getBatch(), onDurable);
-    } else {
-      onDurable.run();
-    }
+    announceWork();
   }
 
   boolean isVerified(BatchCertificate certificate) {
@@ -453,7 +442,7 @@ public final class PendingWork {
       if (items.size() == maxCount) {
         break;
       }
-      if (entry.getKey().follows(cursor) && entry.getValue().isDurable) {
+      if (entry.getKey().follows(cursor)) {
         cursor = entry.getKey();
         items.add(entry.getValue());
       }

@@ -216,7 +216,7 @@ public final class ProposalChecker {
         || certificates.verifyAck(certificate.getBatch(), certificate.getAcks(0));
   }
 
-  /** Fetches and syncs the value's batches, and returns whether all are durable. */
+  /** Fetches the value's batches, and returns whether all are stored. */
   private boolean collectBatches(OrderingValue value) {
     boolean isComplete = true;
     for (BatchCertificate certificate : value.getCertificatesList()) {
@@ -227,14 +227,8 @@ public final class ProposalChecker {
         if (certificates.isEarlyBatch(certificate)) {
           fetchedEarlyBatches.putIfAbsent(batch, 0L);
         }
-      } else {
-        if (!certificates.isEarlyBatch(certificate)) {
-          pendingWork.addVerifiedCertificate(certificate);
-        }
-        if (isComplete && !payloads.isDurable(batch)) {
-          isComplete = false;
-          payloads.runWhenDurable(batch, pendingWork::announceWork);
-        }
+      } else if (!certificates.isEarlyBatch(certificate)) {
+        pendingWork.addVerifiedCertificate(certificate);
       }
     }
     return isComplete;

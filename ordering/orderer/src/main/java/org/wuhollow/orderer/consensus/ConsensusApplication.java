@@ -27,6 +27,13 @@ public interface ConsensusApplication {
   ProposalVerdict checkProposal(ByteString value, List<ByteString> undecidedValues);
 
   /**
+   * Runs {@code action} on the event loop, never inside this call, once the batches of {@code value}
+   * and of the values of all earlier calls are durable. A plugin that tolerates lying leaders sends
+   * its proposal or vote for a created or accepted value only then, and meanwhile syncs its own log.
+   */
+  void runWhenBatchesDurable(ByteString value, Runnable action);
+
+  /**
    * Applies a decision, which must be durable on a quorum: the application signs headers at once.
    * Decisions come in order and without omission, except that no-ops may be omitted. A position
    * that the application has already passed is ignored.

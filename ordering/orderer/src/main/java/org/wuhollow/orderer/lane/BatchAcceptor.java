@@ -1,5 +1,6 @@
 package org.wuhollow.orderer.lane;
 
+import org.wuhollow.orderer.store.PayloadSyncer;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,7 @@ public final class BatchAcceptor {
     final TokenBucket batchRate;
     long lastBatchTimeMs = Long.MIN_VALUE;
 
-    /** No decision then waits for the acknowledgements, so they can share envelopes. */
+    /** No decision then waits for the acknowledgements, so they can share syncs and envelopes. */
     boolean isOrderedEarly;
 
     Lane(long nowMs) {
@@ -129,7 +130,7 @@ public final class BatchAcceptor {
     OrdererMessage.Builder message =
         OrdererMessage.newBuilder()
             .setAcknowledgement(BatchAcknowledgement.newBuilder().setBatch(batch).setAck(ack));
-    if (getLane(batch.getLaneId()).isOrderedEarly) {
+    if (isOrderedEarly(batch.getLaneId())) {
       context.sendDeferred(batch.getLaneId(), message);
     } else {
       context.send(batch.getLaneId(), message);
@@ -188,16 +189,25 @@ public final class BatchAcceptor {
 
   private void acknowledgeWhenDurable(BatchDescriptor batch, Consumer<StorageAck> onAck) {
 
-    store
-        .getPayloads()
-        .requestSync(
-            () -> {
-              if (isCurrent.getAsBoolean() && store.getTip().getEpoch() == batch.getEpoch()) {
-                StorageAck ack = certificates.createAck(batch);
-                onAck.accept(ack);
-                ackListener.accept(batch, ack);
-              }
-            });
+    Runnable acknowledge =
+        () -> {
+          if (isCurrent.getAsBoolean() && store.getTip().getEpoch() == batch.getEpoch()) {
+            StorageAck ack = certificates.createAck(batch);
+            onAck.accept(ack);
+            ackListener.accept(batch, ack);
+          }
+        };
+    PayloadSyncer syncer = store.getPayloads().getSyncer();
+    if (isOrderedEarly(batch.getLaneId())) {
+      syncer.requestDeferredSync(batch.getSizeBytes(), acknowledge);
+    } else {
+      syncer.requestSync(acknowledge);
+    }
+  }
+
+  /** Returns whether the lane's last final batch was ordered without its certificate. */
+  public boolean isOrderedEarly(int laneId) {
+    return getLane(laneId).isOrderedEarly;
   }
 
   private boolean chargeRate(int laneId) {

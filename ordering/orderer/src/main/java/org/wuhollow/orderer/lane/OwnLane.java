@@ -43,10 +43,11 @@ public final class OwnLane {
   private static final long MAX_WINDOW_MS = 20;
   private static final int BATCHES_PER_FULL_BLOCK = 4;
 
-  /** Between these shares of the window, a batch leaves together with a consensus message. */
-  private static final double EARLY_WINDOW_SHARE = 0.75;
+  /** A batch leaves this share of the window earlier or later, together with a consensus message. */
+  private static final double WINDOW_TOLERANCE = 0.25;
 
-  private static final double LATE_WINDOW_SHARE = 1.25;
+  /** A batch that is ordered early needs no sync and no further envelope of its own. */
+  private static final double EARLY_BATCH_WINDOW_TOLERANCE = 0.5;
 
   /**
    * An incarnation uses this fraction of its window until one of its batches is final, so that
@@ -134,9 +135,9 @@ public final class OwnLane {
     this.isCurrent = isCurrent;
     this.onStored = onStored;
     this.onCertified = onCertified;
-    cutTimer = new CoalescingTimer(context.getScheduler(), () -> cutBatches(LATE_WINDOW_SHARE));
+    cutTimer = new CoalescingTimer(context.getScheduler(), () -> cutBatches(1 + getWindowTolerance()));
     earlyCutTimer =
-        new CoalescingTimer(context.getScheduler(), () -> cutBatches(EARLY_WINDOW_SHARE));
+        new CoalescingTimer(context.getScheduler(), () -> cutBatches(1 - getWindowTolerance()));
     retransmissionTimer = new CoalescingTimer(context.getScheduler(), this::checkBatches);
     batchRate = new TokenBucket(MAX_BATCHES_PER_SECOND, MAX_BATCHES_IN_FLIGHT, context.getTimeMs());
     lastCutTimeMs = context.getTimeMs() - 2 * MAX_WINDOW_MS;
@@ -147,7 +148,7 @@ public final class OwnLane {
   /** Schedules the next batch, if bundles wait. */
   public void scheduleCut() {
     if (hasBundles()) {
-      cutTimer.scheduleWithin(getCutDelayMs(LATE_WINDOW_SHARE));
+      cutTimer.scheduleWithin(getCutDelayMs(1 + getWindowTolerance()));
     }
   }
 
@@ -190,6 +191,12 @@ public final class OwnLane {
 
   private boolean hasBundles() {
     return !carriedBundles.isEmpty() || !queue.isEmpty();
+  }
+
+  private double getWindowTolerance() {
+    return acceptor.isOrderedEarly(context.getSelfId())
+        ? EARLY_BATCH_WINDOW_TOLERANCE
+        : WINDOW_TOLERANCE;
   }
 
   private long getCutDelayMs(double windowShare) {

@@ -270,7 +270,7 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     }
     isFlushing = true;
     ChainTip tip = getTip();
-    payloads.requestSync(
+    payloads.getSyncer().requestSync(
         () -> {
           writeRecords(tip.height());
           environment.scheduler().executeBlocking(headerLog::sync, () -> finishFlush(tip));

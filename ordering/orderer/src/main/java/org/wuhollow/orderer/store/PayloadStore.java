@@ -56,24 +56,15 @@ public final class PayloadStore implements AutoCloseable {
   }
 
   private final SegmentedLog log;
-  private final Scheduler scheduler;
-  private final OrdererMetrics metrics;
+  private final PayloadSyncer syncer;
   private final SequencedMap<BatchDescriptor, ByteString> recentPayloads = new LinkedHashMap<>();
   private final long maxRecentBytes;
   private final long laneBudgetBytes;
   private long recentBytes;
   private long relocationEndIndex;
   private final NavigableMap<BatchKey, LiveBatch> liveBatches = new TreeMap<>(BatchKey.ORDER);
-  private List<Runnable> syncWaiters = new ArrayList<>();
-  private List<Runnable> runningSyncWaiters = new ArrayList<>();
-  private boolean isSyncing;
-
-  /** The running fsync covers the records below this index. */
-  private long syncingNextIndex;
 
   PayloadStore(OrdererEnvironment environment) {
-    scheduler = environment.scheduler();
-    metrics = environment.metrics();
     maxRecentBytes = environment.settings().laneWindowBytes();
     laneBudgetBytes = WINDOWS_PER_BUDGET * environment.settings().laneWindowBytes();
     log =
@@ -83,6 +74,7 @@ public final class PayloadStore implements AutoCloseable {
             LogOptions.startingAt(0)
                 .withSegmentBytes(environment.settings().segmentBytes())
                 .withDamagedRecordSkipping());
+    syncer = new PayloadSyncer(log, environment.scheduler(), environment.metrics());
   }
 
   /**
@@ -128,26 +120,21 @@ public final class PayloadStore implements AutoCloseable {
     return batch != null && batch.descriptor().equals(descriptor) ? batch.payload() : null;
   }
 
-  /** Runs {@code onDurable}, possibly inside this call, once the live batch is durable. */
-  public void runWhenDurable(BatchDescriptor descriptor, Runnable onDurable) {
-    if (isDurable(descriptor)) {
-      onDurable.run();
-    } else if (isSyncing && getLogIndex(descriptor) < syncingNextIndex) {
-      runningSyncWaiters.add(onDurable);
-    } else {
-      requestSync(onDurable);
+  /**
+   * Runs {@code onDurable}, possibly inside this call, once {@code batches} and
+   * those of all earlier calls are durable.
+   */
+  public void runWhenDurable(List<BatchDescriptor> batches, Runnable onDurable) {
+    long nextIndex = 0;
+    for (BatchDescriptor descriptor : batches) {
+      LiveBatch batch = liveBatches.get(BatchKey.of(descriptor));
+      // A batch that has just become final can still be unsynced.
+      nextIndex = Math.max(nextIndex, batch == null ? log.getNextIndex() : batch.logIndex() + 1);
     }
+    syncer.runWhenDurable(nextIndex, onDurable);
   }
 
-  public boolean isDurable(BatchDescriptor liveBatch) {
-    return getLogIndex(liveBatch) < log.getSyncedNextIndex();
-  }
-
-  private long getLogIndex(BatchDescriptor liveBatch) {
-    return Objects.requireNonNull(liveBatches.get(BatchKey.of(liveBatch))).logIndex();
-  }
-
-  /** Appends a batch. It is durable after {@link #requestSync}. */
+  /** Appends a batch. It is durable after a sync of {@link #getSyncer}. */
   public void storeBatch(BatchDescriptor descriptor, ByteString payload) {
     long index =
         log.append(
@@ -175,32 +162,8 @@ public final class PayloadStore implements AutoCloseable {
     return lane.isEmpty() ? 0 : lane.lastKey().id().incarnation();
   }
 
-  /** Runs {@code onDurable} once all earlier appends are durable. Requests share fsyncs. */
-  public void requestSync(Runnable onDurable) {
-    syncWaiters.add(onDurable);
-    if (!isSyncing) {
-      startSync();
-    }
-  }
-
-  private void startSync() {
-    List<Runnable> waiters = syncWaiters;
-    syncWaiters = new ArrayList<>();
-    runningSyncWaiters = waiters;
-    syncingNextIndex = log.getNextIndex();
-    isSyncing = true;
-    long startTimeMs = scheduler.getMonotonicTimeMs();
-    scheduler.executeBlocking(
-        log::sync,
-        () -> {
-          metrics.recordStage(
-              OrdererMetrics.Stage.FSYNC, scheduler.getMonotonicTimeMs() - startTimeMs);
-          isSyncing = false;
-          if (!syncWaiters.isEmpty()) {
-            startSync();
-          }
-          waiters.forEach(Runnable::run);
-        });
+  public PayloadSyncer getSyncer() {
+    return syncer;
   }
 
   /** Returns the index of the oldest live batch, or of the next record if there is none. */
