@@ -65,6 +65,13 @@ public final class PendingWork {
   /** Far below {@link #FORWARDING_DELAY_MS}, which must cover it. */
   private static final long MAX_TIMEOUT_EXTENSION_MS = 25;
 
+  /**
+   * Under bft, each block costs three rounds between all orderers. Where a decision lasts several
+   * block timeouts, a longer interval saves much of that and adds little to the latency.
+   * journal/orderer-packets.md has both sides.
+   */
+  private static final double EXTENSION_PER_UNDECIDED_VALUE = 1.0 / 3;
+
   private static final long FORWARDING_REPEAT_MS = 500;
   private static final long FORWARDING_CHECK_MS = 50;
   private static final long CLOCK_RETRY_MS = 50;
@@ -345,12 +352,9 @@ public final class PendingWork {
       announcementTimer.scheduleWithin(nextPartialBlockTimeMs - nowMs);
       selected = selected.subList(0, countInFullBlocks(selected));
     } else {
-      long timeoutMs = context.getLimits().getBlockTimeoutMs();
-      timeoutMs +=
-          Math.min(
-              MAX_TIMEOUT_EXTENSION_MS, (long) (timeoutMs * (context.getIntervalFactor() - 1)));
       nextPartialBlockTimeMs =
-          Math.max(nextPartialBlockTimeMs, nowMs - MAX_PARTIAL_BLOCK_CREDIT_MS) + timeoutMs;
+          Math.max(nextPartialBlockTimeMs, nowMs - MAX_PARTIAL_BLOCK_CREDIT_MS)
+              + computeBlockIntervalMs(undecidedValues.size());
       // The limits of a value can leave certificates for the next one.
       announcementTimer.scheduleWithin(0);
     }
@@ -363,6 +367,15 @@ public final class PendingWork {
     }
     proposedCursors = advanceCursors(cursors, selected);
     return value.addAllCertificates(selected).build().toByteString();
+  }
+
+  private long computeBlockIntervalMs(int undecidedCount) {
+    long timeoutMs = context.getLimits().getBlockTimeoutMs();
+    double extension = context.getIntervalFactor() - 1;
+    if (context.getConfiguration().isByzantine()) {
+      extension = Math.max(extension, undecidedCount * EXTENSION_PER_UNDECIDED_VALUE);
+    }
+    return timeoutMs + Math.min(MAX_TIMEOUT_EXTENSION_MS, (long) (timeoutMs * Math.min(1, extension)));
   }
 
   /** While the time is uncertain, returns none and schedules another attempt of the plugin. */
