@@ -1,5 +1,9 @@
 package org.wuhollow.orderer.marker;
 
+import java.util.List;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Comparator;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -15,7 +19,10 @@ import org.wuhollow.orderer.runtime.OrdererMetrics;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VoteMarker;
 
-/** Keeps the holders' markers at the latest state. */
+/**
+ * Keeps the holders' markers at the latest state. The fastest write quorum gets each state at once,
+ * and the other holders that votes can wait for get it with {@link #repeatWrites}.
+ */
 final class MarkerWriter {
   /** Well above a peer's fsync, and well below the timeouts of the plugins. */
   static final long SLOW_WRITE_MS = 400;
@@ -29,6 +36,12 @@ final class MarkerWriter {
   /** A vote does not wait for the round trip of an earlier state. */
   private static final int MAX_CALLS_PER_PEER = 4;
 
+  /** While a call to the fastest holders is pending, others can replace them this often. */
+  private static final long RANKING_INTERVAL_MS = 10;
+
+  /** The weight of a call in its holder's mean response time. */
+  private static final double RESPONSE_TIME_WEIGHT = 0.25;
+
   private static final long MIN_HEALTHY_MS = 500;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -39,6 +52,14 @@ final class MarkerWriter {
     boolean hasFailed;
     long lastCallTimeMs;
     long healthySinceMs = NEVER;
+    double meanResponseMs;
+
+    /** A pending call is expected to last twice its present age. */
+    double estimateResponseMs(long nowMs) {
+      return pendingCallTimesMs.isEmpty()
+          ? meanResponseMs
+          : Math.max(meanResponseMs, 2.0 * (nowMs - pendingCallTimesMs.getFirst()));
+    }
   }
 
   private final Scheduler scheduler;
@@ -51,6 +72,7 @@ final class MarkerWriter {
   private final Map<Integer, OptionalMarker> lastResponses = new HashMap<>();
   private VoteMarker learnedState = VoteMarker.getDefaultInstance();
   private boolean needsFallbackMarkers;
+  private Scheduler.@Nullable Timer rankingTimer;
 
   MarkerWriter(
       EpochContext context, MarkerClient client, MarkerQuorums quorums, Runnable onAcknowledged) {
@@ -74,14 +96,14 @@ final class MarkerWriter {
   void raiseState(VoteMarker newState) {
     if (state == null || !VoteMarkers.covers(state, newState)) {
       state = state == null ? newState : VoteMarkers.merge(state, newState);
-      peers.forEach(this::writeIfAwaited);
+      writeToFastestQuorum();
     }
   }
 
   /** A holder that votes do not wait for gets only the periodic refresh. */
   void setNeedsFallbackMarkers(boolean isNeeded) {
     needsFallbackMarkers = isNeeded;
-    peers.forEach(this::writeIfAwaited);
+    writeToFastestQuorum();
   }
 
   boolean hasAcknowledged(int peerId, VoteMarker marker) {
@@ -109,6 +131,7 @@ final class MarkerWriter {
           boolean isDue =
               peer.healthySinceMs == NEVER
                   || !hasConfirmedMarker(id)
+                  || (isAwaited(id) && !Objects.equals(peer.sent, state))
                   || scheduler.getMonotonicTimeMs() - peer.lastCallTimeMs >= REFRESH_INTERVAL_MS;
           if (isDue && peer.pendingCallTimesMs.isEmpty()) {
             writeState(id, peer);
@@ -128,9 +151,45 @@ final class MarkerWriter {
         || quorums.ownPeers().peerIds().contains(peerId);
   }
 
-  private void writeIfAwaited(int peerId, Peer peer) {
-    if (isAwaited(peerId) && !peer.hasFailed && !Objects.equals(peer.sent, state)) {
-      writeState(peerId, peer);
+  /** Writes to all awaited holders during a suspension, or if those that answer are no quorum. */
+  private void writeToFastestQuorum() {
+    VoteMarker latest = state;
+    if (latest == null
+        || (!needsFallbackMarkers && quorums.hasWriteQuorum(id -> hasAcknowledged(id, latest)))) {
+      cancelRanking();
+      return;
+    }
+    long nowMs = scheduler.getMonotonicTimeMs();
+    List<Map.Entry<Integer, Peer>> ranking =
+        peers.entrySet().stream()
+            .filter(entry -> isAwaited(entry.getKey()) && !entry.getValue().hasFailed)
+            .sorted(
+                Comparator.comparingDouble(entry -> entry.getValue().estimateResponseMs(nowMs)))
+            .toList();
+    Set<Integer> selectedIds = new HashSet<>();
+    for (Map.Entry<Integer, Peer> entry : ranking) {
+      if (!needsFallbackMarkers && quorums.hasWriteQuorum(selectedIds::contains)) {
+        if (rankingTimer == null) {
+          rankingTimer = scheduler.schedule(RANKING_INTERVAL_MS, this::repeatRanking);
+        }
+        return;
+      }
+      selectedIds.add(entry.getKey());
+      if (!latest.equals(entry.getValue().sent)) {
+        writeState(entry.getKey(), entry.getValue());
+      }
+    }
+  }
+
+  private void repeatRanking() {
+    rankingTimer = null;
+    writeToFastestQuorum();
+  }
+
+  private void cancelRanking() {
+    if (rankingTimer != null) {
+      rankingTimer.cancel();
+      rankingTimer = null;
     }
   }
 
@@ -169,14 +228,15 @@ final class MarkerWriter {
     peer.healthySinceMs = (peer.hasFailed || isSlow) ? NEVER : Math.min(peer.healthySinceMs, nowMs);
     if (response != null) {
       lastResponses.put(peerId, response);
+      peer.meanResponseMs += RESPONSE_TIME_WEIGHT * (nowMs - callTimeMs - peer.meanResponseMs);
       if (isAwaited(peerId)) {
         metrics.recordStage(OrdererMetrics.Stage.MARKER, nowMs - callTimeMs);
       }
       if (written != null && !hasAcknowledged(peerId, written)) {
         peer.acknowledged = written;
       }
-      writeIfAwaited(peerId, peer);
       onAcknowledged.run();
     }
+    writeToFastestQuorum();
   }
 }
