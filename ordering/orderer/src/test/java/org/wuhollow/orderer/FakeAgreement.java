@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.consensus.Consensus;
 import org.wuhollow.orderer.consensus.ConsensusApplication;
 import org.wuhollow.orderer.consensus.ConsensusContext;
@@ -82,6 +83,10 @@ final class FakeAgreement implements ConsensusFactory {
           && deliveredCount < log.size()
           && deliveredCount >= prunedSequence) {
         ByteString value = log.get(deliveredCount++);
+        if (name.equals(NetworkConfiguration.BFT)) {
+          // Stands for this orderer's vote.
+          application.runWhenBatchesDurable(value, () -> {});
+        }
         application.onDecided(
             new DecisionPosition(deliveredCount, ByteString.copyFromUtf8("token")), value);
       }

@@ -82,7 +82,8 @@ class IntactDiskRestartTest {
             recipientId != 4
                 || message.hasChainStatus()
                 || message.getBlockResponse().getRequest().getStartHeight() == 33;
-    cluster.events.runFor(3_000);
+    // Ends at a whole second, so that no tick of the orderer fetches before the request below.
+    cluster.events.runFor(4_000 - cluster.events.getTimeMs() % 1_000);
     cluster.agreement.deafIds.clear();
     cluster.events.runFor(100);
     heldDeliveries.forEach(Runnable::run);

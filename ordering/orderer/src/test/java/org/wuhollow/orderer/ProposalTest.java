@@ -7,6 +7,7 @@ import static org.wuhollow.orderer.consensus.ProposalVerdict.REFUSED;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.orderer.assembly.BlockAssembler;
 import org.wuhollow.protocol.replication.BatchCertificate;
@@ -33,6 +34,14 @@ class ProposalTest {
     assertThat(cluster.checkProposal(4, value)).isEqualTo(DEFERRED);
 
     cluster.waitUntil(() -> cluster.checkProposal(4, value) == ACCEPTED);
+    AtomicBoolean isDurable = new AtomicBoolean();
+    cluster
+        .agreement
+        .instances
+        .get(4)
+        .application
+        .runWhenBatchesDurable(value, () -> isDurable.set(true));
+    cluster.waitUntil(isDurable::get);
     cluster.disks.get(4).crash();
     cluster.crash(4);
     cluster.start(4);

@@ -1,13 +1,13 @@
 package org.wuhollow.consensus.bft;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.consensus.bft.message.Certificate;
@@ -113,7 +113,8 @@ final class Voter {
     }
     if (state == State.AWAITING_BASE && chain.findMissingAncestor(tipId) == null) {
       state = State.BASE_PREPARED;
-      castVote(Phase.PREPARE, tipId, ByteString.EMPTY, environment.durability()::runWhenViewRecorded);
+      castVote(
+          Phase.PREPARE, tipId, ByteString.EMPTY, environment.durability()::runWhenViewRecorded);
     }
     if (isOpen()) {
       acceptProposals();
@@ -130,7 +131,11 @@ final class Voter {
       if (highestCommit.getView() == view) {
         committedSequences.headSet(highestCommit.getSequence()).clear();
       }
-      castVote(Phase.COMMIT, prepared.getEntryId(), ByteString.EMPTY, environment.durability()::runWhenLockRecorded);
+      castVote(
+          Phase.COMMIT,
+          prepared.getEntryId(),
+          ByteString.EMPTY,
+          environment.durability()::runWhenLockRecorded);
     }
   }
 
@@ -139,11 +144,12 @@ final class Voter {
     Entry entry = Entry.create(tipId, value);
     appendEntry(entry);
     SignedVote vote = environment.outbox().signVote(new Statement(Phase.PREPARE, view, tipId));
-    runWhenEntryRecorded(entry,
-            () -> {
-              proposalConsumer.accept(new PrePrepare(view, entry, vote.signature()));
-              ownVoteConsumer.accept(vote);
-            });
+    runWhenEntryRecorded(
+        entry,
+        () -> {
+          proposalConsumer.accept(new PrePrepare(view, entry, vote.signature()));
+          ownVoteConsumer.accept(vote);
+        });
   }
 
   /** A vote also stands for the entry's ancestors, so only the last of each phase is repeated. */
@@ -175,7 +181,11 @@ final class Voter {
       bufferedProposals.pollFirstEntry();
       if (verdict == ProposalVerdict.ACCEPTED) {
         appendEntry(proposal.entry());
-        castVote(Phase.PREPARE, tipId, proposal.signature(), action -> runWhenEntryRecorded(proposal.entry(), action));
+        castVote(
+            Phase.PREPARE,
+            tipId,
+            proposal.signature(),
+            action -> runWhenEntryRecorded(proposal.entry(), action));
       } else {
         refusedSequence = proposal.entry().getSequence();
       }
@@ -196,7 +206,10 @@ final class Voter {
     tipId = entry.id();
   }
 
-  /** Syncs the write-ahead log and the batches at the same time. Drops {@code action} if the view ends first, since the view change waits only for the log. */
+  /**
+   * Syncs the write-ahead log and the batches at the same time. Drops {@code action} if the view
+   * ends first, since the view change waits only for the log.
+   */
   private void runWhenEntryRecorded(Entry entry, Runnable action) {
     AtomicInteger pendingCount = new AtomicInteger(2);
     Runnable finishSync =

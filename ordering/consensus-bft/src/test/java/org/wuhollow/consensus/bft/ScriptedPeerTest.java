@@ -58,6 +58,25 @@ class ScriptedPeerTest extends ScriptedPeers {
   }
 
   @Test
+  void prepareVoteWaitsUntilTheBatchesAreDurable() {
+    replica.batchSyncMs = Timeouts.TICK_MS;
+    propose(ENTRY_A);
+    assertThat(listOwnVotes()).isEmpty();
+    cluster.events.runFor(Timeouts.TICK_MS);
+    assertThat(listOwnVotes()).contains(PREPARE_A);
+  }
+
+  @Test
+  void prepareVoteIsDroppedIfItsViewEndsBeforeTheBatchesAreDurable() {
+    replica.batchSyncMs = Timeouts.TICK_MS;
+    propose(ENTRY_A);
+    vote(Statement.createWish(2), 1, 2, 3, 4, 5);
+    cluster.events.runFor(Timeouts.TICK_MS);
+    assertThat(replica.getStatus().view()).isEqualTo(2);
+    assertThat(listOwnVotes()).doesNotContain(PREPARE_A);
+  }
+
+  @Test
   void lockIsDurableWhenTheCommitVoteLeaves() {
     InMemoryFileSystem[] diskAtVote = new InMemoryFileSystem[1];
     cluster.setDelayFunction(

@@ -36,6 +36,7 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
   DecisionPosition lastPosition = DecisionPosition.START;
   ProposalVerdict verdict = ProposalVerdict.ACCEPTED;
   boolean isFarBehind;
+  long batchSyncMs;
   int catchUpRequestCount;
   int verificationCount;
 
@@ -98,11 +99,11 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
   }
 
   @Override
-public void runWhenBatchesDurable(ByteString value, Runnable action) {
-execute(action);
-}
+  public void runWhenBatchesDurable(ByteString value, Runnable action) {
+    schedule(batchSyncMs, action);
+  }
 
-@Override
+  @Override
   public void onDecided(DecisionPosition position, ByteString value) {
     lastPosition = position;
     decidedValues.add(value.toStringUtf8());

@@ -198,11 +198,11 @@ final class TestOrderer implements ConsensusApplication {
   }
 
   @Override
-public void runWhenBatchesDurable(ByteString value, Runnable action) {
-scheduler.execute(action);
-}
+  public void runWhenBatchesDurable(ByteString value, Runnable action) {
+    scheduler.execute(action);
+  }
 
-@Override
+  @Override
   public void onDecided(DecisionPosition position, ByteString value) {
     if (value.isEmpty() || position.sequence() <= getLastApplied().sequence()) {
       return;

@@ -24,11 +24,11 @@ record ObservedConsensusFactory(ConsensusFactory delegate, List<Invariant> invar
         context,
         new ConsensusApplication() {
           @Override
-public void runWhenBatchesDurable(ByteString value, Runnable action) {
-application.runWhenBatchesDurable(value, action);
-}
+          public void runWhenBatchesDurable(ByteString value, Runnable action) {
+            application.runWhenBatchesDurable(value, action);
+          }
 
-@Override
+          @Override
           public void onDecided(DecisionPosition position, ByteString value) {
             for (Invariant invariant : invariants) {
               invariant.onDecided(context.selfId(), context.epoch(), position, value);

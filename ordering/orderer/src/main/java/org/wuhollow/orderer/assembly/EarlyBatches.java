@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.runtime.EpochContext;
-import org.wuhollow.orderer.store.PayloadStore;
 import org.wuhollow.protocol.replication.BatchCertificate;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 

@@ -213,7 +213,10 @@ public final class PendingWork {
             < (leaderId == context.getSelfId() ? LEADER_BUDGET_FACTOR : 1);
   }
 
-  /** Only a leader that does not order the lane early needs a new certificate at once. A follower keeps it to watch the leader. */
+  /**
+   * Only a leader that does not order the lane early needs a new certificate at once. A follower
+   * keeps it to watch the leader.
+   */
   public void publishOwnCertificate(BatchCertificate certificate) {
     OrdererMessage.Builder message = OrdererMessage.newBuilder().setCertificate(certificate);
     for (int ordererId : context.getOrdererIds()) {
@@ -375,7 +378,8 @@ public final class PendingWork {
     if (context.getConfiguration().isByzantine()) {
       extension = Math.max(extension, undecidedCount * EXTENSION_PER_UNDECIDED_VALUE);
     }
-    return timeoutMs + Math.min(MAX_TIMEOUT_EXTENSION_MS, (long) (timeoutMs * Math.min(1, extension)));
+    return timeoutMs
+        + Math.min(MAX_TIMEOUT_EXTENSION_MS, (long) (timeoutMs * Math.min(1, extension)));
   }
 
   /** While the time is uncertain, returns none and schedules another attempt of the plugin. */

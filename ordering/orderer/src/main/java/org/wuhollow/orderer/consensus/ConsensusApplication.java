@@ -27,9 +27,10 @@ public interface ConsensusApplication {
   ProposalVerdict checkProposal(ByteString value, List<ByteString> undecidedValues);
 
   /**
-   * Runs {@code action} on the event loop, never inside this call, once the batches of {@code value}
-   * and of the values of all earlier calls are durable. A plugin that tolerates lying leaders sends
-   * its proposal or vote for a created or accepted value only then, and meanwhile syncs its own log.
+   * Runs {@code action} on the event loop, never inside this call, once the batches of {@code
+   * value} and of the values of all earlier calls are durable. A plugin that tolerates lying
+   * leaders sends its proposal or vote for a created or accepted value only then, and meanwhile
+   * syncs its own log.
    */
   void runWhenBatchesDurable(ByteString value, Runnable action);
 

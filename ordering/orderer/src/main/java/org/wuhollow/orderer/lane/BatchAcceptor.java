@@ -1,6 +1,5 @@
 package org.wuhollow.orderer.lane;
 
-import org.wuhollow.orderer.store.PayloadSyncer;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.wuhollow.orderer.runtime.EpochContext;
 import org.wuhollow.orderer.runtime.TokenBucket;
 import org.wuhollow.orderer.store.BlockStore;
 import org.wuhollow.orderer.store.PayloadStore;
+import org.wuhollow.orderer.store.PayloadSyncer;
 import org.wuhollow.protocol.replication.BatchAcknowledgement;
 import org.wuhollow.protocol.replication.BatchCertificate;
 import org.wuhollow.protocol.replication.BatchDescriptor;

@@ -43,7 +43,9 @@ public final class OwnLane {
   private static final long MAX_WINDOW_MS = 20;
   private static final int BATCHES_PER_FULL_BLOCK = 4;
 
-  /** A batch leaves this share of the window earlier or later, together with a consensus message. */
+  /**
+   * A batch leaves this share of the window earlier or later, together with a consensus message.
+   */
   private static final double WINDOW_TOLERANCE = 0.25;
 
   /** A batch that is ordered early needs no sync and no further envelope of its own. */
@@ -135,7 +137,8 @@ public final class OwnLane {
     this.isCurrent = isCurrent;
     this.onStored = onStored;
     this.onCertified = onCertified;
-    cutTimer = new CoalescingTimer(context.getScheduler(), () -> cutBatches(1 + getWindowTolerance()));
+    cutTimer =
+        new CoalescingTimer(context.getScheduler(), () -> cutBatches(1 + getWindowTolerance()));
     earlyCutTimer =
         new CoalescingTimer(context.getScheduler(), () -> cutBatches(1 - getWindowTolerance()));
     retransmissionTimer = new CoalescingTimer(context.getScheduler(), this::checkBatches);

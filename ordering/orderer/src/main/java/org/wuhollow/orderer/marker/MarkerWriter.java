@@ -1,14 +1,14 @@
 package org.wuhollow.orderer.marker;
 
-import java.util.List;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Comparator;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.block.MarkerQuorums;
@@ -163,8 +163,7 @@ final class MarkerWriter {
     List<Map.Entry<Integer, Peer>> ranking =
         peers.entrySet().stream()
             .filter(entry -> isAwaited(entry.getKey()) && !entry.getValue().hasFailed)
-            .sorted(
-                Comparator.comparingDouble(entry -> entry.getValue().estimateResponseMs(nowMs)))
+            .sorted(Comparator.comparingDouble(entry -> entry.getValue().estimateResponseMs(nowMs)))
             .toList();
     Set<Integer> selectedIds = new HashSet<>();
     for (Map.Entry<Integer, Peer> entry : ranking) {

@@ -1,7 +1,5 @@
 package org.wuhollow.orderer.node;
 
-import org.wuhollow.orderer.rpc.InboundLinks;
-import org.wuhollow.protocol.replication.OrdererMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -33,6 +31,7 @@ import org.wuhollow.orderer.rpc.DeliveryEndpoint;
 import org.wuhollow.orderer.rpc.EventLoop;
 import org.wuhollow.orderer.rpc.GrpcMarkerClient;
 import org.wuhollow.orderer.rpc.GrpcPeerLedgerClient;
+import org.wuhollow.orderer.rpc.InboundLinks;
 import org.wuhollow.orderer.rpc.OrderingEndpoint;
 import org.wuhollow.orderer.rpc.ReplicationEndpoint;
 import org.wuhollow.orderer.rpc.StreamMessageSender;
@@ -45,6 +44,7 @@ import org.wuhollow.orderer.store.BlockSource;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.PayloadWaste;
+import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.storage.DamagedFileException;
 import org.wuhollow.transport.RpcServer;
 
@@ -165,7 +165,8 @@ public final class OrdererNode implements AutoCloseable {
     orderer.handleMessage(senderId, message);
   }
 
-  private static OrdererEnvironment createEnvironment(NodeContext context, EventLoop loop, InboundLinks inboundLinks) {
+  private static OrdererEnvironment createEnvironment(
+      NodeContext context, EventLoop loop, InboundLinks inboundLinks) {
     OrdererMetrics metrics = new OrdererMetrics(context.getMeterRegistry());
     long cacheBytes =
         Math.min(
@@ -184,7 +185,8 @@ public final class OrdererNode implements AutoCloseable {
         new Ed25519Signer(
             context.getGenesisConfiguration().getNetworkId(), context.getSigningKey()),
         loop,
-        new StreamMessageSender(context.getNodeId(), context.getTransport(), inboundLinks, loop, metrics),
+        new StreamMessageSender(
+            context.getNodeId(), context.getTransport(), inboundLinks, loop, metrics),
         context.getFileSystem(),
         context.getDataDirectory(),
         new SecureRandom(),

@@ -1,11 +1,11 @@
 package org.wuhollow.orderer.rpc;
 
-import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.orderer.consensus.Scheduler;

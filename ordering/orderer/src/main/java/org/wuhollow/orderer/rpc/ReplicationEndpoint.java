@@ -1,13 +1,10 @@
 package org.wuhollow.orderer.rpc;
 
-import org.wuhollow.protocol.replication.ReplicateResponse;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
@@ -15,6 +12,7 @@ import org.wuhollow.orderer.OrdererWait;
 import org.wuhollow.orderer.VouchOutcome;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.protocol.replication.OrdererEnvelope;
+import org.wuhollow.protocol.replication.ReplicateResponse;
 import org.wuhollow.protocol.replication.ReplicationServiceGrpc;
 import org.wuhollow.protocol.replication.VouchRequest;
 import org.wuhollow.protocol.replication.VouchResponse;
@@ -47,7 +45,8 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
   @Override
   public StreamObserver<OrdererEnvelope> replicate(StreamObserver<ReplicateResponse> responses) {
     int senderId = CallerIdentity.getCurrent().nodeId();
-    StreamWriter<ReplicateResponse> writer = StreamWriter.forServer(responses, StreamMessageSender.MAX_QUEUED_BYTES, () -> {});
+    StreamWriter<ReplicateResponse> writer =
+        StreamWriter.forServer(responses, StreamMessageSender.MAX_QUEUED_BYTES, () -> {});
     var call = (ServerCallStreamObserver<ReplicateResponse>) responses;
     call.disableAutoRequest();
     // gRPC ends the call itself after a malformed request, and a second end closes the connection.
@@ -66,7 +65,7 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
       @Override
       public void onNext(OrdererEnvelope envelope) {
         Objects.requireNonNull(link).getReplyRoute().recordRequest(envelope, writer);
-link.acceptEnvelope(stream, envelope);
+        link.acceptEnvelope(stream, envelope);
       }
 
       @Override

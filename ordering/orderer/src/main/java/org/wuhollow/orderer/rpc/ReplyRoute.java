@@ -1,13 +1,14 @@
 package org.wuhollow.orderer.rpc;
 
-import org.wuhollow.protocol.replication.ReplicateResponse;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.protocol.replication.OrdererEnvelope;
+import org.wuhollow.protocol.replication.ReplicateResponse;
 import org.wuhollow.transport.StreamWriter;
 
 /**
- * What the other orderer's call has shown about sharing one connection. With one connection for each
- * direction, every envelope causes a bare TCP acknowledgement, which costs as much as the envelope.
+ * What the other orderer's call has shown about sharing one connection. With one connection for
+ * each direction, every envelope causes a bare TCP acknowledgement, which costs as much as the
+ * envelope.
  *
  * <p>The orderer with the higher ID offers a token on its own call, and sends on the responses of a
  * call that echoes it. A certificate would not suffice: a second process with the same identity,

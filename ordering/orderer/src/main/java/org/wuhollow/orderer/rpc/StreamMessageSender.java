@@ -1,10 +1,9 @@
 package org.wuhollow.orderer.rpc;
 
-import org.wuhollow.protocol.replication.ReplicateResponse;
-import java.security.SecureRandom;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -16,13 +15,15 @@ import org.wuhollow.orderer.runtime.MessageSender;
 import org.wuhollow.orderer.runtime.OrdererMetrics;
 import org.wuhollow.protocol.replication.OrdererEnvelope;
 import org.wuhollow.protocol.replication.OrdererMessage;
+import org.wuhollow.protocol.replication.ReplicateResponse;
 import org.wuhollow.protocol.replication.ReplicationServiceGrpc;
 import org.wuhollow.transport.StreamWriter;
 import org.wuhollow.transport.Transport;
 
 /**
- * Sends to each orderer on one stream: the own call, or its {@link ReplyRoute}. Messages that the event loop produces in a row share an
- * envelope, because a message costs more CPU than its bytes. Used on the event loop only.
+ * Sends to each orderer on one stream: the own call, or its {@link ReplyRoute}. Messages that the
+ * event loop produces in a row share an envelope, because a message costs more CPU than its bytes.
+ * Used on the event loop only.
  */
 public final class StreamMessageSender implements MessageSender {
   private static final Logger LOG = LoggerFactory.getLogger(StreamMessageSender.class);
@@ -39,9 +40,14 @@ public final class StreamMessageSender implements MessageSender {
   private final Map<Integer, Link> links = new TreeMap<>();
   private boolean isFlushScheduled;
 
-  public StreamMessageSender(int selfId, Transport transport, InboundLinks inboundLinks, Scheduler scheduler, OrdererMetrics metrics) {
-this.selfId = selfId;
-this.inboundLinks = inboundLinks;
+  public StreamMessageSender(
+      int selfId,
+      Transport transport,
+      InboundLinks inboundLinks,
+      Scheduler scheduler,
+      OrdererMetrics metrics) {
+    this.selfId = selfId;
+    this.inboundLinks = inboundLinks;
     this.transport = transport;
     this.scheduler = scheduler;
     this.metrics = metrics;
@@ -73,7 +79,7 @@ this.inboundLinks = inboundLinks;
     private long reopenTimeMs = Long.MIN_VALUE;
 
     Link(int ordererId) {
-inbound = inboundLinks.getLink(ordererId);
+      inbound = inboundLinks.getLink(ordererId);
       this.ordererId = ordererId;
     }
 
@@ -125,14 +131,15 @@ inbound = inboundLinks.getLink(ordererId);
   }
 
   private static final class ResponseObserver
-      implements ClientResponseObserver<OrdererEnvelope, ReplicateResponse>, InboundLink.EnvelopeStream {
+      implements ClientResponseObserver<OrdererEnvelope, ReplicateResponse>,
+          InboundLink.EnvelopeStream {
     private final int ordererId;
     private final InboundLink inbound;
     private volatile @Nullable ClientCallStreamObserver<OrdererEnvelope> call;
     private volatile @Nullable StreamWriter<OrdererEnvelope> writer;
 
     ResponseObserver(int ordererId, InboundLink inbound) {
-this.inbound = inbound;
+      this.inbound = inbound;
       this.ordererId = ordererId;
     }
 

@@ -270,11 +270,13 @@ public final class BlockStore implements BlockSource, AutoCloseable {
     }
     isFlushing = true;
     ChainTip tip = getTip();
-    payloads.getSyncer().requestSync(
-        () -> {
-          writeRecords(tip.height());
-          environment.scheduler().executeBlocking(headerLog::sync, () -> finishFlush(tip));
-        });
+    payloads
+        .getSyncer()
+        .requestSync(
+            () -> {
+              writeRecords(tip.height());
+              environment.scheduler().executeBlocking(headerLog::sync, () -> finishFlush(tip));
+            });
   }
 
   private void finishFlush(ChainTip tip) {

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +17,7 @@ import org.slf4j.LoggerFactory;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.chain.LaneCursors;
-import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
-import org.wuhollow.orderer.runtime.OrdererMetrics;
 import org.wuhollow.protocol.replication.BatchDescriptor;
 import org.wuhollow.protocol.replication.BatchPayload;
 import org.wuhollow.storage.DamagedFileException;
@@ -121,8 +118,8 @@ public final class PayloadStore implements AutoCloseable {
   }
 
   /**
-   * Runs {@code onDurable}, possibly inside this call, once {@code batches} and
-   * those of all earlier calls are durable.
+   * Runs {@code onDurable}, possibly inside this call, once {@code batches} and those of all
+   * earlier calls are durable.
    */
   public void runWhenDurable(List<BatchDescriptor> batches, Runnable onDurable) {
     long nextIndex = 0;

@@ -62,11 +62,11 @@ final class FaultyApplication implements ConsensusApplication {
   }
 
   @Override
-public void runWhenBatchesDurable(ByteString value, Runnable action) {
-delegate.runWhenBatchesDurable(value, action);
-}
+  public void runWhenBatchesDurable(ByteString value, Runnable action) {
+    delegate.runWhenBatchesDurable(value, action);
+  }
 
-@Override
+  @Override
   public void onDecided(DecisionPosition position, ByteString value) {
     delegate.onDecided(position, value);
   }
