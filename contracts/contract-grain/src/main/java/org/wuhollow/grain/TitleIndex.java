@@ -2,9 +2,11 @@ package org.wuhollow.grain;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.Offer;
@@ -43,35 +45,43 @@ final class TitleIndex {
   /** About 20 MB of names. 14 members with 300 stocks have fewer groups. */
   private static final int MAX_CACHED_GROUP_COUNT = 1 << 15;
 
-  private record Key(HoldingGroup group, WeightUnit unit) {}
-
-  private record SumNames(String count, String weight) {
-    static SumNames of(String name, WeightUnit unit) {
-      return new SumNames(name + SUM_SEPARATOR + COUNT_MEASURE, name + SUM_SEPARATOR + unit.name());
-    }
-
-    void addTitle(long quantity, ObjLongConsumer<String> sums) {
-      sums.accept(count, 1);
-      sums.accept(weight, quantity);
-    }
-  }
+  /** The part of a group that many share, so that its look-up stays in the processor's cache. */
+  private record StockKey(
+      boolean isShipment, int warehouseId, String site, Commodity commodity, WeightUnit unit) {}
 
   private record GroupNames(
-      String holdingTerm, SumNames total, SumNames stockTotal, String excess) {
-    static GroupNames of(Key key) {
-      HoldingGroup group = key.group();
+      String holdingTerm,
+      String totalCount,
+      String totalWeight,
+      String stockCount,
+      String stockWeight,
+      String excess) {
+    /** Groups share the interned names, which the history then compares by their identity. */
+    static GroupNames of(HoldingGroup group, WeightUnit unit) {
+      String total = TOTAL_PREFIX + group.withoutSite().format(SUM_SEPARATOR);
+      String stockTotal =
+          STOCK_TOTAL_PREFIX + group.toStock().buildName() + "/" + group.format(SUM_SEPARATOR);
       return new GroupNames(
           HOLDING_PREFIX + group.format("/"),
-          SumNames.of(TOTAL_PREFIX + group.withoutSite().format(SUM_SEPARATOR), key.unit()),
-          SumNames.of(
-              STOCK_TOTAL_PREFIX + group.toStock().buildName() + "/" + group.format(SUM_SEPARATOR),
-              key.unit()),
-          Shortfalls.buildSumName(group.toStock()));
+          buildSumName(total, COUNT_MEASURE).intern(),
+          buildSumName(total, unit.name()).intern(),
+          buildSumName(stockTotal, COUNT_MEASURE),
+          buildSumName(stockTotal, unit.name()),
+          Shortfalls.buildSumName(group.toStock()).intern());
     }
   }
 
-  /** Formatting and hashing these names for each title would take a third of the indexing. */
-  private final Map<Key, GroupNames> cachedNames = new ConcurrentHashMap<>();
+  /**
+   * Formatting and hashing these names for each title would take a third of the indexing. The inner
+   * key has the rest of the group.
+   */
+  private final Map<StockKey, Map<Long, GroupNames>> cachedNames = new ConcurrentHashMap<>();
+
+  private final AtomicInteger cachedGroupCount = new AtomicInteger();
+
+  private static String buildSumName(String name, String measure) {
+    return name + SUM_SEPARATOR + measure;
+  }
 
   static String buildCustomerHoldingPrefix(int holderId, String customer) {
     return "customer-holding/" + holderId + "/" + customer + "/";
@@ -152,33 +162,46 @@ final class TitleIndex {
       return;
     }
     GroupNames names = getNames(group, unit);
-    names.total().addTitle(quantity, sums);
+    sums.accept(names.totalCount(), 1);
+    sums.accept(names.totalWeight(), quantity);
     if (!group.isShipment()) {
-      names.stockTotal().addTitle(quantity, sums);
+      sums.accept(names.stockCount(), 1);
+      sums.accept(names.stockWeight(), quantity);
       sums.accept(names.excess(), quantity);
     }
     if (GrainArguments.isIdentifier(customer)) {
-      SumNames.of(
-              buildCustomerTotalPrefix(group.holderId())
-                  + customer
-                  + "/"
-                  + group.commodity().name()
-                  + "/"
-                  + group.format(SUM_SEPARATOR),
-              unit)
-          .addTitle(quantity, sums);
+      String name =
+          buildCustomerTotalPrefix(group.holderId())
+              + customer
+              + "/"
+              + group.commodity().name()
+              + "/"
+              + group.format(SUM_SEPARATOR);
+      sums.accept(buildSumName(name, COUNT_MEASURE), 1);
+      sums.accept(buildSumName(name, unit.name()), quantity);
     }
   }
 
   private GroupNames getNames(HoldingGroup group, WeightUnit unit) {
-    var key = new Key(group, unit);
-    GroupNames names = cachedNames.get(key);
+    var stock =
+        new StockKey(
+            group.isShipment(), group.warehouseId(), group.site(), group.commodity(), unit);
+    Map<Long, GroupNames> namesByHolding = cachedNames.get(stock);
+    if (namesByHolding == null) {
+      namesByHolding = cachedNames.computeIfAbsent(stock, unused -> new ConcurrentHashMap<>());
+    }
+    // IDs are not negative. The odd factor keeps keys distinct, and spreads their hash codes.
+    Long holding =
+        ((long) group.holderId() << 32 | (long) group.bankId() << 1 | (group.isOwn() ? 1 : 0))
+            * 0x9e3779b97f4a7c15L;
+    GroupNames names = namesByHolding.get(holding);
     if (names == null) {
-      if (cachedNames.size() >= MAX_CACHED_GROUP_COUNT) {
+      if (cachedGroupCount.incrementAndGet() > MAX_CACHED_GROUP_COUNT) {
+        cachedGroupCount.set(0);
         cachedNames.clear();
       }
-      names = GroupNames.of(key);
-      cachedNames.put(key, names);
+      names = GroupNames.of(group, unit);
+      namesByHolding.put(holding, names);
     }
     return names;
   }

@@ -76,7 +76,7 @@ final class LocalBatchIndexer implements BatchIndexer {
 
   private static <T> List<T> collectOutput(
       Consumer<Consumer<T>> producer, Function<T, String> nameGetter) {
-    List<T> output = new ArrayList<>(4);
+    List<T> output = new ArrayList<>(8);
     try {
       producer.accept(
           item -> {

@@ -158,9 +158,13 @@ final class BlockWriter {
       ByteString key = StateKeys.getContractKey(entry.stateKey());
       HistoryRow replaced = null;
       if (changesRow(entry)) {
-        replaced = entry.readVersion() == Versions.ABSENT ? null : rows.findRow(key);
-        replaceRow(
-            entry.stateKey(), replaced, applyChange(key, replaced, change, version), version);
+        RowWriter.StoredRow stored =
+            entry.readVersion() == Versions.ABSENT ? null : rows.findRow(key);
+        replaced = stored == null ? null : stored.row();
+        HistoryRow row = applyChange(key, replaced, change, version);
+        rows.replaceRow(key, stored, row, version);
+        postings.addPublicChange(
+            entry.stateKey(), version, getIntegerOrZero(row).subtract(getIntegerOrZero(replaced)));
       }
       if (rows.hasTotals(key)) {
         if (calls == null) {
@@ -171,19 +175,9 @@ final class BlockWriter {
             .forEach(effect -> rows.addEffect(effect, Versions.getHeight(version)));
       }
     }
-    postings.addPayments(result, version);
-  }
-
-  private void replaceRow(
-      ByteString stateKey, @Nullable HistoryRow replaced, @Nullable HistoryRow row, long version) {
-    if (replaced != null) {
-      rows.closeRow(replaced, version);
+    if (!result.secrets().payments().isEmpty()) {
+      postings.addPayments(result, version);
     }
-    if (row != null) {
-      rows.openRow(row);
-    }
-    postings.addPublicChange(
-        stateKey, version, getIntegerOrZero(row).subtract(getIntegerOrZero(replaced)));
   }
 
   private static @Nullable HistoryRow applyChange(

@@ -29,21 +29,30 @@ final class RowWriter {
     this.indexer = indexer;
   }
 
-  @Nullable HistoryRow findRow(ByteString key) {
+  /** A row with its encoding. */
+  record StoredRow(HistoryRow row, TemporalEntry entry) {}
+
+  @Nullable StoredRow findRow(ByteString key) {
     TemporalEntry entry = batch.findOpenEntry(StoreKeys.createKey(StoreKeys.ROW, key));
-    return entry == null ? null : HistoryRow.decode(key, entry);
+    return entry == null ? null : new StoredRow(HistoryRow.decode(key, entry), entry);
   }
 
-  void openRow(HistoryRow row) {
-    TemporalEntry entry = row.encode();
-    batch.openEntry(entry);
-    addEvent(new RowEvent(row, entry, ChangeBuffer.NO_VERSION));
-  }
-
-  void closeRow(HistoryRow row, long endVersion) {
-    TemporalEntry entry = row.encode();
-    batch.closeEntry(entry, endVersion);
-    addEvent(new RowEvent(row, entry, endVersion));
+  /** Null stands for an absent row. */
+  void replaceRow(
+      ByteString key, @Nullable StoredRow replaced, @Nullable HistoryRow row, long version) {
+    boolean isIndexed = indexer.hasEntry(key);
+    if (isIndexed && replaced != null) {
+      events.add(new RowEvent(replaced.row(), replaced.entry(), version));
+    }
+    if (row != null) {
+      TemporalEntry entry = row.encode();
+      batch.replaceEntry(replaced == null ? null : replaced.entry(), entry);
+      if (isIndexed) {
+        events.add(new RowEvent(row, entry, ChangeBuffer.NO_VERSION));
+      }
+    } else if (replaced != null) {
+      batch.closeEntry(replaced.entry(), version);
+    }
   }
 
   boolean hasTotals(ByteString key) {
@@ -76,12 +85,6 @@ final class RowWriter {
         Effect::effect,
         (item, amounts) -> addAmounts(totals.selectBlock(batch, item.height()), amounts, false));
     effects.clear();
-  }
-
-  private void addEvent(RowEvent event) {
-    if (indexer.hasEntry(event.row().key())) {
-      events.add(event);
-    }
   }
 
   private static void addAmounts(
