@@ -81,6 +81,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [CSV import: duplicates and ambiguous numbers](csv-import.md)
 - [Encryption keys and secrets at the clients](confidential-clients.md)
 - [Delay is not overload](delay-is-not-overload.md)
+- [Slow, paused and returning orderers](slow-orderers.md)
 - [Authority as a validated condition](authority-keys.md)
 - [Each customer has its own references](customer-references.md)
 
