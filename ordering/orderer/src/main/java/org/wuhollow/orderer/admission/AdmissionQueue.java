@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
+import org.wuhollow.core.rate.DecayingRate;
 
 /**
  * Accepted bundles that wait for a batch. Organizations are served in turn by transactions and
@@ -16,6 +17,9 @@ public final class AdmissionQueue {
   private static final long MAX_TOTAL_BYTES = 16 << 20;
   private static final long MAX_ORGANIZATION_BYTES = 4 << 20;
   private static final long MAX_WAIT_MS = 400;
+
+  /** An organization whose bundles have waited too long stays limited for this long. */
+  private static final long CONGESTION_MEMORY_MS = 2_000;
 
   /** Charged per bundle, so that tiny bundles are bounded too. */
   private static final int BUNDLE_OVERHEAD_BYTES = 128;
@@ -30,7 +34,9 @@ public final class AdmissionQueue {
   private static final class OrganizationQueue {
     final int organizationId;
     final Deque<Entry> entries = new ArrayDeque<>();
+    final DecayingRate servedBytes = new DecayingRate(/* timeConstantMs= */ 1_000);
     long sizeBytes;
+    long congestionEndTimeMs = Long.MIN_VALUE;
 
     /** Start-time fair queueing: the cost served, counted from the time of joining. */
     long virtualTime;
@@ -81,6 +87,9 @@ public final class AdmissionQueue {
     boolean mayExceedShare = stalls.isAfterLongStall(nowMs) && sizeBytes < MAX_TOTAL_BYTES;
     return (queue.sizeBytes >= shareBytes && !mayExceedShare)
         || sizeBytes > 2 * MAX_TOTAL_BYTES
+        // The oldest bundle's age alone lets retrying clients queue seconds of work within 400 ms.
+        || (nowMs < queue.congestionEndTimeMs
+            && queue.sizeBytes > queue.servedBytes.getPerSecond(nowMs))
         || getWaitMs(queue.organizationId, nowMs) > MAX_WAIT_MS;
   }
 
@@ -99,9 +108,13 @@ public final class AdmissionQueue {
     return nonEmptyQueues.element().entries.getFirst();
   }
 
-  public Entry removeNext() {
+  public Entry removeNext(long nowMs) {
     OrganizationQueue queue = nonEmptyQueues.remove();
+    if (getWaitMs(queue.organizationId, nowMs) > MAX_WAIT_MS) {
+      queue.congestionEndTimeMs = nowMs + CONGESTION_MEMORY_MS;
+    }
     Entry entry = queue.entries.removeFirst();
+    queue.servedBytes.add((double) entry.getChargedBytes(), nowMs);
     virtualTime = queue.virtualTime;
     queue.virtualTime +=
         LaneBatch.computeBundleCost(entry.transactionCount(), entry.bundle().size());

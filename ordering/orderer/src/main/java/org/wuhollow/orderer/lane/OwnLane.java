@@ -324,7 +324,10 @@ public final class OwnLane {
               || sizeBytes + framedBytes > getTargetBytes())) {
         break;
       }
-      var _ = carriedBundles.isEmpty() ? queue.removeNext() : carriedBundles.removeFirst();
+      var _ =
+          carriedBundles.isEmpty()
+              ? queue.removeNext(context.getTimeMs())
+              : carriedBundles.removeFirst();
       // A bundle that was admitted in an earlier epoch can exceed this epoch's limits.
       if (entry.transactionCount() <= limits.getMaxBundleTransactions()
           && entry.bundle().size()

@@ -45,10 +45,10 @@ class AdmissionTest {
   void floodingOrganizationIsRefusedWhileAnotherIsServedNext() {
     long acceptedCount = IntStream.range(0, 1_000).filter(_ -> admitBundle(1, 100_000, 0)).count();
     assertThat(acceptedCount).isBetween(10L, 50L);
-    admission.getQueue().removeNext();
+    admission.getQueue().removeNext(0);
 
     assertThat(admitBundle(2, 0, 0)).isTrue();
-    assertThat(admission.getQueue().removeNext().bundle())
+    assertThat(admission.getQueue().removeNext(0).bundle())
         .isEqualTo(TestNetworks.createBundle(BUNDLE_TRANSACTIONS, 2, 0));
   }
 
@@ -119,7 +119,7 @@ class AdmissionTest {
       int transactionCount = (int) admission.getQueue().getTransactionCount();
       int sizeBytes = 0;
       while (!admission.getQueue().isEmpty()) {
-        sizeBytes += admission.getQueue().removeNext().bundle().size();
+        sizeBytes += admission.getQueue().removeNext(nowMs).bundle().size();
       }
       long height = 1 + nowMs / STEP_MS;
       admission.recordFinalBlock(height, transactionCount, sizeBytes, nowMs);
@@ -155,7 +155,7 @@ class AdmissionTest {
           .getPeerProgress()
           .recordFinalBlock(height, (int) admission.getQueue().getTransactionCount(), nowMs);
       while (!admission.getQueue().isEmpty()) {
-        admission.getQueue().removeNext();
+        admission.getQueue().removeNext(nowMs);
       }
       committedHeight = Math.max(committedHeight, height - (nowMs < 5_000 ? 0 : delayMs / STEP_MS));
       for (int id = 1; nowMs % 500 == 0 && id <= TestNetworks.ORGANIZATION_COUNT; id++) {
@@ -178,6 +178,21 @@ class AdmissionTest {
     assertThat(refusal.getRetryAfterMs()).isEqualTo(900);
   }
 
+  /** The lane takes 100 bundles a second, and the clients offer 2,000. */
+  @Test
+  void retriesOfRefusedBundlesQueueAtMostASecondOfWork() {
+    long maxWaitMs = 0;
+    for (long nowMs = 0; nowMs < 30_000; nowMs += STEP_MS) {
+      for (int index = 0; index < 20; index++) {
+        admitBundle(1, 1_000, nowMs);
+      }
+      long waitMs = nowMs - admission.getQueue().removeNext(nowMs).admissionTimeMs();
+      maxWaitMs = nowMs < 10_000 ? 0 : Math.max(maxWaitMs, waitMs);
+    }
+
+    assertThat(maxWaitMs).isBetween(400L, 1_100L);
+  }
+
   /** A fluid model in simulated time: organization 1 offers little, and the others overload. */
   @Test
   void overloadKeepsPeersBusyWithBoundedLagAndSparesLightOrganization() {
@@ -195,7 +210,7 @@ class AdmissionTest {
       }
       pipeline.add((int) admission.getQueue().getTransactionCount());
       while (!admission.getQueue().isEmpty()) {
-        admission.getQueue().removeNext();
+        admission.getQueue().removeNext(nowMs);
       }
       int blockCount = pipeline.remove();
       admission.getPeerProgress().recordFinalBlock(cumulativeCounts.size(), blockCount, nowMs);
