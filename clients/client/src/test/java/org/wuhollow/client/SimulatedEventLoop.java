@@ -15,15 +15,16 @@ public final class SimulatedEventLoop implements EventLoop {
 
   private final EventQueue queue = new EventQueue();
   private final Set<Object> liveTasks = new HashSet<>();
+  private long blockedMs;
 
   @Override
   public long getTimeMs() {
-    return queue.getTimeMs();
+    return queue.getTimeMs() + blockedMs;
   }
 
   @Override
   public long getWallClockMs() {
-    return WALL_CLOCK_ORIGIN_MS + queue.getTimeMs();
+    return WALL_CLOCK_ORIGIN_MS + getTimeMs();
   }
 
   @Override
@@ -58,6 +59,11 @@ public final class SimulatedEventLoop implements EventLoop {
 
   int getTaskCount() {
     return liveTasks.size();
+  }
+
+  /** Lets time pass without running a task, as a long task does. All timers become late. */
+  public void blockFor(long durationMs) {
+    blockedMs += durationMs;
   }
 
   public void advanceTime(long durationMs) {

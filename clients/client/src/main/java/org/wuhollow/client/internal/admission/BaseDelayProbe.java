@@ -2,16 +2,15 @@ package org.wuhollow.client.internal.admission;
 
 /**
  * Measures the delay without a queue, which no refusal can shorten. It is the lowest mean delay
- * since the last evidence that the network has become slower:
+ * since the last evidence that refusals have not shortened the delay:
  *
  * <ul>
- *   <li>A stall. A queue delays completions, but does not interrupt them.
  *   <li>A probe. While operations are refused, the client halves its transactions in flight for one
  *       round trip. That shortens a queue, and leaves any other delay as it is.
  *   <li>A collapse. The limit has cut the transactions in flight to a third, at the same delay.
  * </ul>
  */
-final class BaseDelayProbe implements BaseDelay {
+final class BaseDelayProbe {
   // Probes start at multiples of this on the wall clock. One of many clients could not shorten
   // their common queue alone, and would take it for the base delay.
   private static final long PROBE_INTERVAL_MS = 5_000;
@@ -48,35 +47,27 @@ final class BaseDelayProbe implements BaseDelay {
   private double sampleCount;
   private double delaySumMs;
 
-  @Override
-  public double getBaseDelayMs() {
+  /** Is at most the last mean delay that was recorded. */
+  double getBaseDelayMs() {
     return baseDelayMs;
   }
 
-  @Override
-  public boolean isProbing() {
+  /** Returns whether the delays result from a probe, and not from the limit. */
+  boolean isProbing() {
     return phase != Phase.IDLE;
   }
 
-  @Override
-  public int getProbeLimit() {
+  int getProbeLimit() {
     return phase == Phase.DRAINING || phase == Phase.SAMPLING
         ? (int) Math.ceil(PROBE_LIMIT_RATIO * initialInFlightCount)
         : Integer.MAX_VALUE;
   }
 
-  @Override
-  public void recordStall(long durationMs) {
-    baseDelayMs += durationMs;
-  }
-
-  @Override
-  public void recordMeanDelay(double meanDelayMs) {
+  void recordMeanDelay(double meanDelayMs) {
     baseDelayMs = Math.min(baseDelayMs, meanDelayMs);
   }
 
-  @Override
-  public void recordStart(int inFlightCount, long nowMs) {
+  void recordStart(int inFlightCount, long nowMs) {
     if (phase == Phase.DRAINING && isDrained(inFlightCount)) {
       phase = Phase.SAMPLING;
       samplingStartMs = nowMs;
@@ -84,16 +75,18 @@ final class BaseDelayProbe implements BaseDelay {
     }
   }
 
-  @Override
-  public void recordCompletions(int count, int startInFlightCount, long delayMs, long nowMs) {
+  void recordCompletions(int count, int startInFlightCount, long delayMs, long nowMs) {
     if (nowMs - delayMs >= samplingStartMs && isDrained(startInFlightCount)) {
       sampleCount += count;
       delaySumMs += (double) count * delayMs;
     }
   }
 
-  @Override
-  public boolean advanceProbe(
+  /**
+   * Starts a probe if {@code needsProbe} and one is due, or ends the current phase. Returns whether
+   * probes have just shown that there is no queue.
+   */
+  boolean advanceProbe(
       boolean needsProbe, double meanDelayMs, int inFlightCount, long nowMs, long wallClockMs) {
     boolean isDue = wallClockMs / PROBE_INTERVAL_MS != intervalNumber;
     intervalNumber = wallClockMs / PROBE_INTERVAL_MS;
@@ -126,8 +119,8 @@ final class BaseDelayProbe implements BaseDelay {
     return false;
   }
 
-  @Override
-  public boolean checkCollapse(
+  /** Returns whether the fall of the transactions in flight has just shown that there is no queue. */
+  boolean checkCollapse(
       boolean isAboveTarget, double meanDelayMs, double meanInFlightCount) {
     double delayRatio = Math.min(meanDelayMs / referenceDelayMs, referenceDelayMs / meanDelayMs);
     if (!isAboveTarget

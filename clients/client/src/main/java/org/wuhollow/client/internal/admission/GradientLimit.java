@@ -1,5 +1,6 @@
 package org.wuhollow.client.internal.admission;
 
+import java.util.function.LongSupplier;
 import org.wuhollow.client.internal.runtime.EventLoop;
 
 /**
@@ -8,8 +9,9 @@ import org.wuhollow.client.internal.runtime.EventLoop;
  * that throughput times {@code target * gradient}, where the gradient is {@code target / delay},
  * from 1 to 3. A short delay thus leaves room for a stall, and a long one converges on the target.
  *
- * <p>Only a queue gets shorter by refusals. What the base delay exceeds that of a normal network by
- * is therefore left out of the gradient, and added to the time that the limit covers.
+ * <p>Only a queue gets shorter by refusals. What the {@linkplain BaseDelayProbe base delay} and the
+ * network's {@link Slowdown} exceed a normal delay by is therefore left out of the gradient, and
+ * added to the time that the limit covers.
  */
 public final class GradientLimit {
   // The mean delay at which refusals begin, on a normal network.
@@ -29,9 +31,6 @@ public final class GradientLimit {
   private static final double MAX_GRADIENT = 3;
   // A node that is slow for a moment must not cause refusals.
   private static final double LIMIT_HALF_LIFE_MS = 1_000;
-  // A slow leader still commits a little until it is replaced.
-  private static final double SLOWDOWN_THROUGHPUT_RATIO = 0.4;
-  private static final double PEAK_TIME_CONSTANT_MS = 20_000;
   // A sample this far below the mean shows a queue that drains.
   private static final double FALLING_DELAY_RATIO = 0.95;
   private static final double SAMPLE_TIME_CONSTANT_MS = 200;
@@ -43,8 +42,10 @@ public final class GradientLimit {
   private static final long MAX_BACKLOG_QUEUE_MS = 300;
 
   private final EventLoop loop;
-  private final BaseDelay baseDelay;
-  private final StallDetector stalls = new StallDetector();
+  private final LongSupplier reportedQueueMs;
+  private final BaseDelayProbe baseDelay = new BaseDelayProbe();
+  private final Slowdown slowdown = new Slowdown();
+  private final StallDetector stalls;
   private long fairTargetMs = TARGET_DELAY_MS;
   private long batchingMs;
   private int clientCount = 1;
@@ -60,7 +61,6 @@ public final class GradientLimit {
   private double sampleCount;
   private double delaySumMs;
   private double inFlightSum;
-  private double peakSampleCount;
   private long updateTimeMs;
   private long sheddingEndMs;
   private long overloadEndMs;
@@ -68,9 +68,11 @@ public final class GradientLimit {
   private boolean areSamplesOutdated;
   private int inFlightCount;
 
-  public GradientLimit(EventLoop loop, BaseDelay baseDelay) {
-    this.baseDelay = baseDelay;
+  /** {@code reportedQueueMs} supplies the time that the nodes say a transaction waits in queues. */
+  public GradientLimit(EventLoop loop, LongSupplier reportedQueueMs) {
+    this.reportedQueueMs = reportedQueueMs;
     this.loop = loop;
+    this.stalls = new StallDetector(loop);
   }
 
   /**
@@ -102,7 +104,7 @@ public final class GradientLimit {
 
   /** Returns whether an operation of a backlog would delay new ones by no more than 300 ms. */
   boolean admitsBacklog() {
-    double horizonMs = baseDelay.getBaseDelayMs() + MAX_BACKLOG_QUEUE_MS;
+    double horizonMs = getUnqueuedDelayMs() + MAX_BACKLOG_QUEUE_MS;
     return !isReached()
         && (inFlightCount <= getLimit() / 8
             || (sampleCount > 0 && inFlightCount < inFlightSum / delaySumMs * horizonMs));
@@ -113,6 +115,8 @@ public final class GradientLimit {
     if (!isStalled()) {
       sheddingEndMs = loop.getTimeMs() + SHEDDING_MEMORY_MS;
       overloadEndMs = loop.getTimeMs() + OVERLOAD_MEMORY_MS;
+      // Overload that has begun in a stall reaches the limit within two targets of the recovery.
+      slowdown.recordOverload(hasStalledSince(loop.getTimeMs() - 2 * TARGET_DELAY_MS));
     }
   }
 
@@ -130,7 +134,7 @@ public final class GradientLimit {
   }
 
   private boolean isStalled() {
-    return stalls.isStalled(getStallThresholdMs(), loop.getTimeMs());
+    return stalls.isStalled(getStallThresholdMs());
   }
 
   /** Saturated nodes commit in bursts, so a gap during overload is a part of that overload. */
@@ -152,8 +156,8 @@ public final class GradientLimit {
   }
 
   private long recordProgress() {
-    long stallMs = stalls.recordProgress(getStallThresholdMs(), loop.getTimeMs());
-    baseDelay.recordStall(stallMs);
+    long stallMs = stalls.recordProgress(getStallThresholdMs());
+    slowdown.recordStall(stallMs);
     areSamplesOutdated |= stallMs > 0;
     return stallMs;
   }
@@ -162,8 +166,8 @@ public final class GradientLimit {
    * Counts {@code count} more transactions as in flight, whatever the limit, and returns the total.
    */
   public int acquire(int count) {
-    if (inFlightCount == 0) {
-      stalls.recordWaitStart(loop.getTimeMs());
+    if (inFlightCount == 0 && count > 0) {
+      stalls.recordWaitStart();
     }
     inFlightCount += count;
     baseDelay.recordStart(inFlightCount, loop.getTimeMs());
@@ -172,6 +176,9 @@ public final class GradientLimit {
 
   public void release(int count) {
     inFlightCount -= count;
+    if (inFlightCount == 0) {
+      stalls.recordWaitEnd();
+    }
   }
 
   /**
@@ -185,7 +192,7 @@ public final class GradientLimit {
     double weight = elapsedMs == 0 ? 1 : Math.exp(-elapsedMs / SAMPLE_TIME_CONSTANT_MS);
     recordProgress();
     if (areSamplesOutdated) {
-      // The mean from before the stall would lower the base delay again.
+      // The mean from before the stall would take the slowdown back.
       areSamplesOutdated = false;
       weight = 0;
     }
@@ -196,12 +203,12 @@ public final class GradientLimit {
     double meanDelayMs = delaySumMs / sampleCount;
     baseDelay.recordCompletions(count, startInFlightCount, delayMs, nowMs);
     if (elapsedMs > 0) {
-      peakSampleCount =
-          Math.max(sampleCount, peakSampleCount * Math.exp(-elapsedMs / PEAK_TIME_CONSTANT_MS));
       measureBaseDelay(meanDelayMs, nowMs);
       updateBounds(elapsedMs, delayMs < FALLING_DELAY_RATIO * meanDelayMs);
     }
     baseDelay.recordMeanDelay(meanDelayMs);
+    slowdown.recordCompletions(
+        count, elapsedMs, meanDelayMs - baseDelay.getBaseDelayMs(), getStallThresholdMs());
     if (!baseDelay.isProbing()) {
       updateLimit();
     }
@@ -213,7 +220,9 @@ public final class GradientLimit {
     boolean needsProbe =
         isOverloaded()
             && credit == 0
-            && (isShedding() || meanDelayMs > MIN_PROBED_DELAY_RATIO * baseDelay.getBaseDelayMs());
+            && (isShedding() || meanDelayMs > MIN_PROBED_DELAY_RATIO * getUnqueuedDelayMs())
+            // A probe costs throughput, and cannot find more than the nodes report.
+            && meanDelayMs - reportedQueueMs.getAsLong() > MIN_PROBED_DELAY_RATIO * (getExcessBaseMs() + NORMAL_BASE_DELAY_MS + batchingMs);
     // The lower target of overload does not count: other organizations can hold the delay above it.
     boolean isAboveTarget =
         isOverloaded() && meanDelayMs - getExcessBaseMs() > fairTargetMs + batchingMs;
@@ -224,8 +233,12 @@ public final class GradientLimit {
     }
   }
 
+  private double getUnqueuedDelayMs() {
+    return baseDelay.getBaseDelayMs() + slowdown.getSlowdownMs();
+  }
+
   private double getExcessBaseMs() {
-    return Math.max(0, baseDelay.getBaseDelayMs() - NORMAL_BASE_DELAY_MS - batchingMs);
+    return Math.max(0, getUnqueuedDelayMs() - NORMAL_BASE_DELAY_MS - batchingMs);
   }
 
   /** Replaces the limit with a collector's credit, unless {@code credit} is 0. */
@@ -254,17 +267,10 @@ public final class GradientLimit {
     double busyMs =
         Math.min((double) elapsedMs, isCongested ? getTargetMs() : SAMPLE_TIME_CONSTANT_MS);
     double maxFactor = Math.pow(2, busyMs / LIMIT_HALF_LIFE_MS);
-    lowerBound = isDelayFalling || isSlowedDown() ? limit : limit / maxFactor;
+    // A slowdown lowers the throughput, but shows no queue.
+    lowerBound = isDelayFalling || (slowdown.isBehind() && !isCongested) ? limit : limit / maxFactor;
     // A sudden rise under congestion would admit a burst, which would recur in each round trip.
     upperBound = isCongested ? limit * maxFactor : Double.MAX_VALUE;
-  }
-
-  /** Returns whether the completion rate is far below its peak and the rate behind the limit. */
-  private boolean isSlowedDown() {
-    double maxDelayMs = MAX_GRADIENT * getTargetMs();
-    double normalCount = Math.min(peakSampleCount, limit * SAMPLE_TIME_CONSTANT_MS / maxDelayMs);
-    return sampleCount < SLOWDOWN_THROUGHPUT_RATIO * normalCount
-        && delaySumMs / sampleCount < maxDelayMs;
   }
 
   private void updateLimit() {

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.wuhollow.client.internal.admission.BaseDelay;
 import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.admission.OverloadThrottle;
 import org.wuhollow.client.internal.runtime.EventLoop;
@@ -69,7 +68,7 @@ public final class PeerGroup {
     this.debitRouter = new DebitRouter(loop, selector, clientMemberId, prober);
     this.endorsementLimit =
         new GradientLimit(
-            loop, BaseDelay.create(() -> endorsementQueue.getQueueTimeMs(loop.getTimeMs())));
+            loop, () -> endorsementQueue.getQueueTimeMs(loop.getTimeMs()));
     this.throttle = new OverloadThrottle(random);
     this.requestsBeforeSecondConnection =
         MIN_REQUESTS_BEFORE_SECOND_CONNECTION

@@ -1,7 +1,6 @@
 package org.wuhollow.client.internal.submission;
 
 import java.util.Collection;
-import org.wuhollow.client.internal.admission.BaseDelay;
 import org.wuhollow.client.internal.admission.CreditController;
 import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.routing.Peer;
@@ -44,7 +43,7 @@ final class CollectorLoad implements Peer.Listener {
   CollectorLoad(Topology topology, LoadAdvice advice, Collection<CollectorSession> sessions) {
     this.topology = topology;
     this.loop = topology.getLoop();
-    this.limit = new GradientLimit(loop, BaseDelay.create(topology::getReportedQueueMs));
+    this.limit = new GradientLimit(loop, topology::getReportedQueueMs);
     this.advice = advice;
     this.sessions = sessions;
   }

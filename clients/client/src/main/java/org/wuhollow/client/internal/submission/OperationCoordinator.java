@@ -19,7 +19,6 @@ import org.wuhollow.client.OperationTrace;
 import org.wuhollow.client.OperationTrace.Stage;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.internal.admission.AdmissionQueue;
-import org.wuhollow.client.internal.admission.BaseDelay;
 import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.admission.InFlightPermit;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
@@ -92,7 +91,7 @@ public final class OperationCoordinator {
     this.executionWindow = loop.createWindow(MAX_WINDOW_SIZE, batch -> startRounds(batch, 0));
     this.retryWindow = loop.createWindow(MAX_WINDOW_SIZE, batch -> startRounds(batch, 0));
     this.cancellationWindow = loop.createWindow(MAX_WINDOW_SIZE, this::startCancellations);
-    this.limit = new GradientLimit(loop, BaseDelay.create(topology::getReportedQueueMs));
+    this.limit = new GradientLimit(loop, topology::getReportedQueueMs);
     this.admission =
         new AdmissionQueue<>(
             loop,

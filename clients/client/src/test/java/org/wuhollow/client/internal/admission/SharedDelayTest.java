@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.client.internal.admission.SharedValidatorModel.Tally;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * Many clients must tell a common queue from a common delay, although none can shorten it alone.
@@ -59,23 +58,50 @@ class SharedDelayTest {
     assertFullGoodput(model);
   }
 
-  @Test
-  @ExpectedFailure("overload that begins with a stall keeps a queue as long as that stall")
-  void boundsTheQueueOfAnOverloadThatBeginsWithAStall() {
-    SharedValidatorModel model = startHalfLoad(1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 72})
+  void boundsTheQueueOfAnOverloadThatBeginsWithAStall(int clientsPerMember) {
+    SharedValidatorModel model = startHalfLoad(clientsPerMember);
     model.capacityPerMs = 0;
     model.runFor(4_000);
     model.capacityPerMs = CAPACITY_PER_MS / 5;
     model.runFor(15_000);
 
-    assertThat(model.runFor(10_000).maxLatencyMs).isLessThan(4_000);
+    assertThat(model.runFor(10_000).maxLatencyMs).isLessThan(2_000);
+
+    model.capacityPerMs = CAPACITY_PER_MS;
+    model.runFor(10_000);
+    assertFullGoodput(model);
   }
 
   @Test
-  void reportedBaseDelayRefusesOnlyForTheReportedQueue() {
-    var model = new SharedValidatorModel(1, /* skew= */ 0.5, ReportedBaseDelay::new);
-    model.capacityPerMs = CAPACITY_PER_MS;
-    model.offeredPerMs = CAPACITY_PER_MS / 2.0;
+  void refusesNothingInAGradualSlowdownOfTwoSeconds() {
+    SharedValidatorModel model = startHalfLoad(1);
+
+    for (int step = 0; step < 80; step++) {
+      model.orderingDelayMs += 25;
+      assertThat(model.runFor(100).refusedCount).isZero();
+    }
+
+    assertFullGoodput(model);
+  }
+
+  @Test
+  void regainsGoodputAfterAGradualSlowdownOfFourSeconds() {
+    SharedValidatorModel model = startHalfLoad(1);
+    for (int step = 0; step < 160; step++) {
+      model.orderingDelayMs += 25;
+      model.runFor(100);
+    }
+    model.runFor(30_000);
+
+    assertThat(model.runFor(10_000).refusedCount).isZero();
+  }
+
+  @Test
+  void refusesOnlyForTheReportedQueue() {
+    SharedValidatorModel model = startHalfLoad(1);
+    model.isQueueReported = true;
     for (int step = 0; step < 100; step++) {
       model.orderingDelayMs += 12;
       assertThat(model.runFor(100).refusedCount).isZero();

@@ -5,8 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.client.SimulatedEventLoop;
@@ -41,12 +39,13 @@ final class SharedValidatorModel {
   double offeredPerMs;
   int capacityPerMs;
   long orderingDelayMs = 300;
+  // A peer reports the age of its backlog. A link reports nothing.
+  boolean isQueueReported;
 
   private final SimulatedEventLoop loop = new SimulatedEventLoop();
   private final SplittableRandom random = new SplittableRandom(1);
   private final Queue<Request> validatorQueue = new ArrayDeque<>();
   private final DecayingRate networkRate = new DecayingRate(1_500);
-  private final Function<LongSupplier, BaseDelay> baseDelayFactory;
   private Tally tally = new Tally();
 
   final class Member {
@@ -79,7 +78,7 @@ final class SharedValidatorModel {
   private final class Client {
     final Member member;
     final GradientLimit limit =
-        new GradientLimit(loop, baseDelayFactory.apply(SharedValidatorModel.this::getQueueTimeMs));
+        new GradientLimit(loop, SharedValidatorModel.this::getReportedQueueMs);
     final AdmissionQueue<Arrival> queue =
         new AdmissionQueue<>(
             loop, limit, this::admitRequest, this::admitRequest, this::refuseRequest, _ -> false);
@@ -116,13 +115,6 @@ final class SharedValidatorModel {
 
   /** The member of rank r offers a share of the load that is proportional to r^-skew. */
   SharedValidatorModel(int clientsPerMember, double skew) {
-    this(clientsPerMember, skew, _ -> new BaseDelayProbe());
-  }
-
-  /** {@code baseDelayFactory} gets the validator's reports of its queue. */
-  SharedValidatorModel(
-      int clientsPerMember, double skew, Function<LongSupplier, BaseDelay> baseDelayFactory) {
-    this.baseDelayFactory = baseDelayFactory;
     double[] weights =
         IntStream.rangeClosed(1, ORGANIZATION_COUNT)
             .mapToDouble(rank -> Math.pow(rank, -skew))
@@ -155,8 +147,8 @@ final class SharedValidatorModel {
     return tally;
   }
 
-  private long getQueueTimeMs() {
-    return validatorQueue.isEmpty()
+  private long getReportedQueueMs() {
+    return validatorQueue.isEmpty() || !isQueueReported
         ? 0
         : Math.max(
             0, loop.getTimeMs() - orderingDelayMs - validatorQueue.element().admissionTimeMs());
