@@ -99,6 +99,55 @@ class OrdererFaultTest extends SimulatedClientTest {
   }
 
   @Test
+  void movesOnlyTheExcessAwayFromAnOverloadedOrderer() {
+    FakeOrderer orderer = network.getOrderer(101);
+    orderer.ordersBundle = _ -> orderer.status == SubmitResponse.Status.ACCEPTED;
+    for (int timeMs = 1_000; timeMs < 20_000; timeMs += 1_000) {
+      loop.schedule(timeMs, () -> orderer.status = SubmitResponse.Status.OVERLOADED);
+      loop.schedule(timeMs + 20, () -> orderer.status = SubmitResponse.Status.ACCEPTED);
+    }
+
+    assertAllCommitted(
+        network.runLoad(client, 4_000, 200, index -> createIncrement("k" + index)), 150);
+
+    assertThat(orderer.receivedBundles).hasSizeGreaterThan(network.countSubmissions() / 2);
+  }
+
+  @Test
+  void avoidsOrderersThatAlwaysRefuseForLoad() {
+    for (int id : new int[] {101, 103}) {
+      network.getOrderer(id).status = SubmitResponse.Status.OVERLOADED;
+      network.getOrderer(id).censor();
+    }
+
+    List<Completion> completions =
+        network.runLoad(client, 4_000, 200, index -> createIncrement("k" + index));
+
+    assertAllCommitted(completions, 200);
+    assertThat(network.getOrderer(101).receivedBundles).hasSizeLessThan(completions.size() / 10);
+  }
+
+  @Test
+  void raisesTheShareOfAReturningOrdererGradually() {
+    FakeOrderer orderer = network.getOrderer(101);
+    orderer.kill();
+    network.runLoad(client, 6_000, 100, index -> createIncrement("a" + index));
+    orderer.restart();
+    for (int round = 0; orderer.receivedBundles.isEmpty(); round++) {
+      String keyPrefix = "b" + round + "-";
+      network.runLoad(client, 10, 100, index -> createIncrement(keyPrefix + index));
+    }
+
+    network.runLoad(client, 300, 100, index -> createIncrement("c" + index));
+    assertThat(orderer.receivedBundles).hasSizeLessThan(60);
+
+    network.runLoad(client, 3_000, 100, index -> createIncrement("d" + index));
+    int earlierCount = network.countSubmissions() - orderer.receivedBundles.size();
+    network.runLoad(client, 100, 100, index -> createIncrement("e" + index));
+    assertThat(network.countSubmissions() - orderer.receivedBundles.size()).isEqualTo(earlierCount);
+  }
+
+  @Test
   void leavesSilentOrdererBeforeTheCommitTimeout() {
     network.getOrderer(101).isPaused = true;
 

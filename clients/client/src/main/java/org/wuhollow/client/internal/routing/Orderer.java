@@ -48,6 +48,11 @@ public final class Orderer extends Node {
         });
   }
 
+  /** Sends a larger share of the bundles elsewhere. */
+  public void recordOverload() {
+    breaker.recordOverload(loop.getTimeMs());
+  }
+
   /** Records how long a bundle waits until this orderer orders it, by its answer. */
   public void recordQueueTime(long queueTimeMs) {
     queueReport.recordQueueTime(queueTimeMs, loop.getTimeMs());

@@ -1,12 +1,14 @@
 package org.wuhollow.client.internal.routing;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.protocol.NodeDefinition;
@@ -65,8 +67,13 @@ public final class OrdererRouter {
     return selectExcept(List.of(previous));
   }
 
+  /** Returns an orderer that is none of {@code excludedOrderers} and has not failed, or null. */
+  public @Nullable Orderer findAlternative(Collection<Orderer> excludedOrderers) {
+    return selector.selectNode(0, Affinity.NONE, excludedOrderers);
+  }
+
   private Orderer selectExcept(List<Orderer> excludedOrderers) {
-    Orderer selected = selector.selectNode(0, Affinity.PREFERRED, excludedOrderers);
+    Orderer selected = selector.selectNode(0, Affinity.NONE, excludedOrderers);
     return selected != null
         ? selected
         : Collections.min(

@@ -1,6 +1,7 @@
 package org.wuhollow.client.internal.submission;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +42,7 @@ final class PendingBundle {
   private final Set<Attempt> attempts;
   private final long configurationNumber;
   private final long firstSendTimeMs;
+  private final List<Orderer> triedOrderers = new ArrayList<>();
   private Orderer orderer;
   private EventLoop.Timer timer = EventLoop.Timer.NONE;
   private EventLoop.Timer silenceTimer = EventLoop.Timer.NONE;
@@ -244,7 +246,11 @@ final class PendingBundle {
       return;
     }
     lastResponse = "answered " + response.getStatus() + ": " + response.getMessage();
-    orderer.recordFailure();
+    if (response.getStatus() == SubmitResponse.Status.OVERLOADED) {
+      orderer.recordOverload();
+    } else {
+      orderer.recordFailure();
+    }
 
     long retryAfterMs =
         refusalCount == 0 ? 0 : Math.clamp(response.getRetryAfterMs(), 0, MAX_RETRY_AFTER_MS);
@@ -334,9 +340,20 @@ final class PendingBundle {
       }
     }
     attempts.forEach(attempt -> attempt.operation.getTrace().countEvents(Event.RESUBMISSION, 1));
-    orderer = router.selectAlternative(orderer);
+    orderer = selectNextOrderer();
     submit();
     renewWatch();
+  }
+
+  /** Overloaded orderers stay candidates, so two of them would pass the bundle back and forth. */
+  private Orderer selectNextOrderer() {
+    triedOrderers.add(orderer);
+    Orderer untried = router.findAlternative(triedOrderers);
+    if (untried != null) {
+      return untried;
+    }
+    triedOrderers.clear();
+    return router.selectAlternative(orderer);
   }
 
   /** While orderers refuse the bundle, no status check repeats the watch. */
