@@ -4,12 +4,16 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
@@ -34,10 +38,15 @@ final class CpuBoundNetwork {
   private static final int SITE_COUNT = 4;
   private static final long ORDERING_DELAY_MS = 120;
   private static final long BLOCK_INTERVAL_MS = 50;
+  // The lane's backlog and the admission queue of a real orderer.
+  private static final long LANE_WAIT_MS = 500;
+  private static final long MAX_ADMISSION_WAIT_MS = 400;
 
   /** Counts are in operations of the real network; {@code counts} is by organization ID. */
   @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
   record Block(long height, int[] counts, int totalCount, int bundleCount, int bareHashCount) {}
+
+  private record OrderedBundle(ByteString bundle, long timeMs) {}
 
   static final class Transaction {
     final int organizationId;
@@ -63,7 +72,12 @@ final class CpuBoundNetwork {
   boolean hasDebits;
   int maxBlockTransactionCount = 8_000;
 
-  private final Queue<ByteString> orderedBundles = new ArrayDeque<>();
+  /** The copies beyond the first that blocks have held, in operations of the real network. */
+  int duplicateCount;
+
+  private final Set<Connector.StreamListener<?>> listeners = new LinkedHashSet<>();
+  private boolean hasPower = true;
+  private final Queue<OrderedBundle> orderedBundles = new ArrayDeque<>();
   private long height;
 
   /** The fastest processor has 1.5 times the speed of the slowest. */
@@ -81,6 +95,66 @@ final class CpuBoundNetwork {
     return new SiteConnector(organizationId);
   }
 
+  /** Ends all streams, and refuses new ones. The bundles that no block holds yet are lost. */
+  void cutPower() {
+    hasPower = false;
+    orderedBundles.clear();
+    listeners.forEach(listener -> listener.onClose("connection reset"));
+    listeners.clear();
+  }
+
+  void restorePower() {
+    hasPower = true;
+    peers.values().forEach(CpuBoundPeer::restart);
+  }
+
+  private <Q> Connector.RequestStream<Q> openStream(
+      Connector.StreamListener<?> listener, Supplier<Connector.RequestStream<Q>> streamFactory) {
+    if (hasPower) {
+      listeners.add(listener);
+      return streamFactory.get();
+    }
+    loop.schedule(10, () -> listener.onClose("connection refused"));
+    return createStream(_ -> {});
+  }
+
+  private static <Q> Connector.RequestStream<Q> createStream(Consumer<Q> requestHandler) {
+    return new Connector.RequestStream<>() {
+      @Override
+      public boolean trySend(Q request) {
+        requestHandler.accept(request);
+        return true;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private void admitBundle(
+      SubmitRequest request, Connector.StreamListener<SubmitResponse> listener) {
+    long waitMs =
+        orderedBundles.isEmpty()
+            ? 0
+            : Math.max(0, loop.getTimeMs() - orderedBundles.element().timeMs() - LANE_WAIT_MS);
+    boolean isRefused = waitMs > MAX_ADMISSION_WAIT_MS;
+    SubmitResponse response =
+        SubmitResponse.newBuilder()
+            .setRequestId(request.getRequestId())
+            .setStatus(
+                isRefused ? SubmitResponse.Status.OVERLOADED : SubmitResponse.Status.ACCEPTED)
+            .setQueueTimeMs(isRefused ? 0 : (int) waitMs)
+            .build();
+    loop.schedule(5, () -> listener.onResponse(response));
+    loop.schedule(
+        ORDERING_DELAY_MS,
+        () -> {
+          if (hasPower && !isRefused) {
+            orderedBundles.add(new OrderedBundle(request.getBundle(), loop.getTimeMs()));
+          }
+        });
+  }
+
   private void runPeers() {
     peers.values().forEach(CpuBoundPeer::runMillisecond);
     loop.schedule(1, this::runPeers);
@@ -93,7 +167,7 @@ final class CpuBoundNetwork {
     int bundleCount = 0;
     int bareHashCount = 0;
     for (; !orderedBundles.isEmpty() && totalCount < maxBlockTransactionCount; bundleCount++) {
-      Bundle bundle = Bundle.decode(orderedBundles.remove());
+      Bundle bundle = Bundle.decode(orderedBundles.remove().bundle());
       for (BundleEntry entry : bundle.entries()) {
         if (entry instanceof BundleEntry.Transaction content) {
           Transaction transaction =
@@ -105,6 +179,8 @@ final class CpuBoundNetwork {
             }
             transaction.orderingCallbacks.forEach(Runnable::run);
             transaction.orderingCallbacks.clear();
+          } else {
+            duplicateCount += operationWeight;
           }
           counts[transaction.organizationId] += operationWeight;
           totalCount += operationWeight;
@@ -130,9 +206,12 @@ final class CpuBoundNetwork {
     public RequestStream<SessionRequest> openSession(
         NodeDefinition peer, StreamListener<SessionResponse> listener) {
       int distance = Math.abs(organizationId % SITE_COUNT - peer.getOrganizationId() % SITE_COUNT);
-      return peers
-          .get(peer.getId())
-          .openSession(organizationId, Math.max(1, 10L * distance), listener);
+      return openStream(
+          listener,
+          () ->
+              peers
+                  .get(peer.getId())
+                  .openSession(organizationId, Math.max(1, 10L * distance), listener));
     }
 
     @Override
@@ -144,22 +223,7 @@ final class CpuBoundNetwork {
     @Override
     public RequestStream<SubmitRequest> openSubmitStream(
         NodeDefinition orderer, StreamListener<SubmitResponse> listener) {
-      return new RequestStream<>() {
-        @Override
-        public boolean trySend(SubmitRequest request) {
-          SubmitResponse response =
-              SubmitResponse.newBuilder()
-                  .setRequestId(request.getRequestId())
-                  .setStatus(SubmitResponse.Status.ACCEPTED)
-                  .build();
-          loop.schedule(5, () -> listener.onResponse(response));
-          loop.schedule(ORDERING_DELAY_MS, () -> orderedBundles.add(request.getBundle()));
-          return true;
-        }
-
-        @Override
-        public void close() {}
-      };
+      return openStream(listener, () -> createStream(request -> admitBundle(request, listener)));
     }
 
     @Override

@@ -67,6 +67,25 @@ class CpuBoundOverloadTest {
     assertNothingRefused(load, 12_000, 1_000);
   }
 
+  /** The cold network carries the peak after 2 s, and has twice that capacity after 10 s. */
+  @Test
+  void servesNewOperationsFirstAfterAPowerLoss() {
+    HarvestLoad load = startLoad(1, 12_000);
+    load.network.cutPower();
+    load.offerLoad(12_000, 23);
+    load.network.restorePower();
+    for (int second = 0; second < 30; second++) {
+      scheduleSpeedFactor(
+          load, 1_000L * second, second < 5 ? 0.1 + 0.04 * second : 0.2 + 0.02 * second);
+      int blockSize = 1_400 + 40 * second;
+      load.loop.schedule(1_000L * second, () -> load.network.maxBlockTransactionCount = blockSize);
+    }
+    load.offerLoad(12_000, 8);
+
+    assertNothingRefused(load, 12_000, 1_500);
+    assertThat(load.network.duplicateCount).isLessThan(5_000);
+  }
+
   /** Three clients stand for the collectors of one member, which debit the same accounts. */
   @Test
   void clientsOfOneMemberKeepTheirDebitsTogetherAmongSlowPeers() {

@@ -41,6 +41,8 @@ final class CpuBoundPeer {
   private static final long MAX_WAIT_MS = 500;
   private static final long MAX_PAUSED_WAIT_MS = 250;
   private static final long MAX_SHEDDING_WAIT_MS = 50;
+  private static final long MAX_TRANSITION_WAIT_MS = 2_500;
+  private static final long TRANSITION_DURATION_MS = 10_000;
   private static final double ONE_THREAD_AGE_MS = 320;
   private static final long LATE_VERDICT_AGE_MS = 900;
 
@@ -90,6 +92,7 @@ final class CpuBoundPeer {
   private final DecayingRate bundleRate = new DecayingRate(3_000);
   private LoadReport loadReport = LoadReport.getDefaultInstance();
   private long height;
+  private long transitionEndMs;
   private long deliveryTimeMs;
   private long collectionEndMs;
   private double noiseFactor = 1;
@@ -114,6 +117,11 @@ final class CpuBoundPeer {
       int callerId, long latencyMs, Connector.StreamListener<SessionResponse> listener) {
     ownSessionCount += callerId == organizationId ? 1 : 0;
     return new Session(callerId, latencyMs, listener);
+  }
+
+  void restart() {
+    ownSessionCount = 0;
+    transitionEndMs = loop.getTimeMs() + TRANSITION_DURATION_MS;
   }
 
   void deliverBlock(Block block) {
@@ -246,14 +254,16 @@ final class CpuBoundPeer {
     queuedCount++;
     int offeredCount = queuedCount;
     boolean isShedding = nowMs < account.sheddingEndMs;
-    if (isShedding || isPaused(account)) {
+    boolean isInTransition = nowMs < transitionEndMs;
+    if (!isInTransition && (isShedding || isPaused(account))) {
       long maxWaitMs = isShedding ? MAX_SHEDDING_WAIT_MS : MAX_PAUSED_WAIT_MS;
       while (nowMs - account.requests.element().enqueueTimeMs() > maxWaitMs) {
         queuedCount--;
         refuseRequest(account.requests.remove().request(), Failure.Code.OVERLOADED);
       }
     } else if (account != watchAccount
-        && nowMs - account.requests.element().enqueueTimeMs() > MAX_WAIT_MS) {
+        && nowMs - account.requests.element().enqueueTimeMs()
+            > (isInTransition ? MAX_TRANSITION_WAIT_MS : MAX_WAIT_MS)) {
       queuedCount--;
       refuseRequest(account.requests.removeLast().request(), Failure.Code.OVERLOADED);
     }
@@ -285,10 +295,14 @@ final class CpuBoundPeer {
   private void handleRequest(Request request) {
     if (request.message().hasEndorse()) {
       endorsedCount += countOperations(request);
+      int queueTimeMs = (int) (loop.getTimeMs() - request.arrivalTimeMs());
       endorser.endorseProposals(
           request.message().getEndorse(),
           height,
-          response -> sendResponse(request, SessionResponse.newBuilder().setEndorse(response)));
+          response ->
+              sendResponse(
+                  request,
+                  SessionResponse.newBuilder().setEndorse(response).setQueueTimeMs(queueTimeMs)));
       return;
     }
     SessionResponse.Builder response = SessionResponse.newBuilder();

@@ -119,9 +119,10 @@ final class BaseDelayProbe {
     return false;
   }
 
-  /** Returns whether the fall of the transactions in flight has just shown that there is no queue. */
-  boolean checkCollapse(
-      boolean isAboveTarget, double meanDelayMs, double meanInFlightCount) {
+  /**
+   * Returns whether the fall of the transactions in flight has just shown that there is no queue.
+   */
+  boolean checkCollapse(boolean isAboveTarget, double meanDelayMs, double meanInFlightCount) {
     double delayRatio = Math.min(meanDelayMs / referenceDelayMs, referenceDelayMs / meanDelayMs);
     if (!isAboveTarget
         || meanInFlightCount > referenceInFlightCount

@@ -40,6 +40,8 @@ public final class GradientLimit {
   private static final int MIN_LIMIT_OF_ALL_CLIENTS = 256;
   private static final double MIN_PROBED_DELAY_RATIO = 1.15;
   private static final long MAX_BACKLOG_QUEUE_MS = 300;
+  // A queue keeps growing until its report has had an effect.
+  static final long MAX_BACKLOG_REPORT_MS = MAX_BACKLOG_QUEUE_MS / 2;
 
   private final EventLoop loop;
   private final LongSupplier reportedQueueMs;
@@ -65,6 +67,9 @@ public final class GradientLimit {
   private long sheddingEndMs;
   private long overloadEndMs;
   private long height;
+  private long reportTimeMs = -1;
+  private long lastReportMs;
+  private boolean isDeferring;
   private boolean areSamplesOutdated;
   private int inFlightCount;
 
@@ -94,6 +99,11 @@ public final class GradientLimit {
     this.clientCount = Math.max(1, clientCount);
   }
 
+  /** Sets whether the excess load joins the backlog, so that a low limit refuses nothing. */
+  public void setDeferring(boolean isDeferring) {
+    this.isDeferring = isDeferring;
+  }
+
   public int getInFlightCount() {
     return inFlightCount;
   }
@@ -106,6 +116,7 @@ public final class GradientLimit {
   boolean admitsBacklog() {
     double horizonMs = getUnqueuedDelayMs() + MAX_BACKLOG_QUEUE_MS;
     return !isReached()
+        && getReportedQueueMs() < MAX_BACKLOG_REPORT_MS
         && (inFlightCount <= getLimit() / 8
             || (sampleCount > 0 && inFlightCount < inFlightSum / delaySumMs * horizonMs));
   }
@@ -122,6 +133,14 @@ public final class GradientLimit {
 
   public boolean isShedding() {
     return loop.getTimeMs() < sheddingEndMs;
+  }
+
+  long getReportedQueueMs() {
+    if (reportTimeMs != loop.getTimeMs()) {
+      reportTimeMs = loop.getTimeMs();
+      lastReportMs = reportedQueueMs.getAsLong();
+    }
+    return lastReportMs;
   }
 
   private boolean isOverloaded() {
@@ -222,7 +241,8 @@ public final class GradientLimit {
             && credit == 0
             && (isShedding() || meanDelayMs > MIN_PROBED_DELAY_RATIO * getUnqueuedDelayMs())
             // A probe costs throughput, and cannot find more than the nodes report.
-            && meanDelayMs - reportedQueueMs.getAsLong() > MIN_PROBED_DELAY_RATIO * (getExcessBaseMs() + NORMAL_BASE_DELAY_MS + batchingMs);
+            && meanDelayMs - getReportedQueueMs()
+                > MIN_PROBED_DELAY_RATIO * (getExcessBaseMs() + NORMAL_BASE_DELAY_MS + batchingMs);
     // The lower target of overload does not count: other organizations can hold the delay above it.
     boolean isAboveTarget =
         isOverloaded() && meanDelayMs - getExcessBaseMs() > fairTargetMs + batchingMs;
@@ -234,7 +254,13 @@ public final class GradientLimit {
   }
 
   private double getUnqueuedDelayMs() {
-    return baseDelay.getBaseDelayMs() + slowdown.getSlowdownMs();
+    double delayMs = baseDelay.getBaseDelayMs() + slowdown.getSlowdownMs();
+    // Cold peers are slow for longer than a queue may last. New operations overtake it only here.
+    return isDeferring && sampleCount > 0
+        ? Math.min(
+            delayMs,
+            Math.max(baseDelay.getBaseDelayMs(), delaySumMs / sampleCount - getReportedQueueMs()))
+        : delayMs;
   }
 
   private double getExcessBaseMs() {
@@ -268,7 +294,8 @@ public final class GradientLimit {
         Math.min((double) elapsedMs, isCongested ? getTargetMs() : SAMPLE_TIME_CONSTANT_MS);
     double maxFactor = Math.pow(2, busyMs / LIMIT_HALF_LIFE_MS);
     // A slowdown lowers the throughput, but shows no queue.
-    lowerBound = isDelayFalling || (slowdown.isBehind() && !isCongested) ? limit : limit / maxFactor;
+    lowerBound =
+        isDelayFalling || (slowdown.isBehind() && !isCongested) ? limit : limit / maxFactor;
     // A sudden rise under congestion would admit a burst, which would recur in each round trip.
     upperBound = isCongested ? limit * maxFactor : Double.MAX_VALUE;
   }

@@ -19,7 +19,6 @@ public final class OverloadThrottle {
   private final DecayingRate requestRate = new DecayingRate(TIME_CONSTANT_MS);
   private final DecayingRate acceptanceRate = new DecayingRate(TIME_CONSTANT_MS);
   private long overloadEndMs = Long.MIN_VALUE;
-  private boolean hasAcceptedSinceOverload;
 
   public OverloadThrottle(RandomGenerator random) {
     this.random = random;
@@ -27,10 +26,6 @@ public final class OverloadThrottle {
 
   public boolean isOverloaded(long nowMs) {
     return nowMs < overloadEndMs;
-  }
-
-  public boolean hasRecovered(long nowMs) {
-    return hasAcceptedSinceOverload && !isOverloaded(nowMs);
   }
 
   /** Returns false, and counts the request, if the client must not send it. */
@@ -50,7 +45,6 @@ public final class OverloadThrottle {
   public void recordAcceptance(long nowMs) {
     requestRate.add(1, nowMs);
     acceptanceRate.add(1, nowMs);
-    hasAcceptedSinceOverload = true;
   }
 
   public void recordRefusal(long nowMs) {
@@ -61,6 +55,5 @@ public final class OverloadThrottle {
   /** Records a sign of overload that has not failed a request yet. */
   public void recordOverload(long nowMs) {
     overloadEndMs = nowMs + OVERLOAD_MEMORY_MS;
-    hasAcceptedSinceOverload = false;
   }
 }

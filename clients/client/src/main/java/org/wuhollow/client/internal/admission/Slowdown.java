@@ -13,8 +13,9 @@ final class Slowdown {
   private static final double MIN_HISTORY_MS = 1_000;
   // Several gaps in a row add up.
   private static final double MAX_DEFICIT_PER_GAP = 4 / 3.0;
-  // Only a stall adds more, since it ends by itself.
   private static final double MAX_GRADUAL_MS = 2_000;
+  // After a longer stall, a queue of that length would only cause timeouts and copies.
+  private static final double MAX_STALL_MS = 3_000;
 
   // Exponentially weighted sums, whose ratio is the usual time between completions.
   private double timeSumMs;
@@ -34,7 +35,7 @@ final class Slowdown {
   }
 
   void recordStall(long durationMs) {
-    slowdownMs += durationMs;
+    slowdownMs = Math.min(slowdownMs + durationMs, MAX_STALL_MS);
   }
 
   /**
@@ -44,7 +45,7 @@ final class Slowdown {
    * @param maxGapMs the longest gap between completions that arises by chance
    */
   void recordCompletions(int count, long elapsedMs, double extraDelayMs, long maxGapMs) {
-    if (timeSumMs > Math.max(MIN_HISTORY_MS, maxGapMs)) {
+    if (timeSumMs > Math.max(MIN_HISTORY_MS, (double) maxGapMs)) {
       deficitMs =
           Math.clamp(deficitMs + elapsedMs - count * timeSumMs / completionCount, 0, extraDelayMs);
       isBehind = deficitMs > (isBehind ? 0 : MAX_DEFICIT_PER_GAP * maxGapMs);

@@ -2,8 +2,8 @@ package org.wuhollow.client.internal.routing;
 
 /**
  * Opens when a node fails, and closes when a request that was sent after the failure succeeds. The
- * node's share of requests then rises linearly, because a restarted JVM is slow at first. A
- * refusal for load only lowers that share: opening would move all load, and overload the next node.
+ * node's share of requests then rises linearly, because a restarted JVM is slow at first. A refusal
+ * for load only lowers that share: opening would move all load, and overload the next node.
  */
 final class CircuitBreaker {
   private static final long MAX_RAMP_MS = 30_000;
@@ -45,7 +45,10 @@ final class CircuitBreaker {
 
   void recordOverload(long nowMs) {
     double share = SHARE_RATIO_PER_REFUSAL * getAdmittedShare(nowMs);
-    rampMs = nowMs - rampStartMs < rampMs ? Math.max(rampMs, MIN_RAMP_AFTER_OVERLOAD_MS) : MIN_RAMP_AFTER_OVERLOAD_MS;
+    rampMs =
+        nowMs - rampStartMs < rampMs
+            ? Math.max(rampMs, MIN_RAMP_AFTER_OVERLOAD_MS)
+            : MIN_RAMP_AFTER_OVERLOAD_MS;
     rampStartMs = nowMs - share * rampMs;
   }
 

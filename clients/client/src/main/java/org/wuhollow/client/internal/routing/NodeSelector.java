@@ -87,8 +87,9 @@ final class NodeSelector<N extends Node> {
    */
   @Nullable N selectProbe(N selectedNode) {
     long maxNormalMs = getMaxNormalLatencyMs();
-    if (selectedNode.getCostMs() <= 2 * maxNormalMs
-        && random.nextInt(MEAN_REQUESTS_PER_PROBE) != 0) {
+    // Open requests show a queue before the latency does, and a handshake takes four round trips.
+    boolean isBusy = selectedNode.getCostMs() > maxNormalMs;
+    if (!isBusy && random.nextInt(MEAN_REQUESTS_PER_PROBE) != 0) {
       return null;
     }
     boolean isSlow = selectedNode.getLatencyMs() > maxNormalMs;
@@ -100,7 +101,7 @@ final class NodeSelector<N extends Node> {
       boolean needsProbe =
           isUnfit
               ? index < selectedIndex || isSlow || node.isProbeCheap()
-              : !node.score.hasSample() && (isSlow || isNextToConnect);
+              : !node.score.hasSample() && (isBusy || isNextToConnect);
       if (index != selectedIndex && needsProbe && node.tryStartProbe()) {
         return node;
       }

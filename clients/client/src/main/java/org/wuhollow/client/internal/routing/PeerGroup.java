@@ -27,7 +27,7 @@ public final class PeerGroup {
   private static final int MIN_REQUESTS_BEFORE_SECOND_CONNECTION = 256;
   private static final double MAX_REFUSED_FRACTION = 0.1;
   private static final long REFUSAL_MEMORY_MS = 10_000;
-  private static final long MAX_DEFERRED_AGE_MS = 10_000;
+  public static final long MAX_DEFERRED_AGE_MS = 10_000;
 
   private final EventLoop loop;
   private final String name;
@@ -66,9 +66,7 @@ public final class PeerGroup {
     this.selector = new NodeSelector<>(peers, Math.max(MIN_TOLERANCE_MS, 2 * rootWindowMs), random);
     this.prober = prober;
     this.debitRouter = new DebitRouter(loop, selector, clientMemberId, prober);
-    this.endorsementLimit =
-        new GradientLimit(
-            loop, () -> endorsementQueue.getQueueTimeMs(loop.getTimeMs()));
+    this.endorsementLimit = new GradientLimit(loop, this::getEndorsementQueueMs);
     this.throttle = new OverloadThrottle(random);
     this.requestsBeforeSecondConnection =
         MIN_REQUESTS_BEFORE_SECOND_CONNECTION
@@ -95,8 +93,14 @@ public final class PeerGroup {
 
   /** Returns the time that the peers report for their queues of requests and of blocks. */
   long getReportedQueueMs() {
-    long nowMs = loop.getTimeMs();
-    return endorsementQueue.getQueueTimeMs(nowMs) + validationQueue.getQueueTimeMs(nowMs);
+    return getEndorsementQueueMs() + validationQueue.getQueueTimeMs(loop.getTimeMs());
+  }
+
+  /** A peer that refuses requests reports no time for its full queue. */
+  private long getEndorsementQueueMs() {
+    return Math.max(
+        endorsementQueue.getQueueTimeMs(loop.getTimeMs()),
+        isOverloaded() ? NodeSelector.FULL_QUEUE_MS : 0);
   }
 
   /** Returns false if the organization is overloaded, and the next endorsement must be refused. */
@@ -117,11 +121,6 @@ public final class PeerGroup {
 
   public boolean isOverloaded() {
     return throttle.isOverloaded(loop.getTimeMs());
-  }
-
-  /** Returns whether the organization has endorsed since its last overload, which has ended. */
-  public boolean hasRecovered() {
-    return throttle.hasRecovered(loop.getTimeMs());
   }
 
   /**

@@ -138,6 +138,16 @@ public final class Topology {
     return getOwnGroup().getReportedQueueMs() + ordererRouter.getReportedQueueMs(maxLiarCount);
   }
 
+  /** Returns the longest queue time that two organizations report, since one can lie. */
+  public long getMembersQueueMs() {
+    return groups.values().stream()
+        .map(PeerGroup::getReportedQueueMs)
+        .sorted(Comparator.reverseOrder())
+        .skip(1)
+        .findFirst()
+        .orElse(0L);
+  }
+
   public void addOwnPeerListener(Peer.Listener listener) {
     ownPeerListeners.add(listener);
   }

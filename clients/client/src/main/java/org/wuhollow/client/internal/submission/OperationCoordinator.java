@@ -28,6 +28,7 @@ import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.client.internal.runtime.TimerWheel;
 import org.wuhollow.client.internal.submission.OperationState.Event;
+import org.wuhollow.client.internal.submission.RetryScheduler.Priority;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.FlagDescriber;
@@ -50,6 +51,8 @@ public final class OperationCoordinator {
   // The limit in flight counts operations, and the result of one can take a megabyte.
   private static final long MAX_RESULT_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 4, 512 << 20);
+  // The time that an operation takes while a backlog is served.
+  private static final long MIN_BACKLOG_TIME_LEFT_MS = 1_000;
   private static final int MAX_WINDOW_SIZE = 1_000;
   private static final Duration RETRY_WINDOW = Duration.ofMillis(10);
   private static final String LIMIT_MESSAGE =
@@ -96,10 +99,11 @@ public final class OperationCoordinator {
         new AdmissionQueue<>(
             loop,
             limit,
+            topology::getMembersQueueMs,
             this::admitOperation,
             this::resumeOperation,
             this::refuseOperation,
-            ageMs -> topology.getOwnGroup().defersRefusal(ageMs));
+            this::tryDefer);
     this.retryScheduler = new RetryScheduler(topology, heightWaiter, random);
     this.tracker = new StatusTracker(topology, follower, this::handleVerdict);
     this.submitter = new BundleSubmitter(topology, tracker, random, this::startCancellations);
@@ -223,8 +227,42 @@ public final class OperationCoordinator {
   }
 
   private void resumeOperation(MutableOperation operation) {
-    operation.activeSinceMs = loop.getTimeMs();
+    long nowMs = loop.getTimeMs();
+    long timeoutMs = operation.request.timeoutMs();
+    if (operation.request.startTimeMs() + timeoutMs - nowMs
+        < Math.min(MIN_BACKLOG_TIME_LEFT_MS, timeoutMs / 2)) {
+      // Its transaction would cost the network a cancellation too, and could end unresolved.
+      return;
+    }
+    if (operation.refusalTimer == null) {
+      operation.activeSinceMs = nowMs;
+      operation.isFromBacklog = true;
+    } else {
+      operation.refusalTimer.cancel();
+      operation.refusalTimer = null;
+    }
     admitOperation(operation);
+  }
+
+  private boolean tryDefer(MutableOperation operation) {
+    boolean isDeferred =
+        topology.getOwnGroup().defersRefusal(loop.getTimeMs() - operation.activeSinceMs);
+    if (isDeferred) {
+      scheduleRefusal(operation);
+    }
+    return isDeferred;
+  }
+
+  /** Bounds the wait in the backlog, since what seems to be a transition can be overload. */
+  private void scheduleRefusal(MutableOperation operation) {
+    operation.refusalTimer =
+        timeouts.scheduleAt(
+            operation.activeSinceMs + PeerGroup.MAX_DEFERRED_AGE_MS,
+            () -> {
+              if (admission.removeFromBacklog(operation)) {
+                refuseOperation(operation);
+              }
+            });
   }
 
   private void applyCredit(int credit) {
@@ -273,6 +311,7 @@ public final class OperationCoordinator {
   private void startRounds(List<OpenOperation> operations, int peerIndex) {
     NetworkConfiguration configuration = topology.getConfiguration();
     advice.updateTarget(limit, windowMs, configuration);
+    limit.setDeferring(topology.getOwnGroup().defersRefusal(0));
     // A remainder beyond a full bundle would need nearly as many requests as that bundle.
     executionWindow.setMaxBatchSize(
         Math.min(MAX_WINDOW_SIZE, configuration.getLimits().getMaxBundleTransactions()));
@@ -358,21 +397,35 @@ public final class OperationCoordinator {
 
   private void retryOperation(MutableOperation operation, RetryCause cause) {
     operation.recordRetry(cause, loop.getTimeMs());
-    operation.foreignOverloadCount += retryScheduler.isForeignOverload(cause) ? 1 : 0;
-    var retries = new RetryScheduler.Retries(operation.retryCount, operation.foreignOverloadCount);
     if (operation.state == OperationState.TIMED_OUT) {
       reportTimeout(operation);
     } else if (!retryScheduler.hasBudget(
-        cause, retries, operation.orderedCount, operation.activeSinceMs)) {
+        cause, operation.retryCount, operation.orderedCount, operation.activeSinceMs)) {
       String reason = "not settled after " + operation.retryCount + " attempts";
       reportOutcome(operation, cause.toOutcome(reason, operation.orderedCount));
     } else {
       retryScheduler.scheduleRetry(
           operation,
           cause,
-          retries,
-          () -> admitOperation(operation),
-          () -> admission.addToBacklog(operation));
+          operation.retryCount,
+          priority -> admitRetry(operation, cause, priority));
+    }
+  }
+
+  private void admitRetry(MutableOperation operation, RetryCause cause, Priority priority) {
+    if (operation.isDone()) {
+      return;
+    }
+    if (priority == Priority.IMMEDIATE) {
+      admitOperation(operation);
+    } else if (priority == Priority.NORMAL && !operation.isFromBacklog) {
+      admission.addItem(operation);
+    } else {
+      if (cause.isOverload() && !operation.isFromBacklog) {
+        scheduleRefusal(operation);
+      }
+      admission.addToBacklog(
+          operation, topology.getGroup(cause.organizationId()).getEndorsementLimit());
     }
   }
 
@@ -568,6 +621,7 @@ public final class OperationCoordinator {
     // What a timeout without a pending transaction reports.
     RetryCause lastCause = NO_RESPONSE;
     EventLoop.Timer timer = EventLoop.Timer.NONE;
+    EventLoop.@Nullable Timer refusalTimer;
     List<Integer> refusingOrganizationIds = List.of();
     InFlightPermit permit = new InFlightPermit();
     long attemptBytes;
@@ -577,8 +631,8 @@ public final class OperationCoordinator {
 
     int orderedCount;
     int retryCount;
-    int foreignOverloadCount;
     int missingHolderBlockCount;
+    boolean isFromBacklog;
     boolean hasConflicted;
     boolean isRejectionContended;
     boolean needsArbiters;

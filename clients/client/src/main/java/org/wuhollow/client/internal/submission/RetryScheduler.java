@@ -1,6 +1,7 @@
 package org.wuhollow.client.internal.submission;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.wuhollow.client.internal.routing.HeightWaiter;
 import org.wuhollow.client.internal.routing.Topology;
@@ -17,10 +18,6 @@ final class RetryScheduler {
   private static final int MAX_IMMEDIATE_RETRY_COUNT = 8;
   // Leaves time for one more answer within the second in which overload must be reported.
   private static final long MAX_OVERLOAD_RETRY_AGE_MS = 300;
-  // Each such retry is executed by the own peers again. An organization that stays in transition
-  // and refuses everything must not multiply their load, which would delay unrelated operations.
-  private static final int MAX_FOREIGN_OVERLOAD_COUNT = 5;
-  private static final Backoff FOREIGN_OVERLOAD_BACKOFF = new Backoff(500, 4_000);
   // After a longer outage, the operations that waited would be a burst.
   private static final long MAX_BRIEF_OUTAGE_MS = 1_000;
 
@@ -37,22 +34,8 @@ final class RetryScheduler {
     topology.addPeerListener(keyTurns);
   }
 
-  /**
-   * An operation's retries, including the one in question.
-   *
-   * @param foreignOverloadCount those that the overload of another organization has caused
-   */
-  record Retries(int totalCount, int foreignOverloadCount) {}
-
-  boolean isForeignOverload(RetryCause cause) {
-    return cause.isOverload() && cause.organizationId() != topology.getOrganizationId();
-  }
-
-  boolean hasBudget(RetryCause cause, Retries retries, int orderedCount, long startTimeMs) {
-    int retryCount = retries.totalCount();
-    if (retries.foreignOverloadCount() > MAX_FOREIGN_OVERLOAD_COUNT) {
-      return false;
-    }
+  /** {@code retryCount} includes the retry in question. */
+  boolean hasBudget(RetryCause cause, int retryCount, int orderedCount, long startTimeMs) {
     long ageMs = loop.getTimeMs() - startTimeMs;
     // Between slow peers, debits change their table more often.
     return (orderedCount < MAX_ORDERED_ATTEMPT_COUNT || isDeferred(cause, ageMs))
@@ -71,46 +54,44 @@ final class RetryScheduler {
         || topology.getGroup(cause.organizationId()).defersRefusal(ageMs);
   }
 
-  /** Runs {@code retry} when it is due, or {@code backlogRetry} instead after a long outage. */
+  /** How a retry passes admission. */
+  enum Priority {
+    /** It takes the place of its last attempt, or has a key's turn, which is kept only briefly. */
+    IMMEDIATE,
+    /** As a new operation. */
+    NORMAL,
+    /** It gets the capacity that new operations leave. */
+    BACKLOG
+  }
+
+  /** Calls {@code retry} when it is due. */
   void scheduleRetry(
-      OpenOperation operation,
-      RetryCause cause,
-      Retries retries,
-      Runnable retry,
-      Runnable backlogRetry) {
-    int retryCount = retries.totalCount();
+      OpenOperation operation, RetryCause cause, int retryCount, Consumer<Priority> retry) {
     boolean isImmediate =
         cause.kind() == RetryCause.Kind.REROUTE
             || cause.kind() == RetryCause.Kind.DELEGATION_REFUSED;
     if (cause.queuedId() != null) {
-      keyTurns.awaitTurn(cause.getArbiterId(topology.getOrganizationId()), cause.queuedId(), retry);
+      keyTurns.awaitTurn(
+          cause.getArbiterId(topology.getOrganizationId()),
+          cause.queuedId(),
+          () -> retry.accept(Priority.IMMEDIATE));
     } else if (isImmediate && retryCount <= MAX_IMMEDIATE_RETRY_COUNT) {
-      retry.run();
+      retry.accept(Priority.IMMEDIATE);
     } else if (cause.kind() == RetryCause.Kind.UNAVAILABLE) {
       long briefEndMs = loop.getTimeMs() + MAX_BRIEF_OUTAGE_MS;
       awaitAvailability(
           operation,
           cause,
           retryCount,
-          () -> (loop.getTimeMs() < briefEndMs ? retry : backlogRetry).run());
-    } else if (isForeignOverload(cause) && retries.foreignOverloadCount() > 1) {
-      long maxDelayMs = FOREIGN_OVERLOAD_BACKOFF.getDelayMs(retries.foreignOverloadCount() - 2);
-      awaitEndOfOverload(cause.organizationId(), loop.getTimeMs() + maxDelayMs, retry);
+          () -> retry.accept(loop.getTimeMs() < briefEndMs ? Priority.NORMAL : Priority.BACKLOG));
     } else {
-      loop.schedule(Backoff.RETRY.drawDelayMs(retryCount - 1, random), retry);
+      // Each further attempt at an overloaded organization would be executed by the own peers
+      // again.
+      Priority priority =
+          cause.isOverload() && isDeferred(cause, 0) ? Priority.BACKLOG : Priority.NORMAL;
+      loop.schedule(
+          Backoff.RETRY.drawDelayMs(retryCount - 1, random), () -> retry.accept(priority));
     }
-  }
-
-  private void awaitEndOfOverload(int organizationId, long deadlineMs, Runnable callback) {
-    loop.schedule(
-        FOREIGN_OVERLOAD_BACKOFF.drawDelayMs(0, random),
-        () -> {
-          if (loop.getTimeMs() < deadlineMs && !topology.getGroup(organizationId).hasRecovered()) {
-            awaitEndOfOverload(organizationId, deadlineMs, callback);
-          } else {
-            callback.run();
-          }
-        });
   }
 
   /** Waiting for an organization costs no signature and takes no capacity from other operations. */

@@ -81,7 +81,13 @@ final class SharedValidatorModel {
         new GradientLimit(loop, SharedValidatorModel.this::getReportedQueueMs);
     final AdmissionQueue<Arrival> queue =
         new AdmissionQueue<>(
-            loop, limit, this::admitRequest, this::admitRequest, this::refuseRequest, _ -> false);
+            loop,
+            limit,
+            () -> 0,
+            this::admitRequest,
+            this::admitRequest,
+            this::refuseRequest,
+            _ -> false);
 
     Client(Member member) {
       this.member = member;
