@@ -75,6 +75,7 @@ final class ContractHistory {
   private final HistoryEnvironment environment;
   private final Supplier<StoreEngine> engine;
   private final Pacer pacer;
+  private final IdentityMonitor identities;
   private final int contractId;
   private final FirstStateFinder firstStates;
   private final Map<String, StoreBuilder> builders = new ConcurrentHashMap<>();
@@ -109,7 +110,12 @@ final class ContractHistory {
   private volatile boolean isStopped;
 
   ContractHistory(
-      HistoryEnvironment environment, Supplier<StoreEngine> engine, Pacer pacer, int contractId) {
+      HistoryEnvironment environment,
+      Supplier<StoreEngine> engine,
+      Pacer pacer,
+      IdentityMonitor identities,
+      int contractId) {
+    this.identities = identities;
     this.pacer = pacer;
     this.environment = environment;
     this.engine = engine;
@@ -479,7 +485,14 @@ final class ContractHistory {
       builders.put(
           name,
           new StoreBuilder(
-              environment, contractId, store, currentScope, head.get(), null, this::yieldToLedger));
+              environment,
+              identities,
+              contractId,
+              store,
+              currentScope,
+              head.get(),
+              null,
+              this::yieldToLedger));
     } else {
       store.close();
       Store.deleteDirectory(getDirectory(name));
@@ -494,6 +507,7 @@ final class ContractHistory {
           name,
           new StoreBuilder(
               environment,
+              identities,
               contractId,
               store,
               Objects.requireNonNull(scope),

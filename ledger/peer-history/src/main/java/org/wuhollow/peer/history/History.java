@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.peer.ledger.CommittedBlock;
 import org.wuhollow.peer.ledger.HistoryUnavailableException;
 import org.wuhollow.peer.ledger.IndexNotReadyException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
@@ -41,6 +42,7 @@ public final class History implements AutoCloseable {
   private final Map<Integer, ContractHistory> historiesByContractId = new ConcurrentSkipListMap<>();
   private final CpuSampler cpuSampler = new CpuSampler();
   private final Pacer pacer;
+  private final IdentityMonitor identities = new IdentityMonitor();
   private final Object engineLock = new Object();
   private @Nullable StoreEngine engine;
   private volatile long configurationNumber = -1;
@@ -76,7 +78,7 @@ public final class History implements AutoCloseable {
       Predicate<NetworkConfiguration> isEnabled,
       BooleanSupplier isFallbackNeeded) {
     var history = new History(environment, isEnabled, isFallbackNeeded);
-    environment.ledger().addCommitListener(block -> history.startContracts(block.configuration()));
+    environment.ledger().addCommitListener(history::handleCommit);
     history.startContracts(environment.ledger().getConfiguration());
     return history;
   }
@@ -143,6 +145,13 @@ public final class History implements AutoCloseable {
     }
   }
 
+  private void handleCommit(CommittedBlock block) {
+    startContracts(block.configuration());
+    if (!historiesByContractId.isEmpty()) {
+      identities.recordBlock(block);
+    }
+  }
+
   private synchronized void startFallback() {
     if (historiesByContractId.isEmpty()) {
       LOG.warn("No peer that keeps the history is ready, so this one keeps it until one returns");
@@ -198,7 +207,8 @@ public final class History implements AutoCloseable {
     }
     for (ContractDefinition contract : configuration.getContracts()) {
       if (!historiesByContractId.containsKey(contract.getId())) {
-        var history = new ContractHistory(environment, this::getEngine, pacer, contract.getId());
+        var history =
+            new ContractHistory(environment, this::getEngine, pacer, identities, contract.getId());
         historiesByContractId.put(contract.getId(), history);
         history.start();
       }

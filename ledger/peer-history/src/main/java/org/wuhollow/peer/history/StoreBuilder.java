@@ -34,6 +34,7 @@ final class StoreBuilder implements AutoCloseable {
       Map<ByteString, StoredPosting> lastPostings, SumWriter invariants, SumWriter totals) {}
 
   private final HistoryEnvironment environment;
+  private final IdentityMonitor identities;
   private final int contractId;
   private final Store store;
   private final BatchIndexer.Scope scope;
@@ -61,6 +62,7 @@ final class StoreBuilder implements AutoCloseable {
    */
   StoreBuilder(
       HistoryEnvironment environment,
+      IdentityMonitor identities,
       int contractId,
       Store store,
       BatchIndexer.Scope scope,
@@ -69,6 +71,7 @@ final class StoreBuilder implements AutoCloseable {
       Runnable yieldPoint) {
     this.yieldPoint = yieldPoint;
     this.environment = environment;
+    this.identities = identities;
     this.contractId = contractId;
     this.store = store;
     this.scope = scope;
@@ -266,7 +269,9 @@ final class StoreBuilder implements AutoCloseable {
         requireHash(next, BlockSource.decodeHeader(block).previousHash());
         next = writeHeader(batch, next, block);
         yieldPoint.run();
-        writer.addBlock(block, next.height());
+        if (identities.mayChangeContract(contractId, next.height())) {
+          writer.addBlock(block, next.height());
+        }
       }
       writer.writeTransactions();
       current.invariants().endBlock(batch);

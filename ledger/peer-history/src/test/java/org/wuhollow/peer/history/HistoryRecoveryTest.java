@@ -38,10 +38,12 @@ import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.fixture.Conditions;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
+import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.history.fixture.RandomLedger;
 import org.wuhollow.peer.history.fixture.TestHistory;
 import org.wuhollow.peer.ledger.HistoryUnavailableException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.ValidityFlag;
 
 /** Whatever happens to a store, its inputs or its indexer, it answers correctly or not at all. */
 class HistoryRecoveryTest {
@@ -185,6 +187,24 @@ class HistoryRecoveryTest {
     }
 
     assertAllHeights(0);
+  }
+
+  @Test
+  void identityHistoryHasAnEnrollmentBetweenBlocksThatItSkips() throws Exception {
+    history.awaitHead();
+    model.commitBlocks(3);
+    TestTransaction enrollment =
+        new TestTransaction(-1, 24)
+            .setEnrollment("clerk", TestChain.getKey(99))
+            .setContractVersion(model.getChain().getConfiguration().findContract(0).getVersion())
+            .setTimestampMs(model.getBlockTime(23));
+    assertThat(model.getLedger().commit(enrollment)).containsExactly(ValidityFlag.VALID);
+    model.commitEmptyBlocks(3);
+
+    assertThat(history.readView(StateKeys.IDENTITY_CONTRACT_ID, 23, HistoryRecoveryTest::listRows))
+        .isEmpty();
+    assertThat(history.readView(StateKeys.IDENTITY_CONTRACT_ID, 27, HistoryRecoveryTest::listRows))
+        .hasSize(1);
   }
 
   @Test
