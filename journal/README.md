@@ -114,6 +114,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [The CPU cost of endorsement and stage 1](peer-cpu.md)
 - [A peer's CPU time with confidential amounts](peer-cpu-with-secrets.md)
 - [Warm-up](warm-up.md)
+- [Cold code under load](cold-code.md)
 - [A peer's start after a crash](peer-start.md)
 - [Shortening the replay after a crash](replay-after-a-crash.md)
 - [Library review, disk errors and fuzzing](library-review.md)

@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.cli.logging.LoggingConfigurator;
+import org.wuhollow.cli.warmup.CompilerPriority;
 import org.wuhollow.cli.warmup.WarmUp;
 import org.wuhollow.core.crypto.Ed25519Provider;
 import org.wuhollow.node.FailureText;
@@ -83,6 +84,7 @@ public abstract class NodeCommand implements Callable<Integer> {
   private int runNode(NodeDirectory directory, Clock clock, FileSystem fileSystem)
       throws IOException, InterruptedException {
     LoggingConfigurator.configureForNode();
+    CompilerPriority.startThread();
     // A node without one of its threads would look alive and do nothing.
     Thread.setDefaultUncaughtExceptionHandler(
         (_, cause) -> FatalErrorHandler.HALT.handleFatalError(cause));

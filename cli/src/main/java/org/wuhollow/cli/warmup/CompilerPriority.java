@@ -4,14 +4,14 @@ import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.wuhollow.peer.concurrent.ThreadPriorities;
 
 /**
  * Restricts the optimizing JIT compiler to idle CPU time, as long as there is some. Any new kind of
  * traffic causes seconds of recompilation, and at equal priority each thread of a small machine
- * that wakes up meanwhile waits for the compiler's time slice. Without idle time the compiler gets
- * its priority back, since uncompiled code would keep the machine saturated. See
- * journal/member-budgets.md.
+ * that wakes up meanwhile waits for the compiler's time slice. Without idle time both compilers
+ * have a raised priority: with only an equal share beside each busy thread, they would leave the
+ * code slow, and so the machine saturated, for minutes. See journal/member-budgets.md and
+ * journal/cold-code.md.
  */
 public final class CompilerPriority {
   private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
@@ -50,9 +50,7 @@ public final class CompilerPriority {
     if (!LinuxScheduler.canRestorePriority()) {
       return;
     }
-    // The first compiler needs little time, and its code is many times as fast as the interpreter.
-    // On a saturated core, an equal share with each busy thread would keep the core saturated.
-    ThreadPriorities.raiseThreadsNamed("C1 Compiler");
+    LinuxScheduler.raiseCompilers();
     var scheduler = new LinuxScheduler();
     try {
       var priority = new CompilerPriority(scheduler, System.nanoTime());
@@ -62,7 +60,7 @@ public final class CompilerPriority {
       }
     } catch (IOException | InterruptedException | RuntimeException e) {
       scheduler.setCompilerLowered(false);
-      LOG.warn("The JIT compiler keeps its normal priority: {}", e.toString());
+      LOG.warn("The JIT compiler no longer yields to other threads: {}", e.toString());
     }
   }
 

@@ -19,6 +19,11 @@ final class LinuxScheduler implements CompilerPriority.Scheduler {
   private static final File TASK_DIRECTORY = new File("/proc/self/task");
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
+  private static final String C1_THREAD_NAME = "C1 Compiler";
+  private static final String C2_THREAD_NAME = "C2 Compiler";
+
+  /** Five times the weight of a worker, and half that of a thread that forwards blocks. */
+  private static final int C2_NICE_DECREMENT = 7;
 
   private final NativeFunction setScheduler =
       new NativeFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
@@ -32,6 +37,12 @@ final class LinuxScheduler implements CompilerPriority.Scheduler {
    */
   static boolean canRestorePriority() {
     return ThreadPriorities.raiseCurrentThread();
+  }
+
+  /** A thread keeps its nice value through {@code SCHED_IDLE}, under which it has no effect. */
+  static void raiseCompilers() {
+    ThreadPriorities.raiseThreadsNamed(ThreadPriorities.NICE_DECREMENT, C1_THREAD_NAME);
+    ThreadPriorities.raiseThreadsNamed(C2_NICE_DECREMENT, C2_THREAD_NAME);
   }
 
   @Override
@@ -52,10 +63,10 @@ final class LinuxScheduler implements CompilerPriority.Scheduler {
   @Override
   public void setCompilerLowered(boolean isLowered) {
     cpuNanosByThreadId.clear();
-    int policy = isLowered ? SCHED_IDLE : SCHED_OTHER;
+    int policy = (isLowered ? SCHED_IDLE : SCHED_OTHER) | ThreadPriorities.SCHED_RESET_ON_FORK;
     try (Arena arena = Arena.ofConfined()) {
       for (String threadId : Objects.requireNonNullElse(TASK_DIRECTORY.list(), new String[0])) {
-        if (readThreadFile(threadId, "comm").startsWith("C2 Compiler")) {
+        if (readThreadFile(threadId, "comm").startsWith(C2_THREAD_NAME)) {
           var _ = setScheduler.invoke(Integer.parseInt(threadId), policy, arena.allocate(JAVA_INT));
           cpuNanosByThreadId.put(threadId, readCpuNanos(threadId));
         }

@@ -54,7 +54,6 @@ public final class WarmUp {
   /** Call this before the node starts. */
   public static void start(
       NodeContext context, Duration duration, Supplier<List<ContractDefinition>> contracts) {
-    CompilerPriority.startThread();
     var network =
         new ScratchNetwork(
             context.getDirectory().path().resolve("warm-up"),

@@ -18,30 +18,32 @@ import org.wuhollow.storage.NativeFunction;
  */
 public final class ThreadPriorities {
   /** Subtracted from the process's nice value, which gives a thread nine times the weight. */
-  static final int NICE_DECREMENT = 10;
+  public static final int NICE_DECREMENT = 10;
+
+  /** Only {@code CAP_SYS_NICE} permits a later change of a raised thread's policy without it. */
+  public static final int SCHED_RESET_ON_FORK = 0x4000_0000;
 
   private static final int CURRENT_THREAD_ID = 0;
   private static final int PRIO_PROCESS = 0;
-  private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
 
   private ThreadPriorities() {}
 
   /** Returns whether the kernel permitted it. Threads that the caller starts do not inherit it. */
   public static boolean raiseCurrentThread() {
-    return raiseThread(CURRENT_THREAD_ID);
+    return raiseThread(CURRENT_THREAD_ID, NICE_DECREMENT);
   }
 
   /** Raises the JVM's existing collector threads, since the JIT compiler runs on during a pause. */
   public static void raisePauseThreads() {
-    raiseThreadsNamed("GC Thread#", "VM Thread");
+    raiseThreadsNamed(NICE_DECREMENT, "GC Thread#", "VM Thread");
   }
 
   /** Raises the existing threads whose names start with one of {@code prefixes}. */
-  public static void raiseThreadsNamed(String... prefixes) {
+  public static void raiseThreadsNamed(int niceDecrement, String... prefixes) {
     File[] tasks = new File("/proc/self/task").listFiles();
     for (File task : Objects.requireNonNullElse(tasks, new File[0])) {
       if (hasName(task, prefixes)) {
-        var _ = raiseThread(Integer.parseInt(task.getName()));
+        var _ = raiseThread(Integer.parseInt(task.getName()), niceDecrement);
       }
     }
   }
@@ -55,12 +57,12 @@ public final class ThreadPriorities {
     }
   }
 
-  private static boolean raiseThread(int threadId) {
+  private static boolean raiseThread(int threadId, int niceDecrement) {
     if (!NativeFunction.IS_LINUX) {
       return false;
     }
     int processId = (int) ProcessHandle.current().pid();
-    int niceValue = Functions.GET_PRIORITY.invoke(PRIO_PROCESS, processId) - NICE_DECREMENT;
+    int niceValue = Functions.GET_PRIORITY.invoke(PRIO_PROCESS, processId) - niceDecrement;
     int policy = Functions.GET_SCHEDULER.invoke(threadId) | SCHED_RESET_ON_FORK;
     try (Arena arena = Arena.ofConfined()) {
       return Functions.SET_SCHEDULER.invoke(threadId, policy, arena.allocate(JAVA_INT)) == 0
