@@ -84,8 +84,7 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
                 caller,
                 CallerVersion.CONTEXT_KEY,
                 CallerVersion.fromHeaders(headers),
-                ReadBatcher.SOCKET_KEY,
-                connection.accepted.getSocket());
+                ReadBatcher.CONNECTION_KEY, connection.accepted);
     var checkedCall = new CheckedCall<>(call, connection, caller);
     return new SimpleForwardingServerCallListener<>(
         Contexts.interceptCall(context, checkedCall, headers, next)) {

@@ -41,6 +41,8 @@ final class ServerConnection extends ChannelDuplexHandler {
   private final Queue<DeferredRead> deferredReads = new ArrayDeque<>(1);
   private TimeBudget timeBudget;
   private long quantumUsedNanos;
+  private long readByteCount;
+  private boolean isPaused;
   private Budget.@Nullable Lease memory;
 
   ServerConnection(Channel socket, TimeBudget timeBudget) {
@@ -59,6 +61,16 @@ final class ServerConnection extends ChannelDuplexHandler {
 
   Channel getSocket() {
     return socket;
+  }
+
+  long getReadByteCount() {
+    return readByteCount;
+  }
+
+  /** While {@code isPaused}, input stays in the socket. */
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    updateAutoRead();
   }
 
   Budget.Lease getMemoryLease() {
@@ -81,6 +93,7 @@ final class ServerConnection extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf buffer = (ByteBuf) message;
+    readByteCount += buffer.readableBytes();
     if (deferredReads.isEmpty() && processRead(context, buffer)) {
       return;
     }
@@ -89,7 +102,7 @@ final class ServerConnection extends ChannelDuplexHandler {
       memory.acquire(buffer.capacity());
     }
     if (deferredReads.size() == 1) {
-      socket.config().setAutoRead(false);
+      updateAutoRead();
       scheduleResumption(context);
     }
   }
@@ -97,8 +110,7 @@ final class ServerConnection extends ChannelDuplexHandler {
   /** TLS and HTTP/2 request reads by themselves when automatic reading is off. */
   @Override
   public void read(ChannelHandlerContext context) {
-    if (deferredReads.isEmpty()) {
-      context.read();
+    if (acceptsReads()) { context.read();
     }
   }
 
@@ -121,6 +133,14 @@ final class ServerConnection extends ChannelDuplexHandler {
     if (memory != null) {
       memory.close();
     }
+  }
+
+  private boolean acceptsReads() {
+    return deferredReads.isEmpty() && !isPaused;
+  }
+
+  private void updateAutoRead() {
+    socket.config().setAutoRead(acceptsReads());
   }
 
   private long getDelayNanos(long nowNanos) {
@@ -149,7 +169,7 @@ final class ServerConnection extends ChannelDuplexHandler {
     }
     channelReadComplete(context);
     if (deferredReads.isEmpty()) {
-      socket.config().setAutoRead(true);
+      updateAutoRead();
     } else {
       scheduleResumption(context);
     }

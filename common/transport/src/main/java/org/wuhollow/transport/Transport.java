@@ -83,6 +83,11 @@ public final class Transport implements AutoCloseable {
     EventLoops.GROUP.forEach(eventLoop -> eventLoop.execute(task));
   }
 
+  /** Runs {@code task}, which must not block, on one event loop. */
+  public static void runOnAnyEventLoop(Runnable task) {
+    EventLoops.GROUP.iterator().next().execute(task);
+  }
+
   public RpcServer startServer(String host, int port, List<? extends BindableService> services)
       throws IOException {
     return startServer(new InetSocketAddress(host, port), services, ServerLimits.forProcess());

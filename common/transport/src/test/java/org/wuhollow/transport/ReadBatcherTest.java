@@ -1,73 +1,91 @@
 package org.wuhollow.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ReadBatcherTest {
   private final ReadBatcher batcher = new ReadBatcher();
   private final EmbeddedChannel socket = new EmbeddedChannel();
-  private final ByteBuf first = Unpooled.wrappedBuffer(new byte[] {1});
-  private final ByteBuf second = Unpooled.wrappedBuffer(new byte[] {2});
-  private long delayMs = 100;
+  private final TimeBudget timeBudget = new TimeBudget(1, System.nanoTime());
+  private final ServerConnection connection = new ServerConnection(socket, timeBudget);
+  private Consumer<Duration> exemption;
 
   @BeforeEach
   void addConnection() {
-    socket.freezeTime();
-    batcher.addConnection(socket, () -> MILLISECONDS.toNanos(delayMs));
-    batcher.addConnection(socket, () -> Long.MAX_VALUE);
+    socket.pipeline().addFirst(connection);
+    exemption = batcher.addConnection(connection);
   }
 
   @Test
-  void holdsReadsUntilTheDeadlineOfTheFirst() {
-    socket.writeInbound(first);
-    advanceTime(99);
-    socket.writeInbound(second);
-    assertThat(socket.inboundMessages()).isEmpty();
+  void readsAgainAfterThePause() {
+    assertThat(startPause()).isTrue();
     assertThat(batcher.hasHeldReads()).isTrue();
 
-    advanceTime(1);
-    assertThat(socket.inboundMessages()).containsExactly(first, second);
+    endPause();
+    assertThat(socket.config().isAutoRead()).isTrue();
     assertThat(batcher.hasHeldReads()).isFalse();
   }
 
   @Test
-  void readWithoutADelayReleasesTheEarlierOnes() {
-    socket.writeInbound(first);
-    delayMs = 0;
-    socket.writeInbound(second);
-    assertThat(socket.inboundMessages()).containsExactly(first, second);
+  void exemptionEndsThePauseAndSkipsLaterOnes() {
+    assertThat(startPause()).isTrue();
+    exemption.accept(Duration.ofDays(1));
+    socket.runPendingTasks();
+    assertThat(socket.config().isAutoRead()).isTrue();
 
-    advanceTime(100);
-    assertThat(socket.inboundMessages()).hasSize(2);
-    assertThat(batcher.hasHeldReads()).isFalse();
+    endPause();
+    assertThat(startPause()).isFalse();
   }
 
   @Test
-  void holdsNoMoreThanItsLimit() {
-    ByteBuf large = Unpooled.buffer(ReadBatcher.MAX_HELD_BYTES).writeByte(3);
-    socket.writeInbound(first, large, second);
-    assertThat(socket.inboundMessages()).containsExactly(first, large);
-
-    advanceTime(100);
-    assertThat(socket.inboundMessages()).containsExactly(first, large, second);
+  void largeInputSkipsOnePause() {
+    receiveBytes(ReadBatcher.MAX_PAUSED_BYTES + 1);
+    assertThat(startPause()).isFalse();
+    endPause();
+    assertThat(startPause()).isTrue();
   }
 
   @Test
-  void closedConnectionFreesItsReads() {
-    socket.writeInbound(first);
-    socket.close().syncUninterruptibly();
-    assertThat(first.refCnt()).isZero();
-    assertThat(batcher.hasHeldReads()).isFalse();
+  void silentConnectionIsSkippedUntilItsNextInput() {
+    for (int count = 1; count <= ReadBatcher.MAX_SILENT_PAUSE_COUNT; count++) {
+      assertThat(startPause()).isEqualTo(count < ReadBatcher.MAX_SILENT_PAUSE_COUNT);
+      endPause();
+    }
+    receiveBytes(1);
+    assertThat(startPause()).isTrue();
   }
 
-  private void advanceTime(long durationMs) {
-    socket.advanceTimeBy(durationMs, MILLISECONDS);
+  @Test
+  void endOfAPauseDoesNotResumeAConnectionInDebt() {
+    timeBudget.chargeWork(HOURS.toNanos(100), System.nanoTime());
+    receiveBytes(1);
+    startPause();
+    endPause();
+    assertThat(socket.config().isAutoRead()).isFalse();
+    assertThat(socket.inboundMessages()).isEmpty();
+  }
+
+  private void receiveBytes(int byteCount) {
+    socket.writeInbound(Unpooled.wrappedBuffer(new byte[byteCount]));
+  }
+
+  /** Returns whether the connection has stopped reading. */
+  private boolean startPause() {
+    batcher.pauseReads(HOURS.toNanos(1));
+    socket.runPendingTasks();
+    return !socket.config().isAutoRead();
+  }
+
+  private void endPause() {
+    socket.advanceTimeBy(1, HOURS);
+    socket.runPendingTasks();
     socket.runPendingTasks();
   }
 }

@@ -126,7 +126,7 @@ class TransportTest {
   void connectionWithBatchedReadsAnswersEveryCall() throws IOException {
     var batcher = new ReadBatcher();
     Duration delay = Duration.ofMillis(20);
-    headHandlerHook = () -> batcher.addCurrentConnection(delay::toNanos);
+    headHandlerHook = () -> { var unused = batcher.addCurrentConnection(); batcher.pauseReads(delay.toNanos()); };
     startServer(issueNode(north, "orderer1"));
     Channel channel = openTransport(south.issueClientCredential(now, VALIDITY)).getChannel(1);
     getIdentity(channel, false);

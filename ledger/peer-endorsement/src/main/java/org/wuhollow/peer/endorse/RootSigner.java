@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -37,6 +37,15 @@ public final class RootSigner {
   /** An overloaded peer is never idle, so a root waits for at most this share of its window. */
   private static final double MAX_BATCH_WAIT_SHARE = 0.25;
 
+  /** Holds requests back between the roots of a long window. */
+  public interface RequestBatcher {
+    /** Returns whether requests can have arrived that have not been executed. */
+    boolean hasOpenRequests();
+
+    /** Runs {@code responder}, and holds further requests for {@code windowNanos}. */
+    void finishBatch(Runnable responder, long windowNanos);
+  }
+
   private record PendingDigest(Hash digest, Consumer<RootSignature> callback) {}
 
   private final Hash networkId;
@@ -44,26 +53,26 @@ public final class RootSigner {
   private final SigningKey key;
   private final BatchingWindow.Scheduler scheduler;
   private final LongSupplier nanoTime;
-  private final BooleanSupplier hasOpenRequests;
+  private final RequestBatcher requests;
   private final RootRateMeter rates = new RootRateMeter();
   private final BatchingWindow<PendingDigest> window;
   private volatile long windowMs = RootWindows.MIN_WINDOW_MS;
-  private volatile long lastRootNanos;
+  private volatile long lastRootMs;
   private long windowUpdateMs;
 
-  /** {@code hasOpenRequests} tells whether requests have arrived that have not been executed. */
+  
   public RootSigner(
       Hash networkId,
       int peerId,
       SigningKey key,
       BatchingWindow.Scheduler scheduler,
       LongSupplier nanoTime,
-      BooleanSupplier hasOpenRequests) {
+      RequestBatcher requests) {
     this.scheduler = scheduler;
     this.nanoTime = nanoTime;
-    lastRootNanos = nanoTime.getAsLong() - TimeUnit.MILLISECONDS.toNanos(RootWindows.MAX_WINDOW_MS);
+    lastRootMs = getTimeMs() - RootWindows.MAX_WINDOW_MS;
     windowUpdateMs = getTimeMs() - WINDOW_UPDATE_INTERVAL_MS;
-    this.hasOpenRequests = hasOpenRequests;
+    this.requests = requests;
     this.networkId = networkId;
     this.peerId = peerId;
     this.key = key;
@@ -77,7 +86,7 @@ public final class RootSigner {
             this::signRoot);
   }
 
-  /** Calls {@code callback} on the scheduler. Throws OVERLOADED if too many digests wait. */
+  /** Calls {@code callback}, which must not block, on another thread. Throws OVERLOADED if too many digests wait. */
   public void signDigest(Hash subsetDigest, Consumer<RootSignature> callback) {
     if (!window.add(new PendingDigest(subsetDigest, callback))) {
       throw new RequestFailure(Failure.Code.OVERLOADED, "the peer's signing queue is full");
@@ -105,13 +114,10 @@ public final class RootSigner {
 
   /** Returns how long a digest that is added now would wait for its root. */
   public long estimateDelayMs() {
-    return TimeUnit.NANOSECONDS.toMillis(estimateDelayNanos());
+    return Math.max(0, lastRootMs + windowMs - getTimeMs());
   }
 
-  /** Returns how long a request that arrives now can wait and still be in the next root. */
-  public long computeBatchDelayNanos() {
-    return windowMs < MIN_BATCHING_WINDOW_MS ? 0 : estimateDelayNanos();
-  }
+  
 
   public int getPendingCount() {
     return window.getPendingCount();
@@ -121,10 +127,7 @@ public final class RootSigner {
     return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
   }
 
-  private long estimateDelayNanos() {
-    return Math.max(
-        0, lastRootNanos + TimeUnit.MILLISECONDS.toNanos(windowMs) - nanoTime.getAsLong());
-  }
+  
 
   private void scheduleRoot(Runnable flush, long delayNanos) {
     long maxWaitMs =
@@ -138,7 +141,7 @@ public final class RootSigner {
   private void flushAfterBatch(Runnable flush, long deadlineNanos) {
     if (nanoTime.getAsLong() - deadlineNanos < 0
         && window.getPendingCount() < MAX_DIGESTS_PER_ROOT
-        && hasOpenRequests.getAsBoolean()) {
+        && requests.hasOpenRequests()) {
       scheduler.schedule(() -> flushAfterBatch(flush, deadlineNanos), BATCH_POLL_NANOS);
     } else {
       flush.run();
@@ -146,9 +149,18 @@ public final class RootSigner {
   }
 
   private void signRoot(List<PendingDigest> batch) {
-    lastRootNanos = nanoTime.getAsLong();
+    lastRootMs = getTimeMs();
     MerkleTree tree = new MerkleTree(batch.stream().map(PendingDigest::digest).toList());
     ByteString signature = key.sign(SignatureDomain.ENDORSEMENT_ROOT, networkId, tree.getRoot());
+    // A peer that fills its roots handles large batches already, and signs them before they are due.
+    if (windowMs < MIN_BATCHING_WINDOW_MS || batch.size() == MAX_DIGESTS_PER_ROOT) {
+      deliverSignatures(batch, tree, signature);
+    } else {
+      requests.finishBatch(() -> deliverSignatures(batch, tree, signature), TimeUnit.MILLISECONDS.toNanos(estimateDelayMs()));
+    }
+  }
+
+  private void deliverSignatures(List<PendingDigest> batch, MerkleTree tree, ByteString signature) {
     for (int i = 0; i < batch.size(); i++) {
       batch
           .get(i)

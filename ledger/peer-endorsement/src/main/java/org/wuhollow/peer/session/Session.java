@@ -2,7 +2,7 @@ package org.wuhollow.peer.session;
 
 import io.grpc.Status;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -26,7 +26,7 @@ final class Session implements Requester {
   /** With one more query response, this leaves room in the writer's queue for other responses. */
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
 
-  private static final long TURN_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  
 
   private final int organizationId;
   private final CallerVersion clientVersion;
@@ -39,7 +39,7 @@ final class Session implements Requester {
   private volatile boolean hasQueried;
   private volatile boolean hasSubmitted;
   private volatile long lastSupportedNumber = -1;
-  private volatile long lastTurnNanos = System.nanoTime() - TURN_MEMORY_NANOS;
+  private volatile Runnable onKeyTurn = () -> {};
   private volatile long lastSentHeight;
   private volatile long lastSentConfigurationNumber;
 
@@ -66,15 +66,14 @@ final class Session implements Requester {
 
   @Override
   public void sendKeyTurns(List<Hash> transactionIds) {
-    lastTurnNanos = System.nanoTime();
+    onKeyTurn.run();
     SessionResponse.Builder notification = SessionResponse.newBuilder();
     transactionIds.forEach(id -> notification.addKeyTurns(id.toByteString()));
     sendNotification(notification);
   }
 
-  /** Returns whether the next request can be for a key's turn, which lapses soon. */
-  boolean hasRecentTurn() {
-    return System.nanoTime() - lastTurnNanos < TURN_MEMORY_NANOS;
+  void setOnKeyTurn(Runnable callback) {
+    onKeyTurn = callback;
   }
 
   CallerVersion getClientVersion() {

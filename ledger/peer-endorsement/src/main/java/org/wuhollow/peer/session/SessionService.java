@@ -6,6 +6,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.transaction.Reservation;
@@ -47,6 +49,7 @@ import org.wuhollow.transport.CallerIdentity;
 import org.wuhollow.transport.CallerVersion;
 import org.wuhollow.transport.ReadBatcher;
 import org.wuhollow.transport.StreamWriter;
+import org.wuhollow.transport.Transport;
 import org.wuhollow.transport.TransportLimits;
 
 /** Serves client sessions. Create it before the ledger commits new blocks. */
@@ -65,6 +68,9 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
 
   /** Reads add nothing to the backlog, so they pause no longer than at this age. */
   private static final long MAX_READ_PRIORITY_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A key's turn would lapse while the client's next request waits for a batch. */
+  private static final Duration TURN_EXEMPTION = Duration.ofSeconds(1);
 
   private static final int MAX_REPORTED_HOT_KEYS = 10;
   private static final long MAX_QUEUED_RESPONSE_BYTES = 32 << 20;
@@ -129,7 +135,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
             context.getSigningKey(),
             this::scheduleTask,
             System::nanoTime,
-            this::hasOpenRequests);
+            new SessionBatcher());
     SessionMetrics metrics = new SessionMetrics(context.getMeterRegistry());
     claims = new KeyClaims(organizationId, conflicts, System::nanoTime, this::scheduleTask);
     var random = new SecureRandom();
@@ -217,9 +223,9 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       ownSessions.add(session);
       loadMeter.updateCollectorAdvice(countClients(), ledger.getConfiguration());
     } else {
-      // The response would wait for the root anyway.
-      foreignReads.addCurrentConnection(
-          () -> session.hasRecentTurn() ? 0 : signer.computeBatchDelayNanos());
+      // Its responses wait for a root anyway. The own clients need their results earlier.
+      Consumer<Duration> exemption = foreignReads.addCurrentConnection();
+      session.setOnKeyTurn(() -> exemption.accept(TURN_EXEMPTION));
     }
     // gRPC ends the call by itself after a malformed request.
     ((ServerCallStreamObserver<SessionResponse>) responses).setOnCloseHandler(session::discard);
@@ -365,9 +371,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     }
   }
 
-  private boolean hasOpenRequests() {
-    return foreignReads.hasHeldReads() || !queue.isIdle() || !installedWorkers.isIdle();
-  }
+  
 
   private int countClients() {
     return (int) ownSessions.stream().filter(session -> !session.isQuerySession()).count();
@@ -422,6 +426,20 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       if (ledger.isReady() && session.isOutdated(block.height(), block.configuration())) {
         session.sendNotification(SessionResponse.newBuilder());
       }
+    }
+  }
+
+  private final class SessionBatcher implements RootSigner.RequestBatcher {
+    @Override
+    public boolean hasOpenRequests() {
+      return foreignReads.hasHeldReads() || !queue.isIdle() || !installedWorkers.isIdle();
+    }
+
+    @Override
+    public void finishBatch(Runnable responder, long windowNanos) {
+      foreignReads.pauseReads(windowNanos);
+      // From another thread, each response would wake the event loop.
+      Transport.runOnAnyEventLoop(responder);
     }
   }
 }

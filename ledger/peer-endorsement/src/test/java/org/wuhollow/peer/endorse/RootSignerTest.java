@@ -28,6 +28,7 @@ class RootSignerTest {
   private final Queue<Task> tasks = new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos));
   private final List<Long> signingTimesMs = new ArrayList<>();
   private long nowNanos;
+  private long pauseMs;
   private boolean hasOpenRequests;
   private final RootSigner signer =
       new RootSigner(
@@ -36,17 +37,19 @@ class RootSignerTest {
           createKey(1),
           (action, delayNanos) -> tasks.add(new Task(nowNanos + delayNanos, action)),
           () -> nowNanos,
-          () -> hasOpenRequests);
+          new RootSigner.RequestBatcher() {
+ @Override public boolean hasOpenRequests() { return hasOpenRequests; }
+
+ @Override public void finishBatch(Runnable responder, long windowNanos) { pauseMs = NANOSECONDS.toMillis(windowNanos); responder.run(); } });
 
   @Test
   void rootOfALargeNetworkIncludesTheRequestsThatWaitedForIt() {
     long windowMs = startWindow(240);
-    advanceTo(10);
-    assertThat(NANOSECONDS.toMillis(signer.computeBatchDelayNanos())).isEqualTo(windowMs - 10);
+    assertThat(pauseMs).isEqualTo(windowMs);
 
     hasOpenRequests = true;
     advanceTo(windowMs + 1);
-    assertThat(signer.computeBatchDelayNanos()).isZero();
+    
     addDigest();
     advanceTo(windowMs + 6);
     addDigest();
@@ -67,7 +70,7 @@ class RootSignerTest {
   @Test
   void smallNetworkHoldsNeitherRequestsNorRoots() {
     long windowMs = startWindow(14);
-    assertThat(signer.computeBatchDelayNanos()).isZero();
+    assertThat(pauseMs).isZero();
     hasOpenRequests = true;
     addDigest();
     advanceTo(1_000);
