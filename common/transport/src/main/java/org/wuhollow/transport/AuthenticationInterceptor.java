@@ -84,7 +84,8 @@ final class AuthenticationInterceptor extends ServerTransportFilter implements S
                 caller,
                 CallerVersion.CONTEXT_KEY,
                 CallerVersion.fromHeaders(headers),
-                ReadBatcher.CONNECTION_KEY, connection.accepted);
+                ReadBatcher.CONNECTION_KEY,
+                connection.accepted);
     var checkedCall = new CheckedCall<>(call, connection, caller);
     return new SimpleForwardingServerCallListener<>(
         Contexts.interceptCall(context, checkedCall, headers, next)) {

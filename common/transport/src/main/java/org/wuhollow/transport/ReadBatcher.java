@@ -25,7 +25,9 @@ public final class ReadBatcher {
   /** More input per pause can fill the socket's buffer, and would then take several pauses. */
   static final int MAX_PAUSED_BYTES = 32 << 10;
 
-  /** A pause costs two system calls, which a connection without input for this many never repays. */
+  /**
+   * A pause costs two system calls, which a connection without input for this many never repays.
+   */
   static final int MAX_SILENT_PAUSE_COUNT = 64;
 
   private final Map<EventLoop, LoopBatch> batchesByLoop = new ConcurrentHashMap<>();
@@ -81,7 +83,10 @@ public final class ReadBatcher {
     void addConnection(ServerConnection connection) {
       if (histories.putIfAbsent(connection, new ReadHistory()) == null) {
         var unused =
-            connection.getSocket().closeFuture().addListener(ignored -> histories.remove(connection));
+            connection
+                .getSocket()
+                .closeFuture()
+                .addListener(ignored -> histories.remove(connection));
       }
     }
 

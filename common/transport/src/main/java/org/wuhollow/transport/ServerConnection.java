@@ -110,7 +110,8 @@ final class ServerConnection extends ChannelDuplexHandler {
   /** TLS and HTTP/2 request reads by themselves when automatic reading is off. */
   @Override
   public void read(ChannelHandlerContext context) {
-    if (acceptsReads()) { context.read();
+    if (acceptsReads()) {
+      context.read();
     }
   }
 

@@ -126,7 +126,11 @@ class TransportTest {
   void connectionWithBatchedReadsAnswersEveryCall() throws IOException {
     var batcher = new ReadBatcher();
     Duration delay = Duration.ofMillis(20);
-    headHandlerHook = () -> { var unused = batcher.addCurrentConnection(); batcher.pauseReads(delay.toNanos()); };
+    headHandlerHook =
+        () -> {
+          var _ = batcher.addCurrentConnection();
+          batcher.pauseReads(delay.toNanos());
+        };
     startServer(issueNode(north, "orderer1"));
     Channel channel = openTransport(south.issueClientCredential(now, VALIDITY)).getChannel(1);
     getIdentity(channel, false);

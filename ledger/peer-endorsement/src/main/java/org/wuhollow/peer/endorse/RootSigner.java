@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -60,7 +59,6 @@ public final class RootSigner {
   private volatile long lastRootMs;
   private long windowUpdateMs;
 
-  
   public RootSigner(
       Hash networkId,
       int peerId,
@@ -86,7 +84,10 @@ public final class RootSigner {
             this::signRoot);
   }
 
-  /** Calls {@code callback}, which must not block, on another thread. Throws OVERLOADED if too many digests wait. */
+  /**
+   * Calls {@code callback}, which must not block, on another thread. Throws OVERLOADED if too many
+   * digests wait.
+   */
   public void signDigest(Hash subsetDigest, Consumer<RootSignature> callback) {
     if (!window.add(new PendingDigest(subsetDigest, callback))) {
       throw new RequestFailure(Failure.Code.OVERLOADED, "the peer's signing queue is full");
@@ -117,8 +118,6 @@ public final class RootSigner {
     return Math.max(0, lastRootMs + windowMs - getTimeMs());
   }
 
-  
-
   public int getPendingCount() {
     return window.getPendingCount();
   }
@@ -126,8 +125,6 @@ public final class RootSigner {
   private long getTimeMs() {
     return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
   }
-
-  
 
   private void scheduleRoot(Runnable flush, long delayNanos) {
     long maxWaitMs =
@@ -152,11 +149,14 @@ public final class RootSigner {
     lastRootMs = getTimeMs();
     MerkleTree tree = new MerkleTree(batch.stream().map(PendingDigest::digest).toList());
     ByteString signature = key.sign(SignatureDomain.ENDORSEMENT_ROOT, networkId, tree.getRoot());
-    // A peer that fills its roots handles large batches already, and signs them before they are due.
+    // A peer that fills its roots handles large batches already, and signs them before they are
+    // due.
     if (windowMs < MIN_BATCHING_WINDOW_MS || batch.size() == MAX_DIGESTS_PER_ROOT) {
       deliverSignatures(batch, tree, signature);
     } else {
-      requests.finishBatch(() -> deliverSignatures(batch, tree, signature), TimeUnit.MILLISECONDS.toNanos(estimateDelayMs()));
+      requests.finishBatch(
+          () -> deliverSignatures(batch, tree, signature),
+          TimeUnit.MILLISECONDS.toNanos(estimateDelayMs()));
     }
   }
 

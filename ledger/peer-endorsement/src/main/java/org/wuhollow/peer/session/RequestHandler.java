@@ -77,6 +77,7 @@ final class RequestHandler {
     if (request.session().isClosed()) {
       return;
     }
+    utilizationMeter.recordStart(startNanos);
     try {
       if (!request.isWatch() && startNanos - request.arrivalNanos() > MAX_AGE_NANOS) {
         throw new RequestFailure(
@@ -89,9 +90,10 @@ final class RequestHandler {
       LOG.error("A {} request failed", request.message().getRequestCase(), e);
       sendFailure(
           request, Failure.Code.UNAVAILABLE, "the peer failed to process the request: " + e);
+    } finally {
+      utilizationMeter.recordEnd(System.nanoTime());
     }
     metrics.recordRequest(request, startNanos);
-    utilizationMeter.recordWork(startNanos, System.nanoTime());
   }
 
   void sendFailure(PendingRequest request, Failure.Code code, String message) {

@@ -2,7 +2,6 @@ package org.wuhollow.peer.session;
 
 import io.grpc.Status;
 import java.util.List;
-
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -25,8 +24,6 @@ final class Session implements Requester {
 
   /** With one more query response, this leaves room in the writer's queue for other responses. */
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
-
-  
 
   private final int organizationId;
   private final CallerVersion clientVersion;

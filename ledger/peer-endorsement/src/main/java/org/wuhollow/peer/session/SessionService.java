@@ -6,7 +6,6 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -370,8 +369,6 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
       request.session().forwardToCollector(collector, request);
     }
   }
-
-  
 
   private int countClients() {
     return (int) ownSessions.stream().filter(session -> !session.isQuerySession()).count();

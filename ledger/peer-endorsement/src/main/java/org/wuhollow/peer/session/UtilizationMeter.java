@@ -10,17 +10,26 @@ final class UtilizationMeter {
   private final int coreCount;
   private long intervalStartNanos;
   private long busyNanos;
+  private long lastEventNanos;
+  private int runningCount;
   private double smoothedPercent;
   private volatile int utilizationPercent;
 
   UtilizationMeter(int coreCount, long nowNanos) {
     this.coreCount = coreCount;
     intervalStartNanos = nowNanos;
+    lastEventNanos = nowNanos;
   }
 
-  /** Elapsed time includes waiting for a core, so a peer that is busy with blocks reports more. */
-  synchronized void recordWork(long startNanos, long endNanos) {
-    busyNanos += endNanos - startNanos;
+  /** Each call is followed by one of {@link #recordEnd}. */
+  synchronized void recordStart(long startNanos) {
+    addBusyTime(startNanos);
+    runningCount++;
+  }
+
+  synchronized void recordEnd(long endNanos) {
+    addBusyTime(endNanos);
+    runningCount--;
     long elapsedNanos = endNanos - intervalStartNanos;
     if (elapsedNanos >= INTERVAL_NANOS) {
       double percent = Math.min(100, 100.0 * busyNanos / elapsedNanos / coreCount);
@@ -35,5 +44,16 @@ final class UtilizationMeter {
 
   int getUtilizationPercent() {
     return utilizationPercent;
+  }
+
+  /**
+   * Elapsed time includes waiting for a core, so a peer that is busy with blocks reports more. But
+   * requests that wait for each other, as those of one batch do, occupy a core only once.
+   */
+  private void addBusyTime(long nowNanos) {
+    // Threads read the clock before they take the lock.
+    long elapsedNanos = Math.max(0, nowNanos - lastEventNanos);
+    busyNanos += elapsedNanos * Math.min(runningCount, coreCount);
+    lastEventNanos += elapsedNanos;
   }
 }

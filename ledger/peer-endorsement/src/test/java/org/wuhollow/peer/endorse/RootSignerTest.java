@@ -38,9 +38,17 @@ class RootSignerTest {
           (action, delayNanos) -> tasks.add(new Task(nowNanos + delayNanos, action)),
           () -> nowNanos,
           new RootSigner.RequestBatcher() {
- @Override public boolean hasOpenRequests() { return hasOpenRequests; }
+            @Override
+            public boolean hasOpenRequests() {
+              return hasOpenRequests;
+            }
 
- @Override public void finishBatch(Runnable responder, long windowNanos) { pauseMs = NANOSECONDS.toMillis(windowNanos); responder.run(); } });
+            @Override
+            public void finishBatch(Runnable responder, long windowNanos) {
+              pauseMs = NANOSECONDS.toMillis(windowNanos);
+              responder.run();
+            }
+          });
 
   @Test
   void rootOfALargeNetworkIncludesTheRequestsThatWaitedForIt() {
@@ -49,7 +57,7 @@ class RootSignerTest {
 
     hasOpenRequests = true;
     advanceTo(windowMs + 1);
-    
+
     addDigest();
     advanceTo(windowMs + 6);
     addDigest();

@@ -9,13 +9,25 @@ class UtilizationMeterTest {
 
   private final UtilizationMeter meter = new UtilizationMeter(1, 0);
   private long nowNanos;
+  private int workerCount = 1;
 
   private int recordIntervals(int intervalCount, int busyPercent) {
     for (int index = 0; index < intervalCount; index++) {
       nowNanos += INTERVAL_NANOS;
-      meter.recordWork(nowNanos - INTERVAL_NANOS * busyPercent / 100, nowNanos);
+      for (int worker = 0; worker < workerCount; worker++) {
+        meter.recordStart(nowNanos - INTERVAL_NANOS * busyPercent / 100);
+      }
+      for (int worker = 0; worker < workerCount; worker++) {
+        meter.recordEnd(nowNanos);
+      }
     }
     return meter.getUtilizationPercent();
+  }
+
+  @Test
+  void countsConcurrentRequestsOnceForEachCore() {
+    workerCount = 4;
+    assertThat(recordIntervals(40, 8)).isBetween(7, 8);
   }
 
   @Test
