@@ -22,6 +22,11 @@ final class CircuitBreaker {
     return isOpen;
   }
 
+  /** Returns for how long the breaker has been open, or 0. */
+  long getOpenMs(long nowMs) {
+    return isOpen ? nowMs - transitionTimeMs : 0;
+  }
+
   long getLastFailureMs() {
     return lastFailureMs;
   }

@@ -21,7 +21,15 @@ import org.wuhollow.protocol.SessionResponse;
  * hot keys meet at one peer and few peers sign Merkle roots.
  */
 public final class PeerGroup {
-  private static final long OUTAGE_PROBE_INTERVAL_MS = 250;
+  private static final long MIN_OUTAGE_PROBE_INTERVAL_MS = 250;
+  private static final long MAX_OUTAGE_PROBE_INTERVAL_MS = 10_000;
+
+  /**
+   * From one client of each probing organization, together. A thousand a second would take the CPU
+   * time that a lagging peer needs to catch up.
+   */
+  private static final long OUTAGE_PROBES_PER_SECOND = 60;
+
   private static final long PREFERENCE_DURATION_MS = 10_000;
   private static final long MIN_TOLERANCE_MS = 100;
   private static final int MIN_REQUESTS_BEFORE_SECOND_CONNECTION = 256;
@@ -34,6 +42,7 @@ public final class PeerGroup {
   private final List<Peer> peers;
   private final NodeSelector<Peer> selector;
   private final Consumer<Peer> prober;
+  private final long maxOutageProbeIntervalMs;
   private final DebitRouter debitRouter;
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final LatencyEstimator endorsementLatency = new LatencyEstimator();
@@ -56,6 +65,7 @@ public final class PeerGroup {
       String name,
       List<Peer> peers,
       int clientMemberId,
+      int probingOrganizationCount,
       long rootWindowMs,
       RandomGenerator random,
       Consumer<Peer> prober) {
@@ -65,6 +75,11 @@ public final class PeerGroup {
     // The wait for a root is no sign of a queue.
     this.selector = new NodeSelector<>(peers, Math.max(MIN_TOLERANCE_MS, 2 * rootWindowMs), random);
     this.prober = prober;
+    this.maxOutageProbeIntervalMs =
+        Math.clamp(
+            1_000L * probingOrganizationCount / OUTAGE_PROBES_PER_SECOND,
+            MIN_OUTAGE_PROBE_INTERVAL_MS,
+            MAX_OUTAGE_PROBE_INTERVAL_MS);
     this.debitRouter = new DebitRouter(loop, selector, clientMemberId, prober);
     this.endorsementLimit = new GradientLimit(loop, this::getEndorsementQueueMs);
     this.throttle = new OverloadThrottle(random);
@@ -275,7 +290,14 @@ public final class PeerGroup {
       }
     }
     if (loop.getTimeMs() >= outageProbeTimeMs) {
-      outageProbeTimeMs = loop.getTimeMs() + OUTAGE_PROBE_INTERVAL_MS;
+      long outageMs =
+          peers.stream()
+              .mapToLong(peer -> peer.breaker.getOpenMs(loop.getTimeMs()))
+              .min()
+              .orElse(0);
+      outageProbeTimeMs =
+          loop.getTimeMs()
+              + Math.clamp(outageMs / 2, MIN_OUTAGE_PROBE_INTERVAL_MS, maxOutageProbeIntervalMs);
       peers.forEach(prober);
     }
     return false;

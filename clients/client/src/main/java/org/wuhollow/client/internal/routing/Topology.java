@@ -247,6 +247,7 @@ public final class Topology {
         configuration.getOrganizationName(id),
         members,
         getOrganizationId(),
+        id == organizationId ? 1 : configuration.getOrganizations().size(),
         RootWindows.computeMaxWindowMs(configuration),
         random,
         peer -> peer.sendProbe(getHeight(), configuration.getNumber()));
