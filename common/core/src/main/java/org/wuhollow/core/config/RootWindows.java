@@ -12,7 +12,10 @@ public final class RootWindows {
   /** Verifying this many takes about 5% of a core. */
   private static final double NETWORK_ROOTS_PER_SECOND = 1_000;
 
-  /** A network of many organizations trades CPU time for latency. */
+  /**
+   * A network of many organizations trades CPU time for latency, if they have spare peers. A
+   * member's only peer must keep up even on a slow machine. See journal/many-members.md.
+   */
   private static final double MAX_NETWORK_ROOTS_PER_SECOND = 2_000;
 
   private static final long MAX_EXPECTED_WINDOW_MS = 120;
@@ -23,11 +26,12 @@ public final class RootWindows {
   /** {@code signerCount} is the number of active endorsers in the network. */
   public static long computeWindowMs(NetworkConfiguration configuration, double signerCount) {
     int organizationCount = configuration.getOrganizations().size();
+    boolean hasSparePeers = configuration.getPeers().size() >= 2 * organizationCount;
     double rootsPerSecond =
         Math.clamp(
             1_000.0 * organizationCount / MAX_EXPECTED_WINDOW_MS,
             NETWORK_ROOTS_PER_SECOND,
-            MAX_NETWORK_ROOTS_PER_SECOND);
+            hasSparePeers ? MAX_NETWORK_ROOTS_PER_SECOND : NETWORK_ROOTS_PER_SECOND);
     // The count follows the blocks. Its floor bounds the rate just after an idle period.
     double windowMs = 1_000 * Math.max(signerCount, organizationCount / 2.0) / rootsPerSecond;
     return Math.clamp((long) windowMs, MIN_WINDOW_MS, MAX_WINDOW_MS);

@@ -72,7 +72,9 @@ final class BundlingAdvisor {
             / Math.max(organizationCount, FULL_RATE_ORGANIZATION_COUNT);
     double windowMs =
         (bundleRate.getPerSecond(lastBlockMs) - freeRate) * WINDOW_MS_PER_EXCESS_BUNDLE;
-    return (int)
-        Math.max(0, Math.min(windowMs, DELAY_BUDGET_MS - ROOT_WINDOWS_PER_BUNDLE * rootWindowMs));
+    // Where the roots alone exceed the budget, bundles of one would save little of the delay.
+    double maxWindowMs =
+        Math.max(DELAY_BUDGET_MS - ROOT_WINDOWS_PER_BUNDLE * rootWindowMs, rootWindowMs / 2.0);
+    return (int) Math.clamp(windowMs, 0, maxWindowMs);
   }
 }

@@ -12,6 +12,7 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RootWindows;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.peer.ledger.CommittedBlock;
@@ -73,6 +74,11 @@ class RootSignerTest {
     addDigest();
     advanceTo(1_000);
     assertThat(signingTimesMs.getFirst()).isBetween(windowMs * 5 / 4, windowMs * 5 / 4 + 2);
+  }
+
+  @Test
+  void membersWithOnePeerShareAThousandRootsASecond() {
+    assertThat(RootWindows.computeWindowMs(createConfiguration(240), 240)).isEqualTo(240);
   }
 
   @Test

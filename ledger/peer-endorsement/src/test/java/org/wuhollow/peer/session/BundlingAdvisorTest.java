@@ -23,6 +23,7 @@ class BundlingAdvisorTest {
     "14, 14, 42, 0, 0",
     "60, 60, 80, 90, 110",
     "240, 240, 120, 81, 81",
+    "240, 240, 240, 120, 120",
     "14, 1000, 42, 276, 276"
   })
   void settlesWithBusyClientsAndEndsAfterAPause(

@@ -21,6 +21,7 @@ import org.wuhollow.client.internal.routing.Topology;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.config.RootWindows;
 import org.wuhollow.core.transaction.AccountKeys;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.ResultKind;
@@ -286,9 +287,12 @@ final class EndorsementCollector {
       submitComplete();
     } else if (stragglerTimer == null) {
       long elapsedMs = loop.getTimeMs() - startTimeMs;
+      // An endorser that waits for its next root is no straggler.
+      long rootWaitMs = RootWindows.computeMaxWindowMs(configuration) * 3 / 2 - elapsedMs;
       stragglerTimer =
           loop.schedule(
-              Math.clamp(elapsedMs, MIN_STRAGGLER_WAIT_MS, MAX_STRAGGLER_WAIT_MS),
+              Math.max(
+                  rootWaitMs, Math.clamp(elapsedMs, MIN_STRAGGLER_WAIT_MS, MAX_STRAGGLER_WAIT_MS)),
               this::submitComplete);
     }
   }
