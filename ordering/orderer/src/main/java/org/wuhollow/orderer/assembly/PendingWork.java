@@ -343,26 +343,23 @@ public final class PendingWork {
           .toByteString();
     }
     List<BatchCertificate> selected = interleaveLanes(cursors);
-    if (selected.isEmpty()) {
-      return null;
+    long nowMs = context.getTimeMs();
+    boolean isPartialBlockDue = nowMs >= nextPartialBlockTimeMs;
+    if (!isPartialBlockDue && !selected.isEmpty()) {
+      announcementTimer.scheduleWithin(nextPartialBlockTimeMs - nowMs);
+      selected = selected.subList(0, countInFullBlocks(selected));
     }
-    OptionalLong networkTimeMs = findNetworkTimeMs();
+    // The network time takes a pass over all peers, and most calls propose nothing.
+    OptionalLong networkTimeMs = selected.isEmpty() ? OptionalLong.empty() : findNetworkTimeMs();
     if (networkTimeMs.isEmpty()) {
       return null;
     }
-    long nowMs = context.getTimeMs();
-    if (nowMs < nextPartialBlockTimeMs) {
-      announcementTimer.scheduleWithin(nextPartialBlockTimeMs - nowMs);
-      selected = selected.subList(0, countInFullBlocks(selected));
-    } else {
+    if (isPartialBlockDue) {
       nextPartialBlockTimeMs =
           Math.max(nextPartialBlockTimeMs, nowMs - MAX_PARTIAL_BLOCK_CREDIT_MS)
               + computeBlockIntervalMs(undecidedValues.size());
       // The limits of a value can leave certificates for the next one.
       announcementTimer.scheduleWithin(0);
-    }
-    if (selected.isEmpty()) {
-      return null;
     }
     firstLaneIndex = (firstLaneIndex + 1) % context.getOrdererIds().size();
     if (BlockTime.isInValue(context.getConfiguration())) {
