@@ -5,6 +5,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.protocol.DeliveryServiceGrpc;
@@ -46,6 +47,22 @@ public final class EmptyPeers implements AutoCloseable {
             responses.onCompleted();
           }
         });
+  }
+
+  /** Returns an observer that ignores the end of its stream. */
+  static <T> StreamObserver<T> createObserver(Consumer<T> consumer) {
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(T value) {
+        consumer.accept(value);
+      }
+
+      @Override
+      public void onError(Throwable cause) {}
+
+      @Override
+      public void onCompleted() {}
+    };
   }
 
   @Override

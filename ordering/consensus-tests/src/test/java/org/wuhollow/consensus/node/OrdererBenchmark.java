@@ -108,7 +108,7 @@ public final class OrdererBenchmark {
           OrderingServiceGrpc.newStub(client.getChannel(index + 1))
               .withWaitForReady()
               .submit(
-                  createObserver(
+                  EmptyPeers.createObserver(
                       response ->
                           refusedCount.addAndGet(
                               response.getStatus() == SubmitResponse.Status.ACCEPTED ? 0 : 1))));
@@ -118,7 +118,8 @@ public final class OrdererBenchmark {
                 peers.get(index + count * ORDERER_COUNT).getTransport().getChannel(index + 1))
             .withWaitForReady()
             .deliver(
-                DeliverRequest.newBuilder().setStartHeight(1).build(), createObserver(consumer));
+                DeliverRequest.newBuilder().setStartHeight(1).build(),
+                EmptyPeers.createObserver(consumer));
       }
     }
     Thread.ofPlatform().daemon().start(() -> submitBundles(streams));
@@ -235,20 +236,5 @@ public final class OrdererBenchmark {
 
   private static long getCpuMs(Process process) {
     return process.info().totalCpuDuration().orElseThrow().toMillis();
-  }
-
-  private static <T> StreamObserver<T> createObserver(Consumer<T> consumer) {
-    return new StreamObserver<>() {
-      @Override
-      public void onNext(T value) {
-        consumer.accept(value);
-      }
-
-      @Override
-      public void onError(Throwable cause) {}
-
-      @Override
-      public void onCompleted() {}
-    };
   }
 }
