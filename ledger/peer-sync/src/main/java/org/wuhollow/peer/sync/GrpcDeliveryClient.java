@@ -26,6 +26,7 @@ import org.wuhollow.transport.Transport;
 /** Reaches delivery services over a node's transport. */
 public final class GrpcDeliveryClient implements DeliveryClient {
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(250);
 
   private final Transport transport;
   private final ChannelCache headChannels;
@@ -86,15 +87,41 @@ public final class GrpcDeliveryClient implements DeliveryClient {
     return new CallStream(
         call::request,
         () -> {
-          // After a cancellation, the source's socket would still send what it has buffered.
-          if (hasFailed.get() || counter.partialBytes.get() > 0) {
+          if (hasFailed.get()) {
             channel.shutdownNow();
           } else {
             call.cancel("the peer has changed its source", null);
-            streamChannels.releaseChannel(node, channel);
+            releaseOnceDrained(node, channel);
           }
         },
         counter);
+  }
+
+  /**
+   * After a cancellation, the source's socket still sends what it has buffered, which would fill a
+   * slow link and delay a later stream. A prompt answer shows that the connection has none of that.
+   */
+  private void releaseOnceDrained(NodeDefinition node, ManagedChannel channel) {
+    var _ =
+        requestHead(
+                channel, HeadRequest.newBuilder().setNeedsReceivedHead(true).build(), DRAIN_TIMEOUT)
+            .whenComplete(
+                (_, error) -> {
+                  if (error == null) {
+                    streamChannels.releaseChannel(node, channel);
+                  } else {
+                    channel.shutdownNow();
+                  }
+                });
+  }
+
+  private static CompletableFuture<HeadResponse> requestHead(
+      ManagedChannel channel, HeadRequest request, Duration timeout) {
+    CompletableFuture<HeadResponse> result = new CompletableFuture<>();
+    DeliveryServiceGrpc.newStub(channel)
+        .withDeadlineAfter(timeout)
+        .getHead(request, new CompletingObserver(result));
+    return result;
   }
 
   @Override
@@ -109,20 +136,17 @@ public final class GrpcDeliveryClient implements DeliveryClient {
     } catch (IllegalArgumentException nodeWasRemoved) {
       return CompletableFuture.failedFuture(nodeWasRemoved);
     }
-    CompletableFuture<HeadResponse> result = new CompletableFuture<>();
-    DeliveryServiceGrpc.newStub(channel)
-        .withDeadlineAfter(HEAD_TIMEOUT)
-        .getHead(request, new CompletingObserver(result));
-    return result.whenComplete(
-        (_, error) -> {
-          // Only a new channel presents a renewed certificate.
-          if (error != null
-              && Status.fromThrowable(error).getCode() == Status.Code.UNAUTHENTICATED) {
-            channel.shutdownNow();
-          } else {
-            headChannels.releaseChannel(node, channel);
-          }
-        });
+    return requestHead(channel, request, HEAD_TIMEOUT)
+        .whenComplete(
+            (_, error) -> {
+              // Only a new channel presents a renewed certificate.
+              if (error != null
+                  && Status.fromThrowable(error).getCode() == Status.Code.UNAUTHENTICATED) {
+                channel.shutdownNow();
+              } else {
+                headChannels.releaseChannel(node, channel);
+              }
+            });
   }
 
   @Override
