@@ -32,7 +32,7 @@ class CatchUpPlannerTest {
   @Test
   void peerThatReturnsAfterAMinuteReplays() {
     long startHeight = HEAD_HEIGHT - 105 * BLOCKS_PER_SECOND;
-    long height = replayFor(startHeight, 16, 2 * BLOCKS_PER_SECOND);
+    long height = replayFor(startHeight, 18, 2 * BLOCKS_PER_SECOND);
     LedgerDescription source =
         describeSource(height).toBuilder().setWindowBlockBytes(1_000 * BLOCK_BYTES).build();
 
