@@ -98,6 +98,20 @@ class SlowNetworkTest extends SimulatedClientTest {
   }
 
   @Test
+  void refusesNothingWhilePeersTakeLongerThanAStallToValidateItsBacklog() {
+    List<FakePeer> peers = network.getPeers(2);
+    loop.schedule(2_000, () -> ledger.setStalled(true));
+    loop.schedule(8_000, () -> ledger.setStalled(false));
+    loop.schedule(
+        13_500, () -> peers.forEach(peer -> peer.requestFailure = Failure.Code.OVERLOADED));
+    loop.schedule(15_000, () -> peers.forEach(peer -> peer.requestFailure = null));
+
+    assertAllCommitted(
+        network.runLoad(client, 4_000, 200, index -> createIncrement("k" + index, "guard", "2")),
+        7_000);
+  }
+
+  @Test
   void refusesQuicklyIfSaturatedPeersAlsoPause() {
     FakePeer peer = network.getPeer(11);
     network.getPeer(12).requestFailure = Failure.Code.OVERLOADED;

@@ -121,10 +121,15 @@ public final class GradientLimit {
             || (sampleCount > 0 && inFlightCount < inFlightSum / delaySumMs * horizonMs));
   }
 
-  /** Records that the limit holds load back. In a stall, that says nothing about capacity. */
+  /**
+   * Records that the limit holds load back. Until a stall's backlog is served, that says nothing
+   * about capacity.
+   */
   public void recordShedding() {
     if (!isStalled()) {
       sheddingEndMs = loop.getTimeMs() + SHEDDING_MEMORY_MS;
+    }
+    if (!isDeferring && !hasStalledSince(loop.getTimeMs())) {
       overloadEndMs = loop.getTimeMs() + OVERLOAD_MEMORY_MS;
       // Overload that has begun in a stall reaches the limit within two targets of the recovery.
       slowdown.recordOverload(hasStalledSince(loop.getTimeMs() - 2 * TARGET_DELAY_MS));
@@ -171,7 +176,8 @@ public final class GradientLimit {
   public long recordHeight(long reportedHeight) {
     long stallMs = reportedHeight > height && inFlightCount > 0 ? recordProgress() : 0;
     height = Math.max(height, reportedHeight);
-    return stallMs > getTargetMs() ? StallDetector.computeRecoveryMs(stallMs) : 0;
+    // Peers at two thirds of their capacity need twice the stall's duration.
+    return stallMs > getTargetMs() ? 2 * StallDetector.computeRecoveryMs(stallMs) : 0;
   }
 
   private long recordProgress() {

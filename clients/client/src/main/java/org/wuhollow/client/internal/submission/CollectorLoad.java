@@ -98,6 +98,7 @@ final class CollectorLoad implements Peer.Listener {
             advice.computeWindowMs(operationCount),
             computeClientWindowMs(isOverloaded) / ROUNDS_PER_CLIENT_WINDOW);
     advice.updateTarget(limit, windowMs, configuration);
+    limit.setDeferring(topology.getOwnGroup().defersRefusal(0));
     return windowMs;
   }
 
