@@ -14,6 +14,7 @@ final class FakeOrderer extends FakeNode<SubmitRequest, SubmitResponse> {
   SubmitResponse.Status status = SubmitResponse.Status.ACCEPTED;
   Predicate<ByteString> ordersBundle = _ -> true;
   long orderingDelayMs;
+  int queueTimeMs;
 
   private final FakeLedger ledger;
 
@@ -30,7 +31,11 @@ final class FakeOrderer extends FakeNode<SubmitRequest, SubmitResponse> {
   void handleRequest(SubmitRequest request, Session session) {
     receivedBundles.add(request.getBundle());
     session.respond(
-        SubmitResponse.newBuilder().setRequestId(request.getRequestId()).setStatus(status).build());
+        SubmitResponse.newBuilder()
+            .setRequestId(request.getRequestId())
+            .setStatus(status)
+            .setQueueTimeMs(queueTimeMs)
+            .build());
     if (ordersBundle.test(request.getBundle())) {
       loop.schedule(orderingDelayMs, () -> ledger.order(request.getBundle()));
     }

@@ -204,7 +204,7 @@ class OrdererFaultTest extends SimulatedClientTest {
     loop.schedule(5_000, () -> ledger.setStalled(false));
     assertAllCommitted(
         network.runLoad(client, 6_000, 1_000, index -> createIncrement("k" + index)), 4_500);
-    int copyCount = ledger.orderedBundles.stream().mapToInt(Bundle::countTransactions).sum();
+    int copyCount = countOrderedTransactions();
     assertThat(copyCount).isLessThan(6_600);
   }
 
@@ -220,8 +220,7 @@ class OrdererFaultTest extends SimulatedClientTest {
         network.runLoad(client, 10_000, 1_000, index -> createIncrement("k" + index)), 6_500);
 
     loop.advanceTime(10_000);
-    assertThat(ledger.orderedBundles.stream().mapToInt(Bundle::countTransactions).sum())
-        .isLessThan(12_000);
+    assertThat(countOrderedTransactions()).isLessThan(12_000);
   }
 
   @Test
@@ -234,8 +233,54 @@ class OrdererFaultTest extends SimulatedClientTest {
         network.runLoad(client, 4_000, 1_000, index -> createIncrement("k" + index)), 8_500);
 
     loop.advanceTime(10_000);
-    assertThat(ledger.orderedBundles.stream().mapToInt(Bundle::countTransactions).sum())
-        .isLessThan(4_800);
+    assertThat(countOrderedTransactions()).isLessThan(4_800);
+  }
+
+  @Test
+  void doesNotResubmitWhileTheLanesOfABusyNetworkHaveDifferentQueues() {
+    network.runLoad(client, 100, 50, index -> createIncrement("a" + index));
+    setBusyNetwork();
+    int earlierCount = countOrderedTransactions();
+
+    assertAllCommitted(
+        network.runLoad(client, 750, 50, index -> createIncrement("b" + index)), 4_200);
+
+    loop.advanceTime(10_000);
+    assertThat(countOrderedTransactions() - earlierCount).isLessThan(850);
+  }
+
+  @Test
+  void bypassesACensorInABusyNetwork() {
+    network.runLoad(client, 200, 100, index -> createIncrement("a" + index));
+    setBusyNetwork();
+    network.getOrderer(101).censor();
+
+    assertAllCommitted(
+        network.runLoad(client, 300, 20, index -> createIncrement("b" + index)), 9_000);
+  }
+
+  @Test
+  void bypassesACensorThatReportsAQueue() {
+    network.getOrderer(101).censor();
+    network.getOrderer(101).queueTimeMs = 60_000;
+
+    assertAllCommitted(List.of(network.run(client, createIncrement("a"))), 1_100);
+  }
+
+  /** Other clients' blocks keep arriving. */
+  private void setBusyNetwork() {
+    for (long timeMs = 0; timeMs < 25_000; timeMs += 200) {
+      loop.schedule(timeMs, () -> ledger.height++);
+    }
+    for (int index = 0; index < 4; index++) {
+      FakeOrderer orderer = network.getOrderer(101 + index);
+      orderer.queueTimeMs = 1_500 - 400 * index;
+      orderer.orderingDelayMs = 2_500L + orderer.queueTimeMs;
+    }
+  }
+
+  private int countOrderedTransactions() {
+    return ledger.orderedBundles.stream().mapToInt(Bundle::countTransactions).sum();
   }
 
   @Test

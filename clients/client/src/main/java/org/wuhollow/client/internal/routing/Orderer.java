@@ -20,6 +20,7 @@ public final class Orderer extends Node {
   private final Consumer<Orderer> disconnectListener;
   private final QueueReport queueReport = new QueueReport();
   private long lastDisconnectMs = -1;
+  private long lastCommitTimeMs = -1;
   private long latestCommittedSendTimeMs = -1;
 
   /** The time of the first submission after the last response. */
@@ -76,10 +77,15 @@ public final class Orderer extends Node {
     return latestCommittedSendTimeMs > timeMs;
   }
 
+  public long getLastCommitTimeMs() {
+    return lastCommitTimeMs;
+  }
+
   /** Records the commit of a bundle whose only accepted copy was sent at {@code sendTimeMs}. */
   public void recordCommit(long sendTimeMs) {
     long nowMs = loop.getTimeMs();
     latestCommittedSendTimeMs = Math.max(latestCommittedSendTimeMs, sendTimeMs);
+    lastCommitTimeMs = nowMs;
     score.recordSample(nowMs - sendTimeMs, nowMs);
     breaker.recordSuccess(sendTimeMs, nowMs);
   }

@@ -15,6 +15,7 @@ final class BundleSubmitter {
   private static final long MIN_COMMIT_TIMEOUT_MS = 1_000;
   private static final long MAX_COMMIT_TIMEOUT_MS = 4_000;
   private static final long MIN_WATCH_HEDGE_MARGIN_MS = 100;
+  private static final long MIN_BUSY_QUEUE_MS = 250;
   private static final long STALL_PROBE_INTERVAL_MS = 250;
 
   final Topology topology;
@@ -26,6 +27,7 @@ final class BundleSubmitter {
   private final LatencyEstimator commitLatency = new LatencyEstimator();
   private long lastCommitMs = -1;
   private long latestCommittedSendTimeMs = -1;
+  private long busyTimeMs = -1;
   private long stallProbeTimeMs;
   private long diversionTimeMs;
   private long resubmittingSinceMs = Long.MAX_VALUE;
@@ -137,7 +139,22 @@ final class BundleSubmitter {
   boolean isQueued(long sendTimeMs) {
     long marginMs = getCommitTimeoutMs() / 2;
     return lastCommitMs >= topology.getLoop().getTimeMs() - marginMs
-        && latestCommittedSendTimeMs <= sendTimeMs + marginMs;
+        && !hasCommittedBundleSentAfter(sendTimeMs + marginMs);
+  }
+
+  boolean hasCommittedBundleSentAfter(long timeMs) {
+    return latestCommittedSendTimeMs > timeMs;
+  }
+
+  /** Notes whether the own peers, or more orderers than can lie, report a queue. */
+  void checkReports() {
+    if (topology.getReportedQueueMs() >= MIN_BUSY_QUEUE_MS) {
+      busyTimeMs = topology.getLoop().getTimeMs();
+    }
+  }
+
+  boolean isNetworkBusySince(long timeMs) {
+    return busyTimeMs >= timeMs;
   }
 
   /**

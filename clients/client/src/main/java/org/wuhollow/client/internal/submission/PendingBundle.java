@@ -237,6 +237,7 @@ final class PendingBundle {
             ? loop.getTimeMs() - firstSendTimeMs
             : overloadWaitMs;
     orderer.recordQueueTime(overloadWaitMs + Integer.toUnsignedLong(response.getQueueTimeMs()));
+    submitter.checkReports();
     if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
       lastResponse = "accepted the bundle, but no block holds it";
       enterStage(Stage.COMMIT);
@@ -301,9 +302,13 @@ final class PendingBundle {
         !isOvertaken
             && !orderer.hasDisconnectedSince(sendTimeMs)
             && !orderer.isSilentSince(nowMs - SILENCE_TIMEOUT_MS);
+    boolean isBusy = submitter.isNetworkBusySince(sendTimeMs);
     if (nowMs - queueStartMs < MAX_QUEUE_WAIT_MS
-        && ((mayBeInTransit && submitter.isQueued(sendTimeMs)) || isInBacklogOfStall(nowMs))) {
+        && ((mayBeInTransit && !isBusy && submitter.isQueued(sendTimeMs))
+            || isInBacklogOfStall(nowMs))) {
       scheduleCheck(timeoutMs / 2);
+    } else if (mayBeInTransit && isBusy && isInBusyLane(nowMs, timeoutMs)) {
+      scheduleCheck(Math.min(timeoutMs / 2, 2 * SILENCE_TIMEOUT_MS));
     } else if (mayBeInTransit && !areBlocksArriving(recentMs) && !submitter.tryStartStallProbe()) {
       waitThroughStall(timeoutMs);
     } else {
@@ -321,6 +326,23 @@ final class PendingBundle {
         && !orderer.hasDisconnectedSince(sendTimeMs)
         && !orderer.isSilentSince(nowMs - SILENCE_TIMEOUT_MS)
         && !orderer.hasCommittedBundleSentAfter(sendTimeMs + SILENCE_TIMEOUT_MS);
+  }
+
+  /**
+   * While the network reports queues, a copy would lengthen them, and wait in another lane from the
+   * start. A lane that commits earlier bundles is slow, and no censor. One that commits none is
+   * tested with a few copies.
+   */
+  private boolean isInBusyLane(long nowMs, long timeoutMs) {
+    if (orderer.hasCommittedBundleSentAfter(sendTimeMs + SILENCE_TIMEOUT_MS)) {
+      return false;
+    }
+    long waitMs = nowMs - queueStartMs;
+    return nowMs - orderer.getLastCommitTimeMs() < timeoutMs
+        ? waitMs < 2 * MAX_QUEUE_WAIT_MS
+        : waitMs < MAX_QUEUE_WAIT_MS
+            && !submitter.hasCommittedBundleSentAfter(sendTimeMs + SILENCE_TIMEOUT_MS)
+            && !submitter.tryStartStallProbe();
   }
 
   private boolean areBlocksArriving(long sinceMs) {
