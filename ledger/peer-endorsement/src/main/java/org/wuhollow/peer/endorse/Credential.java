@@ -15,9 +15,22 @@ import org.wuhollow.core.crypto.VerifyingKey;
  * @param identityVersion the version of the identity's record in the state
  * @param keys one key, or all of an admin's
  * @param encryptedLimits empty for an identity that never had limits
+ * @param customer derived from {@code roles}, whose strings are rarely in the processor's cache
  */
 public record Credential(
-    long identityVersion, List<VerifyingKey> keys, Set<String> roles, ByteString encryptedLimits) {
+    long identityVersion,
+    List<VerifyingKey> keys,
+    Set<String> roles,
+    ByteString encryptedLimits,
+    Optional<String> customer) {
+  public Credential(
+      long identityVersion,
+      List<VerifyingKey> keys,
+      Set<String> roles,
+      ByteString encryptedLimits) {
+    this(identityVersion, keys, roles, encryptedLimits, Caller.findCustomer(roles));
+  }
+
   /** Creates a credential without limits. */
   public Credential(long identityVersion, List<VerifyingKey> keys, Set<String> roles) {
     this(identityVersion, keys, roles, ByteString.EMPTY);
@@ -25,7 +38,7 @@ public record Credential(
 
   /** Returns the customer to which the identity is confined, if any. */
   public Optional<String> findCustomer() {
-    return Caller.findCustomer(roles);
+    return customer;
   }
 
   public boolean hasSigned(

@@ -119,9 +119,24 @@ final class TransactionCipher {
   ResultSecrets buildSecrets(List<TransactionVaults.CallPayments> calls, List<KeyEntry> keys) {
     List<Integer> argumentIndexes = proposal.listSecretArgumentIndexes();
 
+    boolean hasPayments = hasPayments(calls);
+    if (argumentIndexes.isEmpty() && !hasPayments) {
+      return ResultSecrets.NONE;
+    }
     List<ResultSecrets.Value> values = new ArrayList<>();
     argumentIndexes.forEach(
         index -> values.add(findArgument(index).orElseGet(() -> sealForCreator(index))));
+    List<Payment> payments = hasPayments ? convertPayments(calls, keys, values) : List.of();
+    boolean needsTag = proposal.hasReference() && !argumentIndexes.isEmpty();
+    return new ResultSecrets(
+        values, payments, needsTag ? source.getRequestTag() : ByteString.EMPTY);
+  }
+
+  /** Appends to {@code values} the amounts that it lacks. */
+  private static List<Payment> convertPayments(
+      List<TransactionVaults.CallPayments> calls,
+      List<KeyEntry> keys,
+      List<ResultSecrets.Value> values) {
     Map<SecretValue, Integer> valueIndexes = new TreeMap<>(VALUE_ORDER);
     for (int i = 0; i < values.size(); i++) {
       valueIndexes.putIfAbsent(values.get(i).secret(), i);
@@ -138,12 +153,7 @@ final class TransactionCipher {
                 valueIndex, payment.publicUnits(), createLegs(call.contractId(), payment, keys)));
       }
     }
-    if (values.isEmpty() && converted.isEmpty()) {
-      return ResultSecrets.NONE;
-    }
-    boolean needsTag = proposal.hasReference() && !argumentIndexes.isEmpty();
-    return new ResultSecrets(
-        values, converted, needsTag ? source.getRequestTag() : ByteString.EMPTY);
+    return converted;
   }
 
   /** Returns what the other endorsers of {@code result} need. */
@@ -157,6 +167,15 @@ final class TransactionCipher {
 
   Optional<ResultSecrets.Value> findArgument(int index) {
     return Optional.ofNullable(valuesByArgumentIndex.get(index));
+  }
+
+  private static boolean hasPayments(List<TransactionVaults.CallPayments> calls) {
+    for (TransactionVaults.CallPayments call : calls) {
+      if (!call.payments().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private ResultSecrets.Value sealForCreator(int index) {
