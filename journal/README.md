@@ -113,6 +113,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [A peer's JVM options](peer-jvm.md)
 - [The CPU cost of endorsement and stage 1](peer-cpu.md)
 - [A peer's CPU time with confidential amounts](peer-cpu-with-secrets.md)
+- [A peer's capacity: requests, not transactions](peer-capacity.md)
 - [Warm-up](warm-up.md)
 - [Cold code under load](cold-code.md)
 - [A peer's start after a crash](peer-start.md)
