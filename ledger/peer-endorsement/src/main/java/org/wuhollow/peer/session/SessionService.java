@@ -75,8 +75,12 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
   private static final long MAX_QUEUED_RESPONSE_BYTES = 32 << 20;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
+  /** A worker can hold a full response and its reads, so more than 8 need 128 MiB of heap each. */
+  private static final int MAX_WORKER_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 8, 32);
+
   /** More than the cores of a small machine, since a worker can wait for the disk. */
-  private static final int WORKER_COUNT = Math.clamp(CORE_COUNT, 4, 32);
+  private static final int WORKER_COUNT = Math.clamp(CORE_COUNT, 4, MAX_WORKER_COUNT);
 
   private static final int READ_WORKER_COUNT = WORKER_COUNT / 2;
 
