@@ -13,6 +13,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Are Ratis's acknowledged votes and entries durable?](raft-durability.md)
 - [Lanes, assembly and backpressure in the orderer](ordering-lanes-and-assembly.md)
 - [Envelopes, windows, pipelining and lanes in the orderer](orderer-envelopes.md)
+- [An orderer's packets, syncs and wake-ups](orderer-packets.md)
 - [Batch availability and early batches](batch-availability.md)
 - [Replacing a leader, and keeping one](leader-replacement.md)
 - [Failover, and the restart after a power loss](failover-and-cold-starts.md)
