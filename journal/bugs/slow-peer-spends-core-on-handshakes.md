@@ -1,6 +1,6 @@
 # A slow peer spent its core on handshakes
 
-**Found by.** A model, in a run of 240 members with one one-core peer each. The cause is from reading, and from a [measurement of the search](../slow-peers-and-links.md#connections).
+**Found by.** A model, in a run of 240 members with one one-core peer each. The cause is from reading, from the logs of a second run, and from a [measurement of the search](../slow-peers-and-links.md#connections).
 
 **Symptom.** Twelve peers fell behind for good. Their calls to dozens of other peers timed out.
 

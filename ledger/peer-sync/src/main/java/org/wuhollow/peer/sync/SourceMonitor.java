@@ -1,5 +1,7 @@
 package org.wuhollow.peer.sync;
 
+import static org.wuhollow.peer.sync.SourceSelector.BACKLOG_MARGIN_MS;
+
 import java.util.List;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.sync.SourceSelector.Reason;
@@ -27,7 +29,6 @@ final class SourceMonitor implements AutoCloseable {
   private static final int MAX_LEVEL_GAP_BLOCKS = 2;
 
   private static final int FALLBACK_POLL_COUNT = 4;
-  private static final long BACKLOG_MARGIN_MS = 100;
 
   /** Learns why the peer left {@code sourceId}. */
   @FunctionalInterface
@@ -56,8 +57,6 @@ final class SourceMonitor implements AutoCloseable {
   private int preferredIndex;
   private long lastSuspicionMs;
   private long lastNeighborPollMs;
-  private long parentBacklogMs;
-  private long standbyBacklogMs;
 
   SourceMonitor(
       int peerId,
@@ -112,6 +111,7 @@ final class SourceMonitor implements AutoCloseable {
     boolean hasPruned = head.response().getFirstHeight() > nextHeight;
     long height = hasPruned ? 0 : head.height();
     selector.recordHead(nodeId, height);
+    selector.recordBacklog(nodeId, Integer.toUnsignedLong(head.response().getPeakBacklogAgeMs()));
     if (hasPruned && head.height() >= nextHeight && stalledPollCount > 0) {
       suspectSource("node " + nodeId + " is ahead of it, and has pruned the next block");
     }
@@ -145,7 +145,6 @@ final class SourceMonitor implements AutoCloseable {
   private void setConfiguration(NetworkConfiguration configuration) {
     configurationNumber = configuration.getNumber();
     prober.close();
-    parentBacklogMs = 0;
     sources = Sources.forPeer(peerId, configuration.getOrderers(), configuration.getPeers());
     selector =
         new SourceSelector(
@@ -232,12 +231,6 @@ final class SourceMonitor implements AutoCloseable {
         head -> {
           unansweredPollCount = 0;
           recordHead(nodeId, head);
-          long backlogMs = Integer.toUnsignedLong(head.response().getPeakBacklogAgeMs());
-          if (nodeId == sources.getParentId()) {
-            parentBacklogMs = backlogMs;
-          } else if (sources.isStandby(nodeId)) {
-            standbyBacklogMs = backlogMs;
-          }
           if (head.height() >= levelHeight
               && head.response().getSourceId() != peerId
               && head.response().getIsCurrent()
@@ -256,6 +249,8 @@ final class SourceMonitor implements AutoCloseable {
    */
   private boolean isPreferred(int nodeId) {
     int sourceId = selector.getSourceId();
+    long parentBacklogMs = selector.getBacklogMs(sources.getParentId());
+    long standbyBacklogMs = sources.standbyId().map(selector::getBacklogMs).orElse(0L);
     if (sources.isStandby(sourceId)) {
       return nodeId == sources.getParentId()
           && (isIdle() || parentBacklogMs <= standbyBacklogMs + BACKLOG_MARGIN_MS / 2);

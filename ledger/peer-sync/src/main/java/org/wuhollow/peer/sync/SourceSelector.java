@@ -27,6 +27,11 @@ final class SourceSelector {
   /** Added for nodes that are not neighbors, so that a subtree's root moves first. */
   private static final long THRESHOLD_PER_LEVEL_MS = 200;
 
+  /** Backlogs that differ by less than this say nothing about the nodes' spare CPU time. */
+  static final long BACKLOG_MARGIN_MS = 100;
+
+  private static final long MAX_BACKLOG_PENALTY_MS = 500;
+
   private static final long CONNECT_ALLOWANCE_MS = 300;
   private static final long CATCH_UP_MS = 1_000;
   private static final long MIN_BACKOFF_MS = 2_000;
@@ -64,6 +69,7 @@ final class SourceSelector {
   private final LongSupplier waitedMs;
   private final Map<Integer, Lead> leadByNodeId = new HashMap<>();
   private final Map<Integer, Backoff> backoffByNodeId = new HashMap<>();
+  private final Map<Integer, Long> backlogMsByNodeId = new HashMap<>();
   private final Sources sources;
   private int sourceId;
 
@@ -95,6 +101,15 @@ final class SourceSelector {
         nodeId,
         startLead(height),
         (lead, _) -> new Lead(height, lead.targetHeight(), lead.gapBlocks(), lead.startWaitedMs()));
+  }
+
+  /** Records the recent peak of the time for which blocks await their commit at {@code nodeId}. */
+  void recordBacklog(int nodeId, long backlogMs) {
+    backlogMsByNodeId.put(nodeId, backlogMs);
+  }
+
+  long getBacklogMs(int nodeId) {
+    return backlogMsByNodeId.getOrDefault(nodeId, 0L);
   }
 
   /** Returns the nodes whose lead has reached their threshold, the lowest threshold first. */
@@ -177,7 +192,10 @@ final class SourceSelector {
             || (isInBackoff(nodeId) && nodeId != sources.getParentId());
     int doublingCount =
         isLastResort ? MAX_DOUBLING_COUNT : Math.min(MAX_DOUBLING_COUNT, countDoublings(nodeId));
+    // A peer that lacks CPU time still relays promptly, and so would attract further streams.
+    long excessBacklogMs = getBacklogMs(nodeId) - getBacklogMs(sourceId) - BACKLOG_MARGIN_MS;
     return (MIN_THRESHOLD_MS << doublingCount)
+        + Math.clamp(excessBacklogMs, 0, MAX_BACKLOG_PENALTY_MS)
         + (isDistant(nodeId) ? THRESHOLD_PER_LEVEL_MS * (sources.depth() + 1) : 0);
   }
 

@@ -152,7 +152,7 @@ class DeliverySimulationTest {
   void laggingPeersDoNotPileOntoAnyNode() {
     DeliverySimulation network = startNetwork(60);
 
-    network.startNoise(0.455);
+    network.startNoise(0.44);
     Measurement measurement = network.measureFor(90_000);
 
     assertThat(measurement.unreadyPeerCount()).isGreaterThan(100);
