@@ -73,7 +73,7 @@ The new rate of polls is by design. In `DeliverySimulation` with 60 members at a
 
 There is no gossip, and no acknowledgement above TCP. `head-monitor` took 0.9% of a core, and the receiver 2.6%, half of it for the header's five signatures.
 
-`DeliverySimulationTest.laggingPeersDoNotPileOntoAnyNode` then had only 98 lagging peers of the 100 that it requires, so its machines became slower by the saved half percent. That exposed a seventh stream at one peer:
+`DeliverySimulationTest.laggingPeersDoNotPileOntoAnyNode` requires over 100 lagging peers. It had 98 after this change, and 100 after the next, so its median speed fell from 0.46 to 0.44; its bounds are the same. At 0.45 and 0.455 it had shown a seventh stream at one peer:
 children could return to a relay that had given their streams away. A peer now keeps room for them.
 
 ## Slow relays attract streams
