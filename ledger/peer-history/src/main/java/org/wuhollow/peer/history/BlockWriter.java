@@ -32,9 +32,6 @@ import org.wuhollow.protocol.StoredBlock;
 
 /** Writes what consecutive blocks did to one contract to one batch. */
 final class BlockWriter {
-  /** Their objects stay in the processor's cache from the decoding to the indexer. */
-  private static final int MAX_PENDING_TRANSACTION_COUNT = 128;
-
   private record Transaction(ProposalView proposal, TransactionResult result, long version) {}
 
   private final List<Transaction> transactions = new ArrayList<>();
@@ -95,9 +92,6 @@ final class BlockWriter {
         transactions.add(
             new Transaction(proposal, resultView.toResult(), Versions.of(height, stored.index())));
       }
-      if (transactions.size() == MAX_PENDING_TRANSACTION_COUNT) {
-        writeTransactions();
-      }
     }
   }
 
@@ -120,7 +114,6 @@ final class BlockWriter {
                 StoreKeys.createKey(StoreKeys.ROW, StateKeys.getContractKey(entry.stateKey()))));
     batch.prefetchOpenEntries(unknownKeys);
     transactions.forEach(each -> writeTransaction(each.proposal(), each.result(), each.version()));
-    transactions.clear();
     rows.runIndexer();
   }
 

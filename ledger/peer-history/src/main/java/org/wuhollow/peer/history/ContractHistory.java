@@ -41,9 +41,7 @@ import org.wuhollow.storage.DamagedFileException;
 final class ContractHistory {
   private static final Logger LOG = LoggerFactory.getLogger(ContractHistory.class);
 
-  /** Larger batches are cheaper. A reader ends the wait, and then waits for one batch. */
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(300);
-
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration READER_TIMEOUT = Duration.ofSeconds(1);

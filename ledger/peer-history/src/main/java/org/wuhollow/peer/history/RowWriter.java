@@ -63,7 +63,7 @@ final class RowWriter {
     effects.add(new Effect(effect, height));
   }
 
-  /** Writes the terms and sums of the changes since the previous call. */
+  /** Writes the terms and sums of all changes. Call it once. */
   void runIndexer() {
     indexer.indexRows(
         events,
@@ -79,12 +79,12 @@ final class RowWriter {
               indexed.invariants(),
               isEnd);
         });
-    events.clear();
+    invariants.endBlock(batch);
     indexer.indexEffects(
         effects,
         Effect::effect,
         (item, amounts) -> addAmounts(totals.selectBlock(batch, item.height()), amounts, false));
-    effects.clear();
+    totals.endBlock(batch);
   }
 
   private static void addAmounts(

@@ -82,6 +82,8 @@ final class StoreBatch {
         unknownKeys.add(StoreKeys.createOpenKey(logicalKey));
       }
     }
+    // Adjacent keys share the searches of the files' indexes.
+    unknownKeys.sort(Arrays::compareUnsigned);
     for (List<byte[]> keys : Lists.partition(unknownKeys, MAX_PREFETCH_KEY_COUNT)) {
       yieldPoint.run();
       snapshot.prefetchValues(

@@ -274,8 +274,6 @@ final class StoreBuilder implements AutoCloseable {
         }
       }
       writer.writeTransactions();
-      current.invariants().endBlock(batch);
-      current.totals().endBlock(batch);
       batch.putValue(StoreHead.KEY, next.encode());
       store.writeBatch(batch);
     }

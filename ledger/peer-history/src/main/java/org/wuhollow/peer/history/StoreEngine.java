@@ -35,8 +35,8 @@ final class StoreEngine implements AutoCloseable {
   private static final int LEVEL_SIZE_RATIO = 5;
 
   /**
-   * A memtable holds about one batch at the peak, so its inserts ascend. In one large memtable,
-   * each would miss the cache several times.
+   * A memtable holds only a few sorted batches, and stays in the cache. In one large memtable, each
+   * insert would miss the cache several times.
    */
   private static final int MEMTABLES_PER_FLUSH = 16;
 

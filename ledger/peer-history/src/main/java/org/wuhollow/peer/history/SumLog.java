@@ -5,7 +5,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.codec.ByteWriter;
@@ -35,7 +35,7 @@ record SumLog(byte space) {
   }
 
   void addToEntries(StoreBatch batch, SumChanges changes, long version) {
-    NavigableMap<byte[], BigInteger> amountsByKey = new TreeMap<>(Arrays::compareUnsigned);
+    Map<byte[], BigInteger> amountsByKey = new TreeMap<>(Arrays::compareUnsigned);
     changes.visitChanges(
         "",
         (name, amount) ->
