@@ -38,7 +38,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Telling a torn tail from damage](segmented-log.md)
 - [The window of IDs and references](duplicate-index.md)
 - [The permanent reference index](reference-index.md)
-- [Indexes for reports](report-indexes.md), [the history that replaced them](history-indexes.md), and [what it may cost](history-cost.md)
+- [Indexes for reports](report-indexes.md), [the history that replaced them](history-indexes.md), [what it may cost](history-cost.md), and [how it follows the peak](history-throughput.md)
 - [The read budget](read-budget.md)
 - [Growth of the ledger](ledger-growth.md)
 

@@ -72,7 +72,7 @@ The signal was wrong too. The process's time includes compactions, which have th
 The slowest current `holding_totals` fell from 26,560 ms to 295 ms, and the writes' p99 rose by at most 3%. The [manual](../docs/reference/history.md#reports-under-load) has the runs.
 The old figure is from an earlier run, not an alternating one. The parts of the change were not measured apart: a series over three limits was lost, because its script waited for a line of progress that the benchmark never prints.
 
-Wrong guess, above: that 67 µs per transaction might be catching up. Following live in a cold process costs that much, over twice as much as catching up does. Why is not known; small batches, the JIT compiler and a cache shared with the ledger are candidates.
+Wrong guess, above: that 67 µs per transaction might be catching up. Following live in a cold process costs that much, over twice as much as catching up does. That was [the host, not the mode](history-throughput.md), and the 40% bucket has since been [replaced](history-throughput.md#priority).
 
 ### The sort
 

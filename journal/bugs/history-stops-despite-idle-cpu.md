@@ -12,6 +12,8 @@ imported the whole state, and a peer that had stood in for absent keepers kept a
 **Fix.** The pacer reads the cores' idle time, gives the history all of it but a reserve of 15%, and counts the time of reports as idle. The commit backlog still stops it. Only a store that *starts* far behind
 gets an import beside it. A peer that stands in probes the keepers every 2 s, and stops when one is ready.
 
+The one-core case now catches up within 10 s. [history-throughput](../history-throughput.md#priority) has the reasons for the limits.
+
 **Cost.** At rates that a history cannot follow, it now runs too, until the machine is 85% busy or commits are 100 ms behind.
 
 **Tests.** `PacerTest.historyUsesIdleTimeBesideABusyLedger`, `CpuSamplerTest`, and in `HistoryRecoveryTest`, `storeThatFallsBehindWhileRunningStartsNoImport` and `fallbackEndsWhenAKeeperReturnsAndContinuesAtTheNextAbsence`.
