@@ -227,6 +227,23 @@ class CollectorTest extends SimulatedClientTest {
   }
 
   @Test
+  void manyClientsRegainTheirLatencySoonAfterAStall() {
+    for (int seed = CLIENT_COUNT; seed < 250; seed++) {
+      clients.add(network.openClient(TestConfigurations.GENESIS, 1, seed));
+      loop.await(clients.getLast().connect());
+    }
+    ledger.blockCapacity = (int) (2_000 * FakeLedger.BLOCK_INTERVAL_MS / 1_000);
+    runLoad(5_000, 400);
+    loop.schedule(1_000, () -> ledger.setStalled(true));
+    loop.schedule(8_000, () -> ledger.setStalled(false));
+
+    List<Completion> completions = runLoad(16_000, 400);
+
+    assertAllCommitted(completions, 9_000);
+    assertAllCommitted(completions.subList(10 * 400, 16 * 400), 1_000);
+  }
+
+  @Test
   void collectorThatReachesNoOrdererIsLeftInAnIdleNetwork() {
     // A client's own bundle holds a cancellation, or has one session for all its transactions.
     Predicate<Bundle> isDirect =

@@ -136,6 +136,18 @@ class ReferenceSetupTest {
   }
 
   @Test
+  void servesTheBacklogOfAnOutageAlthoughThePeersAlwaysReportAQueue() {
+    timed.peers.forEach(peer -> peer.backlogAgeMs = 200);
+    timed.runLoad(20, 60);
+    IntStream.rangeClosed(41, 44).mapToObj(timed::getPeer).forEach(TimedPeer::kill);
+    timed.loop.schedule(
+        8_000,
+        () -> IntStream.rangeClosed(41, 44).mapToObj(timed::getPeer).forEach(TimedPeer::restart));
+
+    SimulatedClientTest.assertAllCommitted(timed.runLoad(300, 20), 15_000);
+  }
+
+  @Test
   void congestedSiteDelaysOnlyOperationsThatNeedIt() {
     timed.runLoad(300, 15);
     // The client's first witness and first orderer are at that site.

@@ -416,9 +416,11 @@ public final class OperationCoordinator {
     if (operation.isDone()) {
       return;
     }
+    // It would otherwise return as a new operation, and take a new one's capacity.
+    boolean returnsToBacklog = operation.isFromBacklog && !cause.isConflict();
     if (priority == Priority.IMMEDIATE) {
       admitOperation(operation);
-    } else if (priority == Priority.NORMAL && !operation.isFromBacklog) {
+    } else if (priority == Priority.NORMAL && !returnsToBacklog) {
       admission.addItem(operation);
     } else {
       if (cause.isOverload() && !operation.isFromBacklog) {
