@@ -45,6 +45,10 @@ The stored format is unchanged. Figures are µs per transaction for all threads,
 Those runs still had the parts and the interval that are rejected below. The final build took 39.1 µs beside the old one's 59.4, with a report each second and both lagging.
 `audit` passed on a store of 500,000 transactions that was written live.
 
+On the reference setup, in one run each on the same machines, a keeper's history and RocksDB took 87% of a core with 0.4.0 and 58% at 358a3f5d, or **73 and 48 µs**. RocksDB's threads have 16 of the 48.
+The median lag of second peers fell from 608 blocks to 22. In overload, the history's threads took 4 to 12% of a core, as before. A report took 20 to 100 ms of the peer's CPU time,
+but 4 to 6 s through the command on a loaded 2-core host, including its JVM's start. The wait for the history was not measured there.
+
 ## What did not help
 
 | Option | Result |
@@ -67,11 +71,12 @@ Other processes can take all idle time, so the Java threads may always use 40% o
 
 - A history pins one snapshot of the state, and a second during a batch. While it lags, these keep memtables of about 3% of the heap, and replaced files of up to the state's size, each.
 - A store that starts behind has no snapshot until it has caught up once. It then saves only about a fifth, and a restarted keeper catches up more slowly than one that lagged.
-- A report's cursor merges up to 32 memtables instead of 2.
+- A report's cursor merges up to 32 memtables instead of 2. Opening 100 cursors took 22 ms of CPU time instead of 9, and a page of 100 rows 2.6 instead of 1.8.
 
 ## What stands in the way
 
-On a loaded host, the aim of 30 µs is missed by about 9. A transaction still writes 7.8 entries, of which 5.1 are terms. Encoding, inserting, flushing and compacting them takes 21 of the 39 µs.
+The aim of 30 µs is missed: by 9 on the loaded host, and by 18 on the reference setup. There, 14 members have more groups, so sums with their checkpoints take 6 µs, and the state faults pages in.
+A transaction still writes 7.8 entries, of which 5.1 are terms. Encoding, inserting, flushing and compacting them takes 21 of the 39 µs on the loaded host.
 The rest is flat: the indexer 4, the state's look-up 4, sums 2, postings 1, decoding 1.5. Fewer terms need a new indexer, and so a rebuild, which a history with offline blocks cannot have.
 
 The import was not restructured. It takes 2.6 to 5.9 µs per key, by host and member count. Two thirds of that are the indexer, the terms' runs and the sums, which miss the cache for each title's group.
