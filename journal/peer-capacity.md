@@ -15,8 +15,8 @@ had found a flat profile. async-profiler's 27,080 samples of four peers at 75,00
 | Commit | 7.8 | Listeners 3.8; the log 2.3; the memtable 1.4 |
 | Balance index; status index | 2.7; 2.9 | |
 
-A profile by method hides one large term. An endorsement took 97 µs at about 5 proposals a request, 38 at 18, and 22 at 45, on different machines. That fits
-300 to 500 µs for each request in the workers alone, of which the signature is about 60. The rest is spread over every method, presumably as cold caches.
+A profile by method hides one large term. An endorsement took 97 µs at about 5 proposals a request, 38 at 18, and 22 at 45, on different machines. That suggested
+300 to 500 µs for each request in the workers alone, of which the signature is about 60. I took the rest for cold caches, and overestimated it.
 A request also costs two messages, and a Merkle path that every peer receives and hashes. And the requests do not depend on the rate: 14 clients with windows of 20 ms
 make 700 bundles a second, and a large bundle needs nearly every member.
 
@@ -40,6 +40,22 @@ A full bundle leaves at once: 260 operations would otherwise be two bundles with
 
 The machine was nearly saturated, and the old build had not recovered from the ramp, so its column includes the costs of overload. The cost is up to 30 ms of latency, from 36,000 tx/s
 on peers of 2 cores. Nothing changes at 12,000. A utilization as the input was rejected without a run: it falls with the window, and a history or a compiler raises it at any rate.
+
+### On the reference setup
+
+0.4.0 against 358a3f5d, which has this change among many others, on the same machines, one run each. The machines' speeds changed between the runs. Use is the mean of the 56 peers, in % of a core.
+
+| | 0.4.0 | 358a3f5d |
+|---|---|---|
+| 60,000 tx/s: refused; admitted p99 | 2.6%; 1,484 ms | 22 operations; 972 ms |
+| Requests a second per peer | 177 | 88 |
+| Workers; stages 1 and 2; idle | 17.0; 43.0; 22 | 16.2; 43.5; 36 |
+| Blocks that wait for their commit, MB | 2.7 | 0.8 |
+| 80,000; 100,000; 130,000 offered: committed | 70,600; 76,300; 74,900 | 66,900; 72,200; 75,200 |
+
+The requests halved, but **the workers saved a twentieth, where I had predicted a third.** So the fit above was wrong: it compared machines of different speeds, and peers with different
+mixes of operations. Half of the idle time gained is the compiler's. The rate in overload did not rise. In the second run, the largest trader's four machines each lost 13 to 16 to their hosts,
+needed 53 to 63 for stages 1 and 2, and had at most 6 idle, while the mean peer had 23. That member committed 45% of its operations.
 
 ## Pauses for validation
 
@@ -91,6 +107,6 @@ None of these was timed alone: each is below the noise.
 
 ## What stands in the way
 
-After the requests, a peer still pays about 11 µs for every transaction, against a limit of 5. No method has over 5% of it. Signatures and SHA-256 are about 13% of the samples, and
+A peer's process still pays 13 to 14 µs for every transaction before it endorses any, against a limit of 5. No method has over 5% of it. Signatures and SHA-256 are about 13% of the samples, and
 the formats fix them. The state's probes, flushes and merges are 17%, mostly cache misses on 40 million keys. Twice the rate needs peers that do not each validate everything, and
 [sharing validation](peer-cpu-with-secrets.md#not-built) would let one compromised peer mislead its member's others.
