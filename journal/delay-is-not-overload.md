@@ -94,5 +94,5 @@ These were found in the model at 150% of the capacity, and in the SDK's simulate
 - Probes need clocks that agree within a fraction of a round trip. Skewed clocks were not tried.
 - 18 clients with 12 operations a second each needed about 20 s to bound an unreported queue, against 8 s with 0.4.0.
 - After a sudden delay to the peers, the orderers' throttle still acts for some seconds. The lanes are in [slow orderers](slow-orderers.md).
-- An orderer's `OVERLOADED` still opens the client's breaker. Orderers that resume from a pause close some clients' connections, whose bundles are then ordered twice.
+- An orderer's `OVERLOADED` still opens the client's breaker.
 - Not begun: the load on a returning site or a cold peer, the history's share of idle CPU, blocks on slow links, the length of the warm-up, and recovery on one core.
