@@ -12,7 +12,8 @@ Lapses within 0.5 s count once. The SDK asks the bank of an account that its mem
 
 **Cost.** One more round trip for a cross-bank payment, and for the operations of its round that need that bank. On a quiet network, a member that abandons debits is refused a few blocks later.
 
-**Left.** The bank cannot tell a pause of the payer's own client or orderer from an abandonment. Four of those within a minute still refuse the member for up to 20 s.
+**Left.** The bank cannot tell a pause of the payer's own client or orderer from an abandonment. Four of those within a minute still refuse the member for up to 20 s
+(`debitsThatOnlyTheirOwnOrdererDelaysAreNotCharged`, expected to fail). A refund for a late verdict would let a member hold funds at no cost, by always submitting late.
 A repeat after `KEY_BUSY` asks the bank first, since its turn lasts only 0.5 s.
 
 **Test.** `ReservationsTest.debitsThatAStallDelaysAreNotCharged`, `anyNumberOfStallsLocksNoMemberOut`, `turnsThatExpireDuringPausesOfThePeerAreNotCharged` and

@@ -29,6 +29,7 @@ import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class ReservationsTest {
   private static final ByteString DEBIT_KEY = StateKeys.create(1, "cash-debit/1");
@@ -261,6 +262,27 @@ class ReservationsTest {
         nowNanos += TimeUnit.MILLISECONDS.toNanos(50);
         reservations.recordBlock(++height, List.of());
       }
+    }
+  }
+
+  /** The other lanes keep making blocks, and each of the payer's debits gets a late verdict. */
+  @Test
+  @ExpectedFailure("repeated pauses of a member's own orderer lock it out of cross-bank payments")
+  void debitsThatOnlyTheirOwnOrdererDelaysAreNotCharged() {
+    var payer = new Client(2, BigInteger.valueOf(100));
+    var other = new Client(3, BigInteger.valueOf(100));
+    long height = 1;
+    for (int number = 10; number <= 60; number += 10) {
+      assertThat(tryReserve(payer, number, height, 100, 60)).as("debit %d", number).isTrue();
+      for (int count = 0; count < 24; count++) {
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(50);
+        reservations.recordBlock(++height, List.of());
+      }
+      reserve(reservations, other, number + 1, height, 100, 60);
+      reservations.recordBlock(
+          ++height, List.of(createVerdict(number + 1, ValidityFlag.READ_CONFLICT)));
+      reservations.recordBlock(
+          ++height, List.of(createVerdict(number, ValidityFlag.READ_CONFLICT)));
     }
   }
 
