@@ -345,10 +345,11 @@ class HistoryRecoveryTest {
     history.close();
     history.stopFollowing();
     model.commitEmptyBlocks(30);
-    var _ = history.get();
 
     Conditions.waitUntil(
-        "the import has started", () -> Files.exists(history.getStoreDirectory("recent")));
+        "the import has ended",
+        () -> history.get().getStatusByContractId().get(TestChain.CONTRACT_ID).height() == 50);
+    assertThat(history.getStoreDirectory("recent")).exists();
   }
 
   @Test
