@@ -34,7 +34,7 @@ C2 starved at idle priority, but those machines had a third of a core idle. It w
 
 The load now continues until compilation takes under a quarter of the time, for at most 60 s. It also runs on two
 networks in turn, because closing one caused 90 to 145 deoptimizations. Closing the second still caused 119, so that
-part may gain nothing. In one run each on a shared machine, C2 was busy for 95% of the first 4 s of real load before
+part may gain nothing, and it was [later removed](bugs/warm-up-outlasts-its-limit.md). In one run each on a shared machine, C2 was busy for 95% of the first 4 s of real load before
 these changes, and for 10% after them (49% before uncommon traffic).
 
 The generators were the other cause. In the run with 1,355 ms most had two cores, and those examined were saturated for

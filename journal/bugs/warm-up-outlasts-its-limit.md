@@ -15,6 +15,9 @@ The training run of the AOT cache also ran beside real load. A real-time process
 A stop interrupts the uncommon traffic, and closes all scratch nodes together, transports first. The first compiler has a raised priority.
 The training run starts only five minutes after the last load, and is repeated if load cancels it.
 
+**Result.** On 240 one-core peers, the warm-ups ended after 61 to 69 s, closing included, and all had their AOT cache after 81 to 150 s; no load came meanwhile. With half a core of a busy machine and load from the middle of the warm-up on,
+the peer was at most 26 blocks behind, caught up, and always answered `/status`. The scratch nodes still needed about 30 s to close there.
+
 **Rejected.** Idle priority for the scratch threads: shared threads that they start would inherit it, and a preempted one could hold a lock of the real node.
 Idle priority for the training run: a machine without idle time would never get a cache.
 
