@@ -59,6 +59,9 @@ A peer without an AOT cache opened a copy of a crashed peer's data, replayed 1,0
 
 So the start itself gains little, and the peer is warmer at its end. No part of it stands out: a third passes before the replay begins, and the compilers take two fifths. The AOT cache saved 2.6 s of 22 in one run.
 
+After a power loss on the reference setup at 358a3f5d (one run, with other changes too), the median peer listened after 4 s, had opened its ledger after 10 s and was ready after 19 s. The orderers were current after 15 s,
+of which 3 s went to two absent leaders. Operations were refused until about 32 s after the start, and the p99 was under 1 s from 42 s on, against 45 s before. **The required 20 s are missed.**
+
 ## What stands in the way
 
 - **A new cluster still has about 40% of 0.3.0's rate** ([figures](../docs/reference/performance-single-machine.md#capacity-of-a-new-cluster)). With both releases overloaded on four cores, peers executed 5.3 proposals per commit against 3.6,
