@@ -69,6 +69,7 @@ public final class GradientLimit {
   private long height;
   private long reportTimeMs = -1;
   private long lastReportMs;
+  private boolean arePeersOverloaded;
   private boolean isDeferring;
   private boolean areSamplesOutdated;
   private int inFlightCount;
@@ -99,8 +100,14 @@ public final class GradientLimit {
     this.clientCount = Math.max(1, clientCount);
   }
 
-  /** Sets whether the excess load joins the backlog, so that a low limit refuses nothing. */
-  public void setDeferring(boolean isDeferring) {
+  /**
+   * @param arePeersOverloaded whether the own peers refuse requests, which lowers the rate of
+   *     completions as a slowdown would
+   * @param isDeferring whether the excess load joins the backlog, so that a low limit refuses
+   *     nothing
+   */
+  public void setPeerState(boolean arePeersOverloaded, boolean isDeferring) {
+    this.arePeersOverloaded = arePeersOverloaded;
     this.isDeferring = isDeferring;
   }
 
@@ -232,6 +239,9 @@ public final class GradientLimit {
       updateBounds(elapsedMs, delayMs < FALLING_DELAY_RATIO * meanDelayMs);
     }
     baseDelay.recordMeanDelay(meanDelayMs);
+    if (arePeersOverloaded && !isDeferring) {
+      slowdown.recordOverload(/* followsStall= */ false);
+    }
     slowdown.recordCompletions(
         count, elapsedMs, meanDelayMs - baseDelay.getBaseDelayMs(), getStallThresholdMs());
     if (!baseDelay.isProbing()) {

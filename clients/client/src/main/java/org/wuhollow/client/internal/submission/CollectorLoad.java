@@ -97,8 +97,7 @@ final class CollectorLoad implements Peer.Listener {
         Math.max(
             advice.computeWindowMs(operationCount),
             computeClientWindowMs(isOverloaded) / ROUNDS_PER_CLIENT_WINDOW);
-    advice.updateTarget(limit, windowMs, configuration);
-    limit.setDeferring(topology.getOwnGroup().defersRefusal(0));
+    advice.updateTarget(limit, windowMs, configuration, topology.getOwnGroup());
     return windowMs;
   }
 

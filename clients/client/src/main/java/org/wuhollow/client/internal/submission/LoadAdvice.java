@@ -2,6 +2,7 @@ package org.wuhollow.client.internal.submission;
 
 import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.routing.Peer;
+import org.wuhollow.client.internal.routing.PeerGroup;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.LoadReport;
 import org.wuhollow.protocol.SessionResponse;
@@ -52,7 +53,9 @@ final class LoadAdvice implements Peer.Listener {
     return report.getTransactionsPerSecond();
   }
 
-  void updateTarget(GradientLimit limit, long windowMs, NetworkConfiguration configuration) {
+  void updateTarget(
+      GradientLimit limit, long windowMs, NetworkConfiguration configuration, PeerGroup ownGroup) {
+    limit.setPeerState(ownGroup.isOverloaded(), ownGroup.defersRefusal(0));
     limit.setClientCount(getClientCount());
     limit.setShareDeficit(report.getEqualShareDeficitPercent());
     limit.setBatchingMs(windowMs + configuration.getLimits().getBlockTimeoutMs());

@@ -310,8 +310,7 @@ public final class OperationCoordinator {
 
   private void startRounds(List<OpenOperation> operations, int peerIndex) {
     NetworkConfiguration configuration = topology.getConfiguration();
-    advice.updateTarget(limit, windowMs, configuration);
-    limit.setDeferring(topology.getOwnGroup().defersRefusal(0));
+    advice.updateTarget(limit, windowMs, configuration, topology.getOwnGroup());
     // A remainder beyond a full bundle would need nearly as many requests as that bundle.
     executionWindow.setMaxBatchSize(
         Math.min(MAX_WINDOW_SIZE, configuration.getLimits().getMaxBundleTransactions()));
