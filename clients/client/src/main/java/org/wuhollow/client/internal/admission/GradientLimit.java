@@ -101,6 +101,8 @@ public final class GradientLimit {
   }
 
   /**
+   * Sets the condition of the own organization.
+   *
    * @param arePeersOverloaded whether the own peers refuse requests, which lowers the rate of
    *     completions as a slowdown would
    * @param isDeferring whether the excess load joins the backlog, so that a low limit refuses
