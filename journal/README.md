@@ -81,7 +81,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [Submissions in the console](console-submissions.md)
 - [CSV import: duplicates and ambiguous numbers](csv-import.md)
 - [Encryption keys and secrets at the clients](confidential-clients.md)
-- [Delay is not overload](delay-is-not-overload.md)
+- [Delay is not overload](delay-is-not-overload.md), and [the backlog after an outage](backlog-after-an-outage.md)
 - [Slow, paused and returning orderers](slow-orderers.md)
 - [Authority as a validated condition](authority-keys.md)
 - [Each customer has its own references](customer-references.md)

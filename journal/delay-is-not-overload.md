@@ -8,7 +8,8 @@ The orderers' throttle had [the same mistake](bugs/delay-to-peers-throttles-orde
 
 ## Two designs
 
-Both give `GradientLimit` a base delay, which it leaves out. [Load control](../docs/reference/sdk-internals.md#load-control) has the rules.
+Both gave `GradientLimit` a base delay, which it leaves out. Commit 588672d8 holds both, with the switch. [One rule](#one-rule) has since replaced them,
+and [load control](../docs/reference/sdk-internals.md#load-control) describes that.
 
 | Design | The base delay is |
 |---|---|
@@ -83,16 +84,53 @@ These were found in the model at 150% of the capacity, and in the SDK's simulate
 | What a transition holds back joins the backlog | Real overload then kept it for longer than the promised 10 s. |
 | Every stall defers the peers' refusals | Saturated peers pause too, so overload was not refused in time. |
 
-## What remains, for runs at full size
+## One rule
 
-- **Overload that begins with a stall is not bounded.** A tester paused the orderer for 4 s as 1,750 tx/s met a link for 650: the mean latency rose to 10 and 33 s, and refusals took 11 s.
-  0.4.0 then committed nothing for 20 s. By reading, the stall raises the base delay, and the queue that this admits never lowers it. Try taking the raise back if refusals follow.
-- **Repeat the overload on idle machines first.** The measured design had the worst runs when the generator lacked CPU. A client's own pause looks like a stall, and may make it hold more than it can process.
-  Compare both designs there: the property needs no new build.
-- Nothing here ran at peak, on a bare quorum, or with a lost site. A slowdown without a gap of 300 ms still causes refusals for 5 to 20 s. If a lost site does that, let reports that show
-  no queue make one probe conclusive.
+Each design had a bad case. The measured one refused for 5 to 20 s on a gradual slowdown. A tester paused an orderer for 4 s as 1,750 tx/s met a link for 650, and it kept a queue of up to 33 s.
+It also took a client's own lack of CPU for a stall. The reported one had no bound for a queue that nobody reports.
+
+While a delay rises, a client cannot tell a queue from a slower network by that delay. **It can by the rate of completions.** More load leaves that rate as high as it was, or higher.
+A slower network lowers it, and the delay grows by the time that the completions fall behind. `Slowdown` counts that time. A stall is its extreme, and the rule for a slow leader became unnecessary.
+A lasting loss of capacity looks like a slowdown, so at most 2 s count, or 3 s of a stall, and refusals take them back. Reports now only spare the probes, and pace the [backlog](backlog-after-an-outage.md).
+
+`SharedValidatorModel` as above, for 40 s, with a queue that nobody reports. Cells have 14 clients, and 1,008. The first three designs were prototypes, and are not committed.
+
+| Design | To 1.8 s within 5 s: refused, % | To 2.6 s within 8 s | 150%: slowest commit, s | Verdict |
+|---|---|---|---|---|
+| Measured | 10; 11 | 26; 26 | 1.9; 2.6 | |
+| Trust the reports, up to 3 s of throughput in flight | 0; 0 | 0; 0 | **4.0; 4.3** for 10 s | Simple and stable, but failed five overload tests |
+| A floor of 1.3 times the usual rate | 0; 0.3 | 11; 7 | 2.3; **7.2** | Clients in different modes spoil each other's probes |
+| Trust the reports unless the client's own load has risen | 0; 0 | 0; 0.4 | 4.0; **28** | The same |
+| **Completions behind their usual rate** | 0; 0 | 0; 0 | 1.9; 2.0 | Chosen |
+
+The last row is from just before the threshold rose by a third, which two tests of small clients needed. Overload that begins with a stall of 4 s has a slowest commit of 1.4 s after 20 s, against 4.2 and 4.7 s.
+
+| Variant that failed | Result |
+|---|---|
+| Only the deficit itself counts, and not the whole rise of the delay | A small client's count is too noisy, and it stayed at the edge of its limit for good. The decision is now yes or no. |
+| No threshold | Small members never refuse, so their noise added up to a longer common queue. |
+| The limit does not fall while the delay is under half its target | A cold validator's first burst stayed: 13% of the commits took over 2 s. |
+| A member whose own peers refuse its requests | Its rate falls too. By reading and `GradientLimitTest`, its limit could allow 2 s more, so their refusals take the slowdown back. |
+| No collapse rule | In the first prototype, a rise to 4 s refused 53 and 42%, against 16 and 18% with it and a restored limit. It stays. |
+| No deadline of 550 ms, to keep finished work | `CpuBoundNetwork` at 112,000 tx/s, three seeds: 0.3 to 0.9% more goodput, and a refusal p99 of 1.02 to 1.19 s instead of 0.71 to 0.86. It stays. |
+| No such deadline at the own peers only | 0 to 0.8% more, and 1.14 s on one seed |
+
+### The list has not become shorter
+
+| | 0.4.0 | Both designs | Now |
+|---|---|---|---|
+| Named constants in `admission`, `routing` and `submission` | 158 | 177 | 194 |
+
+Gone are the second design and its switch, the rule for a slow leader, and the separate backoff and budget for another member's refusals. New are `Slowdown`, `BacklogPacer`, an orderer's share, and the rule for busy lanes.
+Some of the new constants belong to other changes. What stands in the way is that each remaining controller sees a queue that no other sees: the peers' refusals reach clients with hardly anything in flight, and only probes find a queue on a link.
+
+## What remains
+
+- In one run of the reference setup, the admitted p99 in overload was 1.7 to 1.9 s, against 1.4 to 1.7 s with 0.4.0. The cause is not known.
+- The runs of the overload on idle machines, with a generator that lacks CPU, have not been repeated. Only `StallDetectorTest` shows that a late event loop is no stall. Starved network threads still look like one.
+- A gradual slowdown of over 2.5 s causes refusals for up to 30 s. So can a smaller one that takes minutes, or that meets a rising load.
+- Overload on a network that has slowed down gradually takes the slowdown back, and goodput is 55 to 80% of the capacity for about 10 s.
 - Probes need clocks that agree within a fraction of a round trip. Skewed clocks were not tried.
 - 18 clients with 12 operations a second each needed about 20 s to bound an unreported queue, against 8 s with 0.4.0.
 - After a sudden delay to the peers, the orderers' throttle still acts for some seconds. The lanes are in [slow orderers](slow-orderers.md).
-- An orderer's `OVERLOADED` still opens the client's breaker.
-- Not begun: the load on a returning site or a cold peer, the history's share of idle CPU, blocks on slow links, the length of the warm-up, and recovery on one core.
+- A returning peer gets requests that need a key's turn, reads and watches at once. If its sibling stops next, it gets everything while it is cold.
