@@ -71,7 +71,11 @@ Five peers opened their ports late, so each orderer waited the 5 s of [the check
 delays would have gained nothing, and were not built.
 
 The loss came later. In the 30 s from second 16, the orderers ordered 765,000 transactions, more than twice the distinct ones. Their queues held bundles for up to 3.5 s, and a batch took 2 s more,
-so the clients resubmitted accepted bundles. [Three leaders were replaced](bugs/slow-quorum-replaces-its-leaders.md). The changes above address the orderers' part, and I have not rerun it at that size.
+so the clients resubmitted accepted bundles. [Three leaders were replaced](bugs/slow-quorum-replaces-its-leaders.md).
+
+One later run had these changes and those of the clients and peers (358a3f5d). The throttle never started, no working leader was replaced, and the mean wait in the two sampled queues was at most 0.8 s.
+But **refusals still ended only about 40 s after the start**. The slowest orderer listened after 9 s and needed another 5.6 s, so the quorum was current after 15 s; I did not isolate those 5.6 s.
+That orderer's lane was also limited once, 14 s later, for its duplicates.
 
 A peer's thread for its own orderer's markers now has the priority of its event loops. That was not measured. The `marker` stage's mean of 28 ms in that run was no vote's wait: it included the calls to the two own peers in another site.
 
