@@ -20,11 +20,10 @@ Testers, which are models, found these in 0.4.0 unless stated. "By reading" mean
 
 Most of these need separate machines at full size.
 
-- For 20 s after a lost site returns at peak, the p99 is 6 to 10 s.
 - On a slow one-core peer, the warm-up can take minutes, and outlast the start of real load.
 - With 240 one-core peers at peak, some fall behind for good.
-- A power loss or a site's loss at peak caused lasting refusals. The [likely cause](delay-is-not-overload.md) is fixed, but those runs have not been repeated.
-  The same holds for the lanes that a slow commit limited, and for the history's import after a snapshot at peak.
+- After a power loss at peak, [refusals end 42 s after the start](backlog-after-an-outage.md#on-the-reference-setup).
+- The history's import after a snapshot at peak is fixed, but that run has not been repeated.
 - Cold nodes carry 40% of 0.3.0's rate, and are `ready` while they still delay operations by seconds.
 - In 0.5.0, a client that lacks CPU refused after 10 to 21 s in three runs on an overloaded host, against 4 to 13 s with 0.4.0.
 - A new client, such as each command, still abandons a reservation when the payee's bank is absent, and so does any client while that bank is only paused.
