@@ -62,6 +62,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [What bundles and endorser Merkle roots gain](batching-windows.md)
 - [The cost of an endorsement, and the rate of roots](endorsement-cost.md)
 - [Endorsement latency in large networks](endorsement-latency.md)
+- [240 members on one-core peers](many-members.md)
 - [Many signers](many-signers.md)
 - [Hot keys: turns for exact reads](hot-keys.md)
 - [Keeping abandoned transactions unsubmittable](salted-transactions.md)
