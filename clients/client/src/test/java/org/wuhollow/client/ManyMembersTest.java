@@ -38,7 +38,7 @@ class ManyMembersTest {
   void keepsABundleTogetherWhileAnEndorserWaitsForItsRoot() {
     network.getPeer(71).rootDelayMs = 240;
     List<CompletableFuture<Outcome>> outcomes =
-        Stream.of("6", "7")
+        Stream.of("5", "6", "7")
             .map(guard -> client.submit(createIncrement("k" + guard, "guard", guard)))
             .toList();
     outcomes.forEach(network.loop::await);
