@@ -65,6 +65,14 @@ Stage 1 fell from 30 to 22% of a core between two runs, of which signatures took
 
 The advised bundling window would have been 0 beside such a root window, as it already was above 305 members. It is now at least half the root window. A bundle also waits one and a half root windows before it leaves stragglers behind.
 
+The longer window first broke hot keys. Deltas resumed halfway through an exact read's time to commit, while that read could still wait for a root, and overtook it. They now wait at least one and a half root windows.
+These are single runs at 1,200 tx/s, with a tenth of it on one balance of a real peer, and 12 exact adjustments:
+
+| | Before all changes | The longer window | And deltas wait for it |
+|---|---|---|---|
+| Ordered attempts per exact adjustment | 1.00 | 1.17 | 1.00 |
+| The slowest one, s | 1.05 | 2.97 | 1.26 |
+
 For 240 members of four peers the windows are unchanged. `DeliveryForecast 240 0.88 1 CONFIDENTIAL=1`, which lacks the batches, predicts a p99 of 869 ms. No such network has run.
 
 ### Rejected: tables for known keys

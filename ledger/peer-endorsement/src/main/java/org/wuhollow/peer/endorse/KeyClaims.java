@@ -81,6 +81,7 @@ public final class KeyClaims {
   private final ConflictSketch conflicts;
   private final LongSupplier nanoTime;
   private final BatchingWindow.Scheduler scheduler;
+  private volatile long rootWindowNanos;
   private final Map<StateKey, KeyQueue> keys = new HashMap<>();
   private final SequencedMap<Hash, ClaimedTransaction> transactions = new LinkedHashMap<>();
 
@@ -198,6 +199,10 @@ public final class KeyClaims {
     announceTurns();
   }
 
+  public void setRootWindow(Duration window) {
+    rootWindowNanos = window.toNanos();
+  }
+
   synchronized boolean hasRecentChange(ByteString stateKey) {
     return recentChanges.containsKey(new StateKey(stateKey), nanoTime.getAsLong());
   }
@@ -304,7 +309,8 @@ public final class KeyClaims {
                   key,
                   operation,
                   nowNanos + computeTimeoutNanos(id),
-                  nowNanos + (holdsUntilVerdict ? computeTimeoutNanos(id) : meanCommitNanos / 2))
+                  nowNanos
+                      + (holdsUntilVerdict ? computeTimeoutNanos(id) : computeDeltaDelayNanos()))
               : new Claim(key, operation, earlier.deadlineNanos, earlier.deltaReleaseNanos));
       key.addClaim(claims.getLast(), access.entry().isRead());
       if (operation.organizationId() != organizationId) {
@@ -315,6 +321,11 @@ public final class KeyClaims {
       claimCount += claims.size();
       transactions.put(id, new ClaimedTransaction(claims, nowNanos));
     }
+  }
+
+  /** A delta whose roots are due at once must not overtake a read that still waits for its own. */
+  private long computeDeltaDelayNanos() {
+    return Math.max(meanCommitNanos / 2, rootWindowNanos * 3 / 2);
   }
 
   /** The jitter lets one of two operations win that each hold a key that the other needs. */

@@ -118,6 +118,10 @@ public final class RootSigner {
     return Math.max(0, lastRootMs + windowMs - getTimeMs());
   }
 
+  public Duration getWindow() {
+    return Duration.ofMillis(windowMs);
+  }
+
   public int getPendingCount() {
     return window.getPendingCount();
   }

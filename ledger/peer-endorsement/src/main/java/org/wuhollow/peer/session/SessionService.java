@@ -417,6 +417,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
     conflicts.recordBlock(block);
     authenticator.recordBlock(block);
     signer.recordBlock(block, organizationId);
+    claims.setRootWindow(signer.getWindow());
     loadMeter.recordBlock(block, countClients(), System.nanoTime());
     Map<Session, StatusResponse.Builder> notifications = watcher.collectNotifications(block);
     gate.advanceHeight(block.height());

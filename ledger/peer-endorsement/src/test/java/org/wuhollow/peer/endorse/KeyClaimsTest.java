@@ -178,6 +178,17 @@ class KeyClaimsTest {
   }
 
   @Test
+  void holdsDeltasWhileTheExactReadCanWaitForARoot() {
+    claims.setRootWindow(Duration.ofMillis(200));
+    tryClaim(1, "count", UPDATE);
+    assertThat(tryClaim(2, "delta", DELTA)).isFalse();
+    advanceTime(290);
+    assertTurns();
+    advanceTime(20);
+    assertTurns(2);
+  }
+
+  @Test
   void rivalThatSubmitsNothingDelaysAnotherMemberByAtMostTwoClaims() {
     int id = 0;
     do {
