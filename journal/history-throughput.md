@@ -49,6 +49,19 @@ On the reference setup, in one run each on the same machines, a keeper's history
 The median lag of second peers fell from 608 blocks to 22. In overload, the history's threads took 4 to 12% of a core, as before. A report took 20 to 100 ms of the peer's CPU time,
 but 4 to 6 s through the command on a loaded 2-core host, including its JVM's start. The wait for the history was not measured there.
 
+`run-reports` also ran alternately on a machine of its own, with 8 million keys, three rounds of reports and no restart. Only the first pair was undisturbed. The candidate includes this release's other changes.
+
+| Build | Host's delay of the 32 cores, s | µs | Largest lag, blocks | Current `holdings`, ms: median; maximum | Slowest current report shown, ms | Writes' p99, ms |
+|---|---|---|---|---|---|---|
+| Before | 0 | 41 | 11 | 87; 120 | 283 | 82 |
+| After | 0 | 26 | 6 | 55; 100 | 130 | 78 |
+| Before | 617 | The run timed out | | | | |
+| After | 515 | 11, without keeping up | 1,218 | 19; 46 | 26,582 | 6% refused |
+| Before | 227 | 43 | 507 | 195; 546 | 1,909 | 136 |
+| After | 324 | 41 | 833 | 16; 2,647 | 7,903 | 397 |
+
+On a host that takes its cores, a peer has no idle time, so the history gives way and current reports wait. Whether the new pacer makes that worse than the old one is not established, since the delays differed.
+
 ## What did not help
 
 | Option | Result |
@@ -75,7 +88,7 @@ Other processes can take all idle time, so the Java threads may always use 40% o
 
 ## What stands in the way
 
-The aim of 30 µs is missed: by 9 on the loaded host, and by 18 on the reference setup. There, 14 members have more groups, so sums with their checkpoints take 6 µs, and the state faults pages in.
+The aim of 30 µs is met only on quiet cores. It is missed by 9 on the loaded host, and by 18 on the reference setup. There, 14 members have more groups, so sums with their checkpoints take 6 µs, and the state faults pages in.
 A transaction still writes 7.8 entries, of which 5.1 are terms. Encoding, inserting, flushing and compacting them takes 21 of the 39 µs on the loaded host.
 The rest is flat: the indexer 4, the state's look-up 4, sums 2, postings 1, decoding 1.5. Fewer terms need a new indexer, and so a rebuild, which a history with offline blocks cannot have.
 
