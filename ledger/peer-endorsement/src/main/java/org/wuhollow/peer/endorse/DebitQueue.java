@@ -138,11 +138,16 @@ final class DebitQueue {
     }
     waiter.attempt = attempt;
     waiter.outflow = outflow;
+    boolean hadTurn = waiter.state != State.WAITING;
     if (waiter.state != State.GRANTED || !table.isCovered(attempt.id(), outflow.units())) {
       waiter.state = State.WAITING;
       waiter.expiryNanos = nowNanos + WAITER_TIMEOUT_NANOS;
     }
-    if (hasNewBalance || waiters.size() == 1 || nowNanos - scanNanos > SCAN_INTERVAL_NANOS) {
+    // The last scan has not compared a waiter that had a turn with the credits since that turn.
+    if (hasNewBalance
+        || waiters.size() == 1
+        || nowNanos - scanNanos > SCAN_INTERVAL_NANOS
+        || (hadTurn && lacksFunds(waiter, nowNanos))) {
       scanWaiters(attempt.id(), nowNanos);
     } else if (isNew) {
       evaluateWaiter(waiter, attempt.id(), nowNanos);

@@ -207,6 +207,7 @@ class ReservationsTest {
           continue;
         }
         Failure.Code refusal = findRefusal(client, number, height, balance, 10);
+        assertThat(refusal).isIn(null, Failure.Code.KEY_BUSY, Failure.Code.FUNDS_UNAVAILABLE);
         if (refusal == null) {
           assertThat(numbersByCommitHeight.put(height + 2, number)).isNull();
           paidCount++;
@@ -226,6 +227,22 @@ class ReservationsTest {
     // 75 blocks are the default timeout of 30 s.
     assertThat(arrivalHeightsByNumber.values()).allMatch(arrivalHeight -> arrivalHeight > 75);
     assertThat(paidCount).isGreaterThan(140);
+  }
+
+  @Test
+  void creditAfterAStallCoversEveryDebitThatWasToldItIsUncovered() {
+    var client = new Client(1, null);
+    List<Integer> waitingNumbers = List.of(2, 3, 4);
+    reservations.setBlockTimeout(Duration.ofSeconds(20));
+    reserve(reservations, 1, 5, 100, 100);
+    for (int count = 0; count < 24; count++) {
+      assertThat(waitingNumbers).noneMatch(number -> tryReserve(client, number, 5, 100, 100));
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(250);
+    }
+    reservations.recordBlock(6, List.of(createVerdict(1, ValidityFlag.VALID)));
+    reservations.recordBlock(7, List.of());
+
+    assertThat(waitingNumbers).allMatch(number -> tryReserve(client, number, 7, 1_000, 100));
   }
 
   @Test

@@ -32,7 +32,7 @@ final class Pacer {
   private static final long MAX_CREDIT_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** For each core. It bounds the pause after an overload has ended. */
-  private static final long MAX_DEBT_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_DEBT_NANOS = Duration.ofMillis(50).toNanos();
 
   /** A sample makes a system call for each thread, and idle time comes in steps of 10 ms. */
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();

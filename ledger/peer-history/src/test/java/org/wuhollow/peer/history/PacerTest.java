@@ -77,7 +77,7 @@ class PacerTest {
     var _ = simulateHistory(pacer, 0, 100_000);
     var _ = simulateHistory(pacer, 2, 2_000);
     assertThat(simulateHistory(pacer, 2, 100_000)).isZero();
-    assertThat(simulateHistory(pacer, 0, 1_000)).isGreaterThan(0.8);
+    assertThat(simulateHistory(pacer, 0, 500)).isGreaterThan(0.8);
   }
 
   private Pacer createPacer(int coreCount) {
