@@ -4,6 +4,8 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
+- No direct test covers the leader's wait for its batches' sync in `Voter.propose`, and `FakeAgreement` decides without that wait. A backlogged `Voter.castVote` returns without requesting the sync.
+- Each stream of replies to another orderer can charge 36 MiB to the server's memory budget, so several stalled orderers could evict connections on a small heap.
 - Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
   [likely cause](bugs/raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
 - After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bugs/orderer-trusts-too-few-signers.md).
@@ -64,7 +66,8 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - By reading: a JAR's slow check or report delays other contracts' proofs, and a hanging formatter all of its member's event streams.
 
 ## History and replicas
-- A history that follows live takes 40 to 80 µs of CPU per transaction, where the aim was 30. [history-cost](history-cost.md) lists what is left to try.
+- A history whose indexer has failed keeps `PastState`'s snapshot, and so the replaced state files.
+- Seen twice: on cores that the host starved, a history fell behind at peak, and reports took 8 and 27 s. Whether the pacing by idle time is worse there than that of 0.4.0 is unknown.
 - Seen: `pending_actions` 10 million transactions back takes [up to 1.6 s](history-cost.md#the-cursor). [A change against it](history-cost.md#empty-ranges) has shown no gain yet, and needs a run at full size. The history's present limits were not measured in overload, or on one core.
 - The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that. Postings only have to add up.
 - A report does not detect a history's file that was changed with a valid checksum. Only the audit does.

@@ -135,3 +135,17 @@ and operations then waited 8 to 12 s. That is the length of the new [wait for co
 One peer in the first run, and two in the second, fell so far behind that they installed a snapshot.
 
 `raft` was not repeated at this commit, since its machines went to the second run above. The third and fourth clusters took about 600 core-hours together.
+
+### Power losses at 76b9eb51
+
+At 12,000 tx/s, with each organization's peers [in two sites](../docs/reference/sites.md). Two runs under `bft`. Nothing that was confirmed was lost, and no operator acted.
+
+| Event | Target | Result |
+|---|---|---|
+| The leader's site is cut off and loses power for a minute | None refused; worst second 3 s | **56,317 and 13,828 refused.** Worst seconds: 2.8 and **4.0 s**. |
+| Every node loses power, and two orderers stay away | A p99 under 1 s within 20 s of the start | The first commits come after 12 and 13 s. But operations were **still refused after 39 and 30 s**, when the load ended. |
+| The same under `raft`, without a site's loss before it | | 20 s |
+
+Both events leave a bare quorum of five orderers, in which each step waits for the slowest. In both runs, one of the five lost 90% of a core to its host.
+
+After ten minutes at peak, the histories were 40 to 65 s behind on average.

@@ -8,6 +8,54 @@ loopback hides the network's CPU time, and the round trips decide the latency. T
 
 **Second question.** What fills the one core of a peer among 240 members? That depends on 240 endorsers and their connections, which do not fit on one machine.
 
+### The reference setup at a957b02b
+
+One run each. The [table of times](where-the-time-goes.md#release-050-before-and-after-the-work-on-speed) has the first. The cluster took 120 core-hours.
+
+| Fault at 12,000 tx/s | Result |
+|---|---|
+| A site with two orderers is lost for a minute | None refused, and a worst second of 1.3 s. Nine of its 14 peers took a snapshot, and four were not ready 70 s after their start. |
+| Power loss on all nodes, and two orderers stay away | **317,000 refused and 20,000 unresolved**, until 45 s after the start. Five orderers limited a correct lane. |
+| One of a bare quorum sends 80 ms late, and pauses for 5 s | None refused |
+| 1,008 clients at 8,000 tx/s, and all orderers pause for 6 s | 3,291 refused, and the earlier p99 after 7 s. Its audit had not ended when I gave the machines back. |
+
+The other runs passed the audit. **A mistake:** the load began while nodes were still warming up, which refused thousands of operations in each ramp. Later runs wait until every node is ready.
+
+### 240 members at 7e8d0423
+
+One unaudited run, for 70 core-hours. It refused 56% of 12,000 tx/s, and refusals began at 2,000. A transaction took 809 bytes.
+The median peer kept up. About 25 peers on slow machines lost half of their core to the host and the network's tunnel, and fell behind for good. Every operation that needed one of them waited for its timeout.
+Those peers got up to 1,400 messages a second, and some relayed 13 MB/s while they lagged. So the fixed costs of the slowest machines decide the result, and not the mean cost of a transaction.
+[Many members](many-members.md) and [slow peers](slow-peers-and-links.md) have what followed. **This run was not repeated**, and neither 60 members of four peers nor 960 peers have run.
+
 ## After it
 
 **Question.** What did the changes gain against 0.4.0 on the same machines, and do the faults still refuse operations? The setup is the same, for the same reasons.
+
+### Against 0.4.0
+
+The runs are in their order, on the same machines, each from the same saved disks and after the warm-up. The workload has 70 s at 12,000 tx/s, of which the last 40 count, then a ramp, 20 s each at 60,000, 80,000 and 100,000, and 15 s at 130,000.
+Only the last run was audited, and passed. Two sets of peers keep a history, the second and the fourth of each member.
+
+| Commit | p50; p99 at peak, ms | Orderer's machine, % | History, µs: second; fourth peers | 60,000: refused, %; admitted p99, ms | Thousand tx/s at the three higher rates | Their admitted p99, s | Their refusals' p99, s |
+|---|---|---|---|---|---|---|---|
+| 45308202 | 270; 379 | 132 | 77; 73 | 2.6; 1,484 | 70.6; 76.3; 74.9 | 1.4; 1.5; 1.7 | 1.3; 1.3; 1.4 |
+| 358a3f5d | 278; 400 | 98 | 50; 48 | 0.0; 972 | 66.9; 72.2; 75.2 | 1.7; 1.9; 1.8 | 1.4; 1.0; 1.3 |
+| 45308202 | 270; 412 | 118 | 92; 68 | 5.3; 1,690 | 61.2; 66.3; 66.7 | 1.9; 1.7; 1.8 | 2.5; 1.6; 1.4 |
+| **160d1743** | 258; 377 | 88 | 52; 48 | 0.7; 1,226 | 70.3; 74.3; 75.3 | 1.5; 1.7; 1.9 | 1.4; 2.5; 1.6 |
+| 45308202 | 296; 429 | 132 | 76; 70 | 6.1; 1,297 | 65.9; 67.9; 67.5 | 1.7; 1.7; 1.8 | 1.7; 1.5; 1.2 |
+| **160d1743** | 252; 399 | 90 | 54; 53 | 1.8; 1,258 | 66.9; 69.5; 66.4 | 1.5; 1.6; 1.8 | 1.6; 1.4; 1.4 |
+| 45308202 | 291; 508 | 122 | 84; 71 | 11.7; 1,576 | 58.7; 65.5; 63.2 | 1.6; 1.9; 1.8 | 1.3; 1.6; 1.5 |
+| **160d1743** | 260; 373 | 96 | 52; 46 | 0.2; 932 | 67.9; 69.1; 67.4 | 1.3; 1.5; 1.6 | 1.1; 1.2; 1.3 |
+
+The manual takes the last six. **The first run of 0.4.0, before the others, had the highest goodput in overload at two of the three rates, and as low a p99 at peak as the new code.** The machines drifted by more than those gains.
+The gains in the orderers, the history and the refusals at 60,000 are outside that drift. No rate was held for three minutes.
+
+At peak, `wuhollow report grain holdings` on a busy 2-core generator took 3 to 11 s with the new code, including the JVM's start, and 4 to over 30 s with 0.4.0. It still timed out during overload.
+The time until it answers again was not measured.
+
+### Faults
+
+The manual has [the run of 160d1743](../docs/reference/performance.md#outages-and-pauses). One orderer's machine was starved by its host in parts of these runs, but none was slowed on purpose during the site's loss.
+An unaudited run of 358a3f5d refused nothing for the site's loss (worst second 1.5 s) or the slow orderer, and [260,000 after the power loss](backlog-after-an-outage.md#on-the-reference-setup).
+`raft` was not run. This cluster took 290 core-hours.
