@@ -56,6 +56,6 @@ The time until it answers again was not measured.
 
 ### Faults
 
-The manual has [the run of 160d1743](../docs/reference/performance.md#outages-and-pauses). One orderer's machine was starved by its host in parts of these runs, but none was slowed on purpose during the site's loss.
+The manual has [the run of 160d1743](../docs/reference/performance.md#outages-and-pauses), which passed the audit. One orderer's machine was starved by its host in parts of these runs, but none was slowed on purpose during the site's loss.
 An unaudited run of 358a3f5d refused nothing for the site's loss (worst second 1.5 s) or the slow orderer, and [260,000 after the power loss](backlog-after-an-outage.md#on-the-reference-setup).
 `raft` was not run. This cluster took 290 core-hours.
