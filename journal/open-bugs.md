@@ -36,12 +36,7 @@ Most of these need separate machines at full size.
 - A function that catches `DeltaRejection` can get a final rejection where a conflict is due.
 - The `operation_index` of a contended atomic rejection can name a later operation than the first that fails.
 - By reading: a sandboxed contract can see whether files exist, and use memory outside its heap and CPU time between calls.
-- Three colluders can write whatever only they guard, such as receipts without grain.
 - A buyer can find a correspondent account's secret balance by repeated attempts, if it is below the `limit`.
-- By reading: records that an expelled member guards [stay frozen](bugs/governance-limits.md), also others' cash at that bank.
-- After a majority's release, `repay_loan amount=` is rejected for the whole rest. Its message says to omit the amount.
-- `pending_actions` offers an expelled member's offer or shipment, a correction whose `new_serial` has been issued, and by reading a loan request whose receipts have changed.
-- New in 0.5.0: a [pending correction](bugs/two-pending-corrections.md) to an earlier holder blocks the receipt while that holder's peers are down. If the mark named the holder, a new request could supersede it.
 
 ## Clients
 
@@ -57,14 +52,13 @@ Most of these need separate machines at full size.
 - `import payments` checks each row alone, so a file above the balance is paid in part.
 - Without an ordering quorum, the console can give "queue is full" as the cause of a wait.
 - `bench` with transfers only offers nothing once its member has no receipt left, and exits with 0.
-- Before the activation, a peer that was upgraded from 0.3.0 reports others' public balances as `null`, and `events` of 0.3.0 keeps running without events after it.
-- Totals of imports lack the currency's decimals. `identity enroll` accepts a misspelled role. A report's unknown parameter exits with 1, not 2, and its unknown site gives an empty report.
+- `events` of 0.3.0 keeps running without events after the activation.
+- Totals of imports lack the currency's decimals. `identity enroll` accepts a misspelled role. A report's unknown parameter exits with 1, not 2.
 - The guide's `report --height 5` shows nothing if the first steps took one block more.
 
 ## Gaps in the tests
 
 - For 0.4.0, `PreviousReleaseTest` checks no secret balance, and `ActivationTest` not the version of grain in force.
-- The audit's `LoanInvariant` and `RepaymentInvariant` accept more after a majority's release, and have no failing case for that.
 - No test has a power loss under the history, or reads across a contract's upgrade.
 - `MembershipPartitionTest` no longer has a founder with an unordered update in `updates.bin`, and `OutdatedUpdatesFileTest` no longer heals an orderer through a moved peer.
 - The [stamp of a directory](directory-stamp.md) has run only on ext4, and without a reboot.

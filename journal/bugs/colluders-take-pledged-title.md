@@ -35,3 +35,12 @@ tenders, their queue and the grace period, which is running the contract. So a t
 the same before and after a payment (`VersionOneRecordsTest.termsOfAPaidAndAnUnpaidCreditAreEqual`). Bank, beneficiary and a warehouse can
 write all the rest. A rule that debits the applicant of an unpaid credit therefore debits that of a paid one again. Only old blocks
 tell them apart, and an endorser need not hold those. The bank that pays keeps the title.
+
+**A fourth review** (a model; on paper) added expected-to-fail tests to `CollusionTest` for the two cases that remain.
+
+- *Receipts without grain.* A settlement could require the receipt's lot and a sufficient stock, but the same warehouse guards both. And it needs no colluder: `issue_receipt` with a false weight
+  gives, byte for byte, the ledger of a true one. No rule can tell them apart. Reports show a `site_shortfall` as far as the warehouse's own records admit one.
+- *A blocked repayment.* A call that the bank does not endorse leaves no trace, and only the two parties can read the balance. A borrower that was blocked and one that only claims so therefore
+  produce the same blocks, as far as any third member can read them. A dispute that never expires would protect the first, and let the second keep the loan for good. Someone must judge, and the arbiter or a majority does.
+- *The unconfirmed credit* again: the applicant's peer endorses the debit, and could look for an earlier payment in its history. But endorsers must compute equal results from the state, a peer can
+  start from a snapshot, and the colluders could have paid under a forged call that names no credit. Only the applicant's books settle it, and its confirmation says exactly that.

@@ -22,3 +22,12 @@ cause: a member that does not endorse already freezes those records. What does n
 
 Readmitting a member under its former ID would thaw its records if it cooperates. That was not attempted: loans and credits end
 without a former issuer's titles, which would then return as pledged to nothing.
+
+**A later attempt with the bank's consent** (a model; on paper, except for the first row). `FormerMemberTest.cashAtAFormerBankCanStillBePaid` is expected to fail.
+
+| Design | Result |
+|---|---|
+| End what a majority may already override | Done for [restored pledges](marks-and-pledges-against-the-manual.md). Cash and plain pledges are not overridable. |
+| The successor endorses after the expulsion | It can do so before, with the member's ID, peers and keys, for as long as the member stays suspended. Afterwards no peer holds the member's role, and keeping one is that suspension. |
+| Move the cash to another bank | It is a claim on the expelled bank. Another bank would owe it without being paid, so that bank's own `deposit_cash` is the only honest form, and exists. |
+| Let the owners pay each other without the bank | The bank's peer is the only arbiter of concurrent debits, and the only check of the owner's balance. An owner and two others could create cash. |

@@ -5,8 +5,10 @@
 **Cause.** The report read the request, but not its receipt.
 
 **Fix.** The report runs the check of the receipt that each function runs. The index is unchanged, so no peer rebuilds its history.
-A loan request is still listed after its receipts have changed, until it lapses or the bank declines it.
+A second pass went through all kinds. The report now also omits a loan request or an amendment whose receipts cannot be pledged, a correction whose `new_serial` exists, a request
+whose name the bank has opened for another party, an enforcement whose receipts are all frozen, and every step that needs a former member's endorsement.
+It lists the enforcement of a loan to the bank's own customer, and names the bank as the `counterparty` of a borrower's own dispute.
 
-**Cost.** One more read for each such request.
+**Cost.** One more read for each receipt of such a request.
 
-**Test.** `PendingActionsTest`: `requestsLapseWhenTheirReceiptChanges`, `shipmentRequestIsNotListedWhileItsReceiptIsMarked`.
+**Test.** `PendingActionsTest`: `requestsLapseWhenTheirReceiptChanges`, `shipmentRequestIsNotListedWhileItsReceiptIsMarked`, `stepIsNotListedAfterAMemberThatMustEndorseItHasLeft` and the four tests after it; `OwnCustomerLoanTest`.

@@ -7,6 +7,12 @@
 **Fix.** In grain version 5, `amount` alone pays any part of such a loan, and the audit accepts that. A transaction cannot branch on a secret amount, so the whole rest as `amount` is still
 rejected, now with the advice to omit it.
 
+**The whole rest stays open** (`wholeRestAsAmountEndsAReleasedLoan`). A partial and a last payment must write different public records, and a third endorser must compute them without the amount.
+So the call has to say which it is, as for any loan. Accepting the payment and leaving the loan `open` was worked out on paper: its parties could show it as repaid, but every other member,
+the index and the replica would show an overdue loan. A rejection that names the right call loses nothing.
+
+**The audit** accepts more after a release. `ConfidentialGrainInvariantsTest` has failing cases for each such rule, from `findsAReleaseThatDropsTheEarlierPledgeToAMember` on.
+
 **Cost.** None.
 
 **Test.** `LoanRepaymentsTest.partialRepaymentNeedsNoReleaseCountAfterAMajoritysRelease`, and `ConfidentialGrainInvariantsTest.passesAPartialRepaymentOfSeveralSharesAfterARelease`.

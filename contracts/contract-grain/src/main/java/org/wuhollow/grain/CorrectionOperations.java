@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.wuhollow.contract.ContractRejection;
-import org.wuhollow.contract.Organization;
 import org.wuhollow.grain.model.ConsentStatus;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Goods;
@@ -43,21 +42,24 @@ final class CorrectionOperations {
                 : null,
             arguments.getText("reason", GrainArguments.MAX_TEXT_BYTES),
             receipt.holding().customer());
-    String key = GrainKeys.buildCorrectionKey(warehouseId, receipt.holding().holderId(), name);
+    int holderId = receipt.holding().holderId();
+    boolean isPending = isMarkPendingForHolder(state, title, receipt);
     state.createRecord(
-        key, correction.encode(), () -> state.describeRecord("correction", warehouseId, name));
-    // The receipt names one request, and the withdrawal of a later one must not hide an earlier.
-    Optional<Integer> pendingHolderId = findPendingHolderId(request, title, receipt, key);
-    if (pendingHolderId.isPresent()) {
+        GrainKeys.buildCorrectionKey(warehouseId, holderId, name),
+        correction.encode(),
+        () -> state.describeRecord("correction", warehouseId, name));
+    // A request to an earlier holder is superseded instead, since only that holder's peers can
+    // endorse its cancellation.
+    if (isPending) {
       throw new ContractRejection(
           state.describeTitle(title)
               + " has the pending correction "
               + receipt.correction()
               + " for "
-              + state.getName(pendingHolderId.get())
+              + state.getName(holderId)
               + "; cancel that first");
     }
-    state.putReceipt(title, receipt.withCorrection(name));
+    state.putReceipt(title, receipt.withCorrection(name, holderId));
   }
 
   /**
@@ -121,17 +123,35 @@ final class CorrectionOperations {
     Receipt receipt = state.getReceipt(title);
     state.requireLiveHolder(title, receipt.holding(), holder);
     state.requireQuantity(title, receipt, correction.quantity());
-    // The replacement has no mark, so it would hide the marked request. A request from before
-    // contract version 4 has left no mark.
-    if (!receipt.correction().isEmpty() && !receipt.correction().equals(name)) {
+    // The replacement has no mark, so it would hide the marked request.
+    if (isSuperseded(state, title, receipt, holder.memberId(), name)) {
       throw new ContractRejection(
-          state.describeTitle(title)
-              + " is marked with correction "
-              + receipt.correction()
-              + ", not with "
-              + name);
+          receipt.correction().isEmpty()
+              ? state.describeRecord("correction", title.warehouseId(), name)
+                  + " is superseded by a later request"
+              : state.describeTitle(title)
+                  + " is marked with correction "
+                  + receipt.correction()
+                  + (receipt.correctionHolderId() == 0
+                      ? ""
+                      : " for " + state.getName(receipt.correctionHolderId()))
+                  + ", not with "
+                  + name
+                  + " for "
+                  + state.getName(holder.memberId()));
+    }
+    if (correction.replacement() != null) {
+      var newTitle = new Title.OfReceipt(title.warehouseId(), correction.replacement().serial());
+      state.requireAbsent(newTitle.buildKey(), () -> state.describeTitle(newTitle));
     }
     return receipt;
+  }
+
+  /** A request from before contract version 4 has left no mark, and any later one supersedes it. */
+  static boolean isSuperseded(
+      GrainState state, Title.OfReceipt title, Receipt receipt, int holderId, String name) {
+    return (!receipt.correction().isEmpty() || receipt.correctionHolderId() != 0)
+        && !isMarked(state, title, receipt, holderId, name);
   }
 
   static void cancelCorrection(Request request) {
@@ -147,10 +167,9 @@ final class CorrectionOperations {
     if (correction != null && holder.isEmpty()) {
       var title = new Title.OfReceipt(warehouseId, correction.serial());
       Receipt receipt = state.getReceipt(title);
-      if (receipt.correction().equals(name)
-          && receipt.holding().status() == TitleStatus.LIVE
-          && findPendingHolderId(request, title, receipt, key).isEmpty()) {
-        state.putReceipt(title, receipt.withCorrection(""));
+      if (receipt.holding().status() == TitleStatus.LIVE
+          && isMarked(state, title, receipt, holderId, name)) {
+        state.putReceipt(title, receipt.withCorrection("", holderId));
         request.context().put(key, correction.withStatus(ConsentStatus.CANCELLED).encode());
         return;
       }
@@ -170,38 +189,27 @@ final class CorrectionOperations {
             () -> request.state().describeRecord("correction", warehouseId, name));
   }
 
-  /**
-   * Returns the member for which the marked correction is pending under another key than {@code
-   * ignoredKey}. A transfer leaves the request with the earlier holder, and the mark names no
-   * member. A former member can neither approve nor cancel, so its request does not count.
-   */
-  private static Optional<Integer> findPendingHolderId(
-      Request request, Title.OfReceipt title, Receipt receipt, String ignoredKey) {
-    if (receipt.correction().isEmpty()) {
-      return Optional.empty();
+  /** Returns whether the mark names the request {@code name} to member {@code holderId}. */
+  private static boolean isMarked(
+      GrainState state, Title.OfReceipt title, Receipt receipt, int holderId, String name) {
+    if (!receipt.correction().equals(name)) {
+      return false;
     }
-    for (Organization member : request.context().listOrganizations()) {
-      String key =
-          GrainKeys.buildCorrectionKey(title.warehouseId(), member.id(), receipt.correction());
-      // Reading the absent keys would add one to the result for each member.
-      if (!key.equals(ignoredKey)
-          && (member.id() == receipt.holding().holderId()
-              || request.context().getSnapshotKeys().containsKey(key))
-          && request
-              .state()
-              .findRecord(key, Correction::decode)
-              .filter(
-                  correction ->
-                      correction.serial() == title.serial()
-                          && correction.status() == ConsentStatus.REQUESTED)
-              .isPresent()) {
-        return Optional.of(member.id());
-      }
-    }
-    return Optional.empty();
+    // A mark of contract version 4 names no member, and requests to several can share its name.
+    return receipt.correctionHolderId() == 0
+        ? holderId == receipt.holding().holderId() || !isMarkPendingForHolder(state, title, receipt)
+        : holderId == receipt.correctionHolderId();
   }
 
-  /** Returns nothing if the receipt has changed its holder since the request. */
+  private static boolean isMarkPendingForHolder(
+      GrainState state, Title.OfReceipt title, Receipt receipt) {
+    return getMarkHolderId(receipt) == receipt.holding().holderId()
+        && findMarkedCorrection(state, title, receipt)
+            .filter(correction -> correction.status() == ConsentStatus.REQUESTED)
+            .isPresent();
+  }
+
+  /** Returns nothing for a mark of contract version 4 whose receipt has changed its holder. */
   private static Optional<Correction> findMarkedCorrection(
       GrainState state, Title.OfReceipt title, Receipt receipt) {
     return receipt.correction().isEmpty()
@@ -209,9 +217,15 @@ final class CorrectionOperations {
         : state
             .findRecord(
                 GrainKeys.buildCorrectionKey(
-                    title.warehouseId(), receipt.holding().holderId(), receipt.correction()),
+                    title.warehouseId(), getMarkHolderId(receipt), receipt.correction()),
                 Correction::decode)
             .filter(correction -> correction.serial() == title.serial());
+  }
+
+  private static int getMarkHolderId(Receipt receipt) {
+    return receipt.correctionHolderId() == 0
+        ? receipt.holding().holderId()
+        : receipt.correctionHolderId();
   }
 
   private static String describeEffect(Correction correction) {

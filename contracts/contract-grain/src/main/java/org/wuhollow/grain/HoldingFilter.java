@@ -1,7 +1,9 @@
 package org.wuhollow.grain;
 
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.wuhollow.contract.Organization;
 
 /** The arguments of the holdings and of their totals. */
 record HoldingFilter(int holderId, CustomerScope scope, Predicate<HoldingGroup> predicate) {
@@ -26,7 +28,12 @@ record HoldingFilter(int holderId, CustomerScope scope, Predicate<HoldingGroup> 
       filter = filter.and(group -> !group.isShipment() && group.warehouseId() == warehouseId);
     }
     if (arguments.isPresent("site")) {
-      String site = arguments.getIdentifier("site");
+      String site =
+          ReportArguments.getSite(
+              request,
+              arguments.isPresent("warehouse")
+                  ? List.of(arguments.getOrganizationId("warehouse"))
+                  : Parties.listParties(request.context()).stream().map(Organization::id).toList());
       filter = filter.and(group -> !group.isShipment() && group.site().equals(site));
     }
     if (arguments.isPresent("kind")) {

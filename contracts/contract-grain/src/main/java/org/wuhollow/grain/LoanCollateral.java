@@ -89,6 +89,15 @@ record LoanCollateral(GrainState state, LoanId id, String customer) {
     return terms.withCollateral(newItems, priorPledges);
   }
 
+  /** Rejects unless {@link #replaceReceipts} can pledge what only {@code newItems} has. */
+  void requirePledgeable(List<LoanTerms.Collateral> oldItems, List<LoanTerms.Collateral> newItems) {
+    for (LoanTerms.Collateral item : newItems) {
+      if (!item.isAmong(oldItems)) {
+        state.requireMarkAllows(item.title(), getPledgeableReceipt(item), TitleStatus.PLEDGED);
+      }
+    }
+  }
+
   /** Restores the holding that the receipt had before it secured the loan. */
   void releaseReceipt(LoanTerms terms, LoanTerms.Collateral item) {
     moveReceipt(item, getReleasedHolding(terms, item));

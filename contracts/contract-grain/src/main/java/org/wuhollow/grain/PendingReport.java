@@ -3,6 +3,7 @@ package org.wuhollow.grain;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
@@ -11,10 +12,13 @@ import org.wuhollow.contract.report.TermRange;
 import org.wuhollow.grain.model.Correction;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.CreditTerms;
+import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Offer;
+import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Reversal;
 import org.wuhollow.grain.model.SecretMoney;
+import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.Title;
 import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.Withdrawal;
@@ -94,7 +98,23 @@ final class PendingReport {
     return PendingAction.listActions(KeySegments.parse(entry.key()), entry.value()).stream()
         .filter(action -> action.isFor(memberId))
         .findFirst()
+        .map(action -> selectOwnLoanAction(action, entry))
         .flatMap(action -> findPendingRecordKey(action, entry).map(key -> new Row(action, key)));
+  }
+
+  /** A loan to the bank's own customer has one row, which is the bank's once it can enforce. */
+  private PendingAction selectOwnLoanAction(PendingAction action, StateEntry entry) {
+    if (!action.function().equals("repay_loan")
+        || action.counterpartyId() != memberId
+        || action.waiter().customer().isEmpty()
+        || request.context().getCaller().findCustomer().isPresent()) {
+      return action;
+    }
+    LoanTerms terms = LoanTerms.decode(entry.value());
+    return canEnforceLoan(KeySegments.parse(entry.key()).toLoanId(), terms)
+        ? new PendingAction(
+            action.kind(), "enforce_loan", action.waiter(), memberId, terms.computeGraceEndMs())
+        : action;
   }
 
   /** Returns nothing if the record's guards or other keys show that the action is not open. */
@@ -104,17 +124,18 @@ final class PendingReport {
     return switch (action.kind()) {
       case CORRECTION -> ownKey.filter(unused -> canApproveCorrection(action, entry));
       case SHIPMENT_REQUEST -> ownKey.filter(unused -> canAcceptShipment(entry));
-      case REVERSAL, WITHDRAWAL, LOAN_REQUEST, CREDIT_REQUEST -> ownKey;
-      case OFFER -> ownKey.filter(unused -> GrainState.decodeReceipt(entry).offer() != null);
-      case DELIVERY ->
-          ownKey.filter(
-              unused ->
-                  GrainState.decodeShipment(entry).holding().status() != TitleStatus.UNGUARDED);
+      case REVERSAL, WITHDRAWAL -> ownKey.filter(unused -> areMembers(action.counterpartyId()));
+      case LOAN_REQUEST -> ownKey.filter(unused -> canOpenLoan(key.toLoanId()));
+      case CREDIT_REQUEST -> ownKey.filter(unused -> canOpenCredit(key.toCreditId()));
+      case OFFER -> ownKey.filter(unused -> canSettleTrade(entry));
+      case DELIVERY -> ownKey.filter(unused -> canDeliverShipment(entry));
       case COLLATERAL_CHANGE, OVERDUE_LOAN ->
           ownKey.filter(unused -> isLoanPending(action, key.toLoanId()));
       case OPEN_CREDIT ->
           ownKey.filter(
-              unused -> FinanceQueries.listStatuses(request, key.toCreditId()).contains("open"));
+              unused ->
+                  areMembers(key.getOrganizationId(1))
+                      && FinanceQueries.listStatuses(request, key.toCreditId()).contains("open"));
       case PRESENTATION -> {
         Credit credit = Credit.decode(entry.value());
         var id =
@@ -134,23 +155,72 @@ final class PendingReport {
     };
   }
 
+  /** A former member endorses nothing, so no step that needs its endorsement can commit. */
+  private boolean areMembers(int... organizationIds) {
+    return IntStream.of(organizationIds).allMatch(request.state()::isMember);
+  }
+
+  private boolean canSettleTrade(StateEntry entry) {
+    Receipt receipt = GrainState.decodeReceipt(entry);
+    Offer offer = receipt.offer();
+    return offer != null
+        && areMembers(receipt.holding().holderId(), offer.bankId())
+        && isAccepted(
+            () ->
+                request.state().requireIssuerRole(KeySegments.parse(entry.key()).toReceiptTitle()));
+  }
+
   private boolean canApproveCorrection(PendingAction action, StateEntry entry) {
     KeySegments key = KeySegments.parse(entry.key());
     Correction correction = Correction.decode(entry.value());
     var title = new Title.OfReceipt(key.getOrganizationId(1), correction.serial());
-    return isAccepted(
-        () ->
-            CorrectionOperations.getCorrectableReceipt(
-                request.state(), title, action.waiter(), key.getName(), correction));
+    Correction.Replacement replacement = correction.replacement();
+    return areMembers(title.warehouseId())
+        && (replacement == null || areMembers(replacement.holder().memberId()))
+        && isAccepted(
+            () ->
+                CorrectionOperations.getCorrectableReceipt(
+                    request.state(), title, action.waiter(), key.getName(), correction));
   }
 
   private boolean canAcceptShipment(StateEntry entry) {
-    return isAccepted(
-        () ->
-            ShippingOperations.getShippableReceipt(
-                request.state(),
-                KeySegments.parse(entry.key()).toShipmentTitle(),
-                GrainState.decodeShipment(entry)));
+    Shipment shipment = GrainState.decodeShipment(entry);
+    return areMembers(shipment.holding().holderId(), shipment.origin().warehouseId())
+        && isAccepted(
+            () ->
+                ShippingOperations.getShippableReceipt(
+                    request.state(), KeySegments.parse(entry.key()).toShipmentTitle(), shipment));
+  }
+
+  private boolean canDeliverShipment(StateEntry entry) {
+    Holding holding = GrainState.decodeShipment(entry).holding();
+    return holding.status() != TitleStatus.UNGUARDED
+        && areMembers(holding.holderId(), KeySegments.parse(entry.key()).getOrganizationId(1))
+        && request.state().hasRole(memberId, Roles.WAREHOUSE);
+  }
+
+  /** The bank can have opened another borrower's loan of that name. */
+  private boolean canOpenLoan(LoanId id) {
+    LoanTerms terms = id.getTerms(request.state());
+    return request.context().get(id.buildStatusKey()).isEmpty()
+        && canPledge(id, terms, List.of(), terms.collateral());
+  }
+
+  private boolean canOpenCredit(CreditId id) {
+    return areMembers(id.applicantId(), id.beneficiaryId())
+        && request.context().get(id.buildStatusKey()).isEmpty();
+  }
+
+  private boolean canPledge(
+      LoanId id,
+      LoanTerms terms,
+      List<LoanTerms.Collateral> oldItems,
+      List<LoanTerms.Collateral> newItems) {
+    return areMembers(id.borrowerId())
+        && isAccepted(
+            () ->
+                new LoanCollateral(request.state(), id, terms.customer())
+                    .requirePledgeable(oldItems, newItems));
   }
 
   /** Runs the function's own check of its receipt, so that the report cannot disagree with it. */
@@ -164,21 +234,31 @@ final class PendingReport {
   }
 
   private boolean isLoanPending(PendingAction action, LoanId id) {
-    List<String> statuses = FinanceQueries.listStatuses(request, id);
-    if (!statuses.contains("open") || action.function().equals("repay_loan")) {
-      return statuses.contains("open");
+    GrainState state = request.state();
+    LoanTerms terms = id.getTerms(state);
+    if (!id.formatStatus(state, terms).equals("open")) {
+      return false;
     }
-    if (action.kind() == PendingAction.Kind.COLLATERAL_CHANGE) {
-      return !id.isReleased(request.state());
-    }
-    LoanTerms terms = id.getTerms(request.state());
-    return new LoanDispute(request, id, terms)
-        .findStatus()
-        .map(
-            status ->
-                List.of(LoanDispute.Status.EXPIRED, LoanDispute.Status.LIFTED).contains(status)
-                    && request.hasPassed(terms.computeDisputeEndMs()))
-        .orElse(true);
+    return switch (action.function()) {
+      case "repay_loan" -> areMembers(id.bankId());
+      case "enforce_loan" -> canEnforceLoan(id, terms);
+      default ->
+          !id.isReleased(state)
+              && canPledge(id, terms, terms.collateral(), terms.amendment().collateral());
+    };
+  }
+
+  private boolean canEnforceLoan(LoanId id, LoanTerms terms) {
+    return request.hasPassed(terms.computeGraceEndMs())
+        && !terms.collateral().stream()
+            .allMatch(new LoanCollateral(request.state(), id, terms.customer())::isFrozen)
+        && new LoanDispute(request, id, terms)
+            .findStatus()
+            .map(
+                status ->
+                    List.of(LoanDispute.Status.EXPIRED, LoanDispute.Status.LIFTED).contains(status)
+                        && request.hasPassed(terms.computeDisputeEndMs()))
+            .orElse(true);
   }
 
   private boolean awaitsVote(LoanId id) {
@@ -205,7 +285,12 @@ final class PendingReport {
             + (action.kind() == PendingAction.Kind.OFFER
                 ? Long.toString(key.toReceiptTitle().serial())
                 : key.getName()));
-    json.putText("counterparty", state.getName(action.counterpartyId()));
+    // The other party of a borrower's own dispute is its bank.
+    boolean isOwnDispute =
+        action.kind() == PendingAction.Kind.DISPUTE && action.counterpartyId() == memberId;
+    json.putText(
+        "counterparty",
+        state.getName(isOwnDispute ? key.getOrganizationId(1) : action.counterpartyId()));
     json.putNonEmptyText("customer", action.waiter().customer());
     findAmount(action, entry)
         .ifPresent(

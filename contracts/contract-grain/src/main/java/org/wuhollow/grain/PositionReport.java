@@ -27,7 +27,9 @@ final class PositionReport {
         "balance/"
             + warehouseId
             + "/"
-            + (arguments.isPresent("site") ? arguments.getIdentifier("site") + "/" : "");
+            + (arguments.isPresent("site")
+                ? ReportArguments.getSite(request, List.of(warehouseId)) + "/"
+                : "");
     List<StateEntry> balances =
         request.context().scan(prefix, GrainKeys.buildPrefixEnd(prefix), MAX_BALANCE_COUNT + 1);
     if (balances.size() > MAX_BALANCE_COUNT) {

@@ -8,7 +8,9 @@ import java.util.function.Predicate;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
+import org.wuhollow.grain.model.ConsentStatus;
 import org.wuhollow.grain.model.Correction;
+import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Money;
 import org.wuhollow.grain.model.Offer;
@@ -71,11 +73,31 @@ final class RecordRows {
           writer.writeShipment(key.toShipmentTitle(), GrainState.decodeShipment(entry));
       case "loan-terms" -> writeLoan(key.toLoanId(), json);
       case "credit-terms" -> FinanceQueries.writeCredit(request, key.toCreditId(), json);
-      case "correction" -> writer.writeCorrection(key, Correction.decode(entry.value()));
+      case "correction" -> writeCorrection(key, Correction.decode(entry.value()), writer);
       case "reversal" -> writer.writeReversal(key, Reversal.decode(entry.value()));
       case "withdrawal" -> writer.writeWithdrawal(key, Withdrawal.decode(entry.value()));
       default -> throw new IllegalStateException("no report lists the key " + entry.key());
     }
+  }
+
+  /** A later request cannot change the record, which its holder guards. */
+  private void writeCorrection(KeySegments key, Correction correction, RecordJson writer) {
+    writer.writeCorrection(key, correction);
+    GrainState state = request.state();
+    var title = new Title.OfReceipt(key.getOrganizationId(1), correction.serial());
+    writer
+        .json()
+        .putFlag(
+            "superseded",
+            correction.status() == ConsentStatus.REQUESTED
+                && correction.serial() <= GrainKeys.MAX_SERIAL
+                && state
+                    .findRecord(title.buildKey(), Receipt::decode)
+                    .filter(
+                        receipt ->
+                            CorrectionOperations.isSuperseded(
+                                state, title, receipt, key.getOrganizationId(2), key.getName()))
+                    .isPresent());
   }
 
   private void writeReceipt(Title.OfReceipt title, Receipt receipt, JsonObject json) {

@@ -3,10 +3,12 @@ package org.wuhollow.grain;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.grain.model.GrainKeys;
 
 /** Parses the arguments that only reports have. */
 final class ReportArguments {
@@ -41,6 +43,21 @@ final class ReportArguments {
     return request.arguments().isPresent("currency")
         ? request.arguments().getCurrency()::equals
         : unused -> true;
+  }
+
+  /** Returns the argument site, which one of {@code warehouseIds} must have registered. */
+  static String getSite(Request request, List<Integer> warehouseIds) {
+    String site = request.arguments().getIdentifier("site");
+    if (warehouseIds.stream()
+        .noneMatch(id -> request.context().get(GrainKeys.buildSiteKey(id, site)).isPresent())) {
+      throw new ContractRejection(
+          (warehouseIds.size() == 1
+                  ? request.state().describeRecord("site", warehouseIds.getFirst(), site)
+                      + " does not exist"
+                  : "no warehouse has the site " + site)
+              + "; the name is case-sensitive");
+    }
+    return site;
   }
 
   static boolean getFlag(Request request, String name) {

@@ -38,9 +38,7 @@ public final class Roles {
     String customer = new GrainArguments(context, false).getCustomer("customer");
     String confinedCustomer = caller.findCustomer().orElse(null);
     if (confinedCustomer == null) {
-      if (!caller.isAdmin() && !caller.roles().contains(TRADER)) {
-        throw rejectIdentity(caller, "does not have the role " + TRADER);
-      }
+      requireOwnerRole(caller);
       return new Party(caller.organization().id(), customer);
     }
     if (!GrainArguments.isIdentifier(confinedCustomer)
@@ -48,6 +46,13 @@ public final class Roles {
       throw rejectIdentity(caller, "can act only for customer " + confinedCustomer);
     }
     return new Party(caller.organization().id(), confinedCustomer);
+  }
+
+  /** Rejects an identity that cannot act for its member and all its customers. */
+  static void requireOwnerRole(Caller caller) {
+    if (!caller.isAdmin() && !caller.roles().contains(TRADER)) {
+      throw rejectIdentity(caller, "does not have the role " + TRADER);
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package org.wuhollow.grain;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.Secrets;
@@ -103,18 +104,13 @@ final class TradeOperations {
 
   static void releasePledge(Request request) {
     GrainState state = request.state();
-    int bankId = request.requireRole(Roles.BANK);
     Title.OfReceipt title = request.arguments().getReceiptTitle();
     Receipt receipt = state.getReceipt(title);
     Holding holding = receipt.holding();
-    state.requireStatus(title, holding, TitleStatus.PLEDGED);
-    if (holding.bankId() != bankId) {
-      throw new ContractRejection(
-          state.describeTitle(title)
-              + " is pledged to "
-              + state.getName(holding.bankId())
-              + ", not to "
-              + state.getName(bankId));
+    if (holding.status() == TitleStatus.PLEDGED && !state.isMember(holding.bankId())) {
+      requireReleasableByHolder(request, title, holding);
+    } else {
+      requirePledgedToCaller(request, title, holding);
     }
     if (!holding.agreement().isEmpty()) {
       throw new ContractRejection(
@@ -124,6 +120,41 @@ final class TradeOperations {
               + "; the pledge ends with its repayment or enforcement");
     }
     request.putReceiptWithNote(title, receipt.withStatus(TitleStatus.LIVE));
+  }
+
+  private static void requirePledgedToCaller(Request request, Title title, Holding holding) {
+    GrainState state = request.state();
+    int bankId = request.requireRole(Roles.BANK);
+    state.requireStatus(title, holding, TitleStatus.PLEDGED);
+    if (holding.bankId() != bankId) {
+      throw new ContractRejection(
+          state.describeTitle(title)
+              + " is pledged to "
+              + state.getName(holding.bankId())
+              + ", not to "
+              + state.getName(bankId));
+    }
+  }
+
+  /**
+   * For a pledge to a former member. A plain one has overridable guards only if a majority's
+   * release has restored it, which it would not do now.
+   */
+  private static void requireReleasableByHolder(Request request, Title title, Holding holding) {
+    GrainState state = request.state();
+    Caller caller = request.context().getCaller();
+    String pledge =
+        state.describeTitle(title)
+            + " is pledged to the former member "
+            + state.getName(holding.bankId());
+    if (!state.hasOverridableGuards(title)) {
+      throw new ContractRejection(pledge + ", whose endorsement no majority can replace");
+    }
+    if (caller.organization().id() != holding.holderId()) {
+      throw new ContractRejection(
+          pledge + ", so only " + state.getName(holding.holderId()) + " can release it");
+    }
+    Roles.requireOwnerRole(caller);
   }
 
   private static SecretMoney countPrice(Request request, SecretMoney price) {

@@ -1054,6 +1054,7 @@ schemas:
       status: {type: string}
       reason: {type: string}
       replacement: {$ref: "#/components/schemas/Replacement"}
+      superseded: {type: boolean, description: "In reports: a later request for the receipt has replaced this one."}
       customer: {type: string}
   Reversal:
     type: object

@@ -1,6 +1,7 @@
 package org.wuhollow.grain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.grain.model.Commodity;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
@@ -15,6 +17,7 @@ import org.wuhollow.grain.model.Holding;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.WeightUnit;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** A receipt's guards rewrite it together, at the cost of a member that is not one of them. */
 class CollusionTest extends GrainTestBase {
@@ -188,6 +191,35 @@ class CollusionTest extends GrainTestBase {
     assertRejected(bank, approval + 2, "records no goods");
     invoke(seller, change + "elevator/1");
     invoke(bank, approval + 3);
+  }
+
+  /** The warehouse alone can also state a weight that it never received. */
+  @Test
+  @ExpectedFailure("a warehouse and any two members can write a receipt without grain")
+  void receiptWithoutALotOrStockDoesNotSettle() {
+    forgeRecord(
+        GrainKeys.buildReceiptKey(1, 2),
+        harness.findEntry(RECEIPT_KEY).orElseThrow().value(),
+        seller.organization().id());
+    String forged = " warehouse=elevator serial=2";
+    invoke(seller, "offer_trade buyer=buyer bank=bank account=main price=100" + forged);
+
+    assertThatThrownBy(() -> invoke(buyer, "settle_trade price=100 account=main" + forged + GOODS))
+        .isInstanceOf(ContractRejection.class);
+  }
+
+  /** A repayment that the bank did not endorse leaves nothing on the ledger. */
+  @Test
+  @ExpectedFailure("a bank that blocks a repayment can enforce, unless a dispute bars that")
+  void loanOfAFundedBorrowerThatHasDisputedIsNotEnforced() {
+    invoke(seller, LoanTestBase.REQUEST);
+    invoke(bank, LoanTestBase.OPEN);
+    invoke(bank, "deposit_cash owner=seller account=main amount=100");
+    invoke(seller, LoanTestBase.DISPUTE + " reason=blocked");
+    harness.setTime(LoanTestBase.DISPUTE_END);
+
+    assertThatThrownBy(() -> invoke(bank, LoanTestBase.ENFORCE))
+        .isInstanceOf(ContractRejection.class);
   }
 
   private void convertTermsToVersionTwo(String loanName) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.contract.Caller;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.grain.model.Receipt;
 
@@ -120,16 +121,81 @@ class CorrectionOperationsTest extends GrainTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"K1", "K2"})
-  void requestToAFormerHolderMustBeCancelledBeforeAnother(String name) {
-    String secondRequest = "request_correction serial=1 reason=typo correction=" + name;
+  void requestSupersedesThatToAnEarlierHolderWithoutItsEndorsement(String name) {
     invoke(elevator, REQUEST);
     invoke(seller, "transfer_receipt to=buyer" + RECEIPT);
 
-    assertRejected(elevator, secondRequest, "has the pending correction K1 for seller");
+    assertThat(invoke(elevator, "request_correction serial=1 reason=typo correction=" + name))
+        .containsExactly("buyer", "elevator");
 
-    invoke(elevator, "cancel_correction warehouse=elevator holder=seller correction=K1");
-    invoke(elevator, secondRequest);
     assertFields("get_receipt" + RECEIPT, "correction=" + name);
+    assertThat(runReport(seller, "corrections")).contains("\"superseded\":true");
+    assertThat(runReport(buyer, "corrections")).doesNotContain("superseded");
+    invoke(buyer, "transfer_receipt to=seller" + RECEIPT);
+    assertRejected(seller, APPROVE, "is marked with correction " + name + " for buyer");
+    assertThat(runReport(seller, "pending_actions")).doesNotContain("approve_correction");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"K1", "K2"})
+  void supersededRequestDoesNotReturnAfterTheMarkIsRemoved(String name) {
+    invoke(elevator, REQUEST);
+    invoke(seller, "transfer_receipt to=buyer" + RECEIPT);
+    invoke(elevator, "request_correction serial=1 reason=typo correction=" + name);
+
+    assertThat(
+            invoke(
+                elevator, "cancel_correction warehouse=elevator holder=buyer correction=" + name))
+        .containsExactly("buyer", "elevator");
+
+    assertThat(query("get_receipt" + RECEIPT)).doesNotContain("correction");
+    invoke(buyer, "transfer_receipt to=seller" + RECEIPT);
+    assertRejected(seller, APPROVE, "is superseded");
+  }
+
+  @Test
+  void requestIsApprovedAfterItsReceiptHasReturned() {
+    invoke(elevator, REQUEST);
+    invoke(seller, "transfer_receipt to=buyer" + RECEIPT);
+    invoke(buyer, "transfer_receipt to=seller" + RECEIPT);
+
+    assertRejected(
+        elevator, REQUEST + " correction=K2", "has the pending correction K1 for seller");
+    invoke(seller, APPROVE);
+
+    assertFields("get_receipt" + RECEIPT, "status=voided");
+  }
+
+  /** Contract version 4 stored no holder with the mark, and earlier ones no mark. */
+  @ParameterizedTest
+  @ValueSource(strings = {"K1", ""})
+  void requestOfAnEarlierVersionIsApproved(String mark) {
+    invoke(elevator, REQUEST);
+    forgeMarkWithoutHolder(mark, seller);
+
+    invoke(seller, APPROVE);
+
+    assertFields("get_receipt" + RECEIPT, "status=voided");
+  }
+
+  @Test
+  void markOfVersionFourBelongsToThePendingRequestOfThePresentHolder() {
+    String cancel = "cancel_correction warehouse=elevator correction=K1 holder=";
+    invoke(elevator, REQUEST);
+    invoke(seller, "transfer_receipt to=buyer" + RECEIPT);
+    invoke(elevator, REQUEST);
+    forgeMarkWithoutHolder("K1", buyer);
+
+    assertRejected(elevator, REQUEST + " correction=K2", "has the pending correction K1 for buyer");
+    invoke(elevator, cancel + "seller");
+    assertFields("get_receipt" + RECEIPT, "correction=K1");
+    invoke(elevator, cancel + "buyer");
+    assertThat(query("get_receipt" + RECEIPT)).doesNotContain("correction");
+  }
+
+  private void forgeMarkWithoutHolder(String name, Caller holder) {
+    Receipt receipt = Receipt.decode(harness.findEntry(RECEIPT_KEY).orElseThrow().value());
+    forgeRecord(RECEIPT_KEY, receipt.withCorrection(name, 0).encode(), holder.organization().id());
   }
 
   @Test
@@ -147,8 +213,7 @@ class CorrectionOperationsTest extends GrainTestBase {
   @Test
   void onlyTheMarkedCorrectionCanBeApproved() {
     invoke(elevator, REQUEST + " new_serial=2");
-    Receipt receipt = Receipt.decode(harness.findEntry(RECEIPT_KEY).orElseThrow().value());
-    forgeRecord(RECEIPT_KEY, receipt.withCorrection("K2").encode(), seller.organization().id());
+    forgeMarkWithoutHolder("K2", seller);
 
     assertRejected(seller, APPROVE, "is marked with correction K2, not with K1");
     assertThat(runReport(seller, "pending_actions")).doesNotContain("approve_correction");

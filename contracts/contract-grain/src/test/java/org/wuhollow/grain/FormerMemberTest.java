@@ -1,6 +1,7 @@
 package org.wuhollow.grain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class FormerMemberTest extends GrainTestBase {
   private static final String SHIP_LOT =
@@ -169,5 +171,17 @@ class FormerMemberTest extends GrainTestBase {
         seller,
         "offer_trade buyer=buyer price=1 bank=bank account=main" + RECEIPT,
         "an organization of the network");
+  }
+
+  @Test
+  @ExpectedFailure("the records that an expelled member guards stay frozen")
+  void cashAtAFormerBankCanStillBePaid() {
+    harness.removeOrganization(bank);
+
+    assertThatCode(
+            () ->
+                invoke(
+                    buyer, "transfer_cash bank=4 account=main to=seller to_account=main amount=1"))
+        .doesNotThrowAnyException();
   }
 }

@@ -225,4 +225,34 @@ class LoanDisputeTest extends LoanTestBase {
     invoke(seller, "transfer_receipt to=buyer warehouse=elevator serial=2");
     assertFields("get_receipt warehouse=elevator serial=2", "holder=buyer", "status=live");
   }
+
+  /** Contract version 4 also restored the pledge if the bank had left before the release. */
+  @Test
+  void holderEndsARestoredPledgeOnlyAfterItsBankHasLeft() {
+    String release = "release_pledge warehouse=elevator serial=";
+    for (int serial : List.of(2, 3)) {
+      issueReceipt(serial, "corn", "9");
+      invoke(seller, "pledge_receipt bank=bank warehouse=elevator serial=" + serial);
+    }
+    invoke(seller, "request_collateral_change bank=bank loan=L1 receipts=elevator/2");
+    invoke(bank, "approve_collateral_change borrower=seller loan=L1 amendment=1");
+    invoke(seller, DISPUTE);
+    voteByMajority("release");
+    assertRejected(seller, release + 2, "does not have the role bank");
+    harness.removeOrganization(bank);
+
+    assertRejected(buyer, release + 2, "only seller can release it");
+    assertRejected(seller, release + 3, "whose endorsement no majority can replace");
+    invoke(seller, release + 2);
+
+    assertThat(invoke(seller, "transfer_receipt to=buyer warehouse=elevator serial=2"))
+        .containsExactly("buyer", "elevator", "seller");
+  }
+
+  @Test
+  void holderCannotEndTheLoanPledgeOfABankThatHasLeft() {
+    harness.removeOrganization(bank);
+
+    assertRejected(seller, "release_pledge" + RECEIPT, "secures loan L1");
+  }
 }

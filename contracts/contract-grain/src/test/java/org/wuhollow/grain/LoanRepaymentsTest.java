@@ -1,6 +1,7 @@
 package org.wuhollow.grain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.time.Instant;
 import java.util.ArrayList;
@@ -194,5 +195,17 @@ class LoanRepaymentsTest extends LoanTestBase {
 
     assertThat(new GrainRecordFormatter().formatValue(key, value, Integer::toString).orElseThrow())
         .contains("\"receipts\":[]");
+  }
+
+  /** A transaction cannot branch on an amount, and the end of a loan is public. */
+  @Test
+  @ExpectedFailure("after a majority's release, the last payment must omit its amount")
+  void wholeRestAsAmountEndsAReleasedLoan() {
+    invoke(seller, DISPUTE);
+    voteByMajority("release");
+
+    assertThatCode(() -> invoke(seller, REPAY + " amount=1000")).doesNotThrowAnyException();
+
+    assertFields(GET, "status=repaid");
   }
 }

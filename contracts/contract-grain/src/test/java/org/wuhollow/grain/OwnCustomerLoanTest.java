@@ -53,4 +53,19 @@ class OwnCustomerLoanTest extends LoanTestBase {
     harness.setTime(GRACE_END);
     assertThat(invoke(bank, ENFORCE)).containsExactly("bank");
   }
+
+  @Test
+  void pendingActionIsTheEnforcementOnceThatIsPossible() {
+    activateVersionFive();
+    invoke(bank, "deposit_cash owner=bank account=main amount=900");
+    invoke(bank, OWN_OPEN);
+    harness.setTime(MATURITY);
+    assertThat(runReport(bank, "pending_actions")).contains("repay_loan");
+
+    harness.setTime(GRACE_END);
+
+    assertThat(runReport(bank, "pending_actions"))
+        .contains("enforce_loan")
+        .doesNotContain("repay_loan");
+  }
 }

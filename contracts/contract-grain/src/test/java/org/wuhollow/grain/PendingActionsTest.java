@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.grain.model.Credit;
@@ -181,5 +182,116 @@ class PendingActionsTest extends ReportTestBase {
 
     invoke(elevator, "cancel_correction warehouse=elevator holder=seller correction=K1");
     assertThat(listActions(barge)).containsExactly("accept_shipment");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "seller, buyer, offer",
+    "elevator, buyer, offer",
+    "bank, buyer, offer",
+    "seller, barge, shipment_request",
+    "elevator, barge, shipment_request",
+    "seller, port, delivery",
+    "barge, port, delivery",
+    "elevator, seller, correction",
+    "port, seller, correction",
+    "bank, buyer, reversal",
+    "buyer, bank, withdrawal",
+    "seller, bank, loan_request",
+    "elevator, bank, loan_request",
+    "seller, bank, collateral_change",
+    "elevator, bank, collateral_change",
+    "bank, seller, overdue_loan",
+    "elevator, bank, overdue_loan",
+    "seller, bank, credit_request",
+    "buyer, bank, credit_request",
+    "bank, seller, open_credit"
+  })
+  void stepIsNotListedAfterAMemberThatMustEndorseItHasLeft(
+      String formerName, String waiterName, String kind) {
+    invoke(
+        seller, "offer_trade buyer=buyer bank=bank account=main price=1 expires=" + JUNE + RECEIPT);
+    invoke(seller, SHIP);
+    issueReceipt(2, "corn", "1000");
+    invoke(seller, SHIP + " shipment=B2 serial=2");
+    invoke(barge, "accept_shipment shipment=B2");
+    issueReceipt(3, "corn", "1000");
+    invoke(
+        elevator,
+        "request_correction correction=K1 serial=3 reason=typo new_serial=9 new_holder=port");
+    invoke(bank, "request_reversal reversal=R1 owner=buyer account=main amount=5 reason=typo");
+    invoke(buyer, "request_withdrawal bank=bank withdrawal=W1 account=main amount=6");
+    requestLoan("L1", 4, "corn", "principal=1 maturity=" + JUNE);
+    openLoan("L2", 5, "corn", "principal=1 maturity=" + JUNE);
+    invoke(seller, "request_collateral_change bank=bank loan=L2 receipts=elevator/1");
+    openLoan("L3", 6, "corn", "principal=1 maturity=2030-02-01T00:00:00Z");
+    requestCredit("C1", JUNE);
+    requestCredit("C2", JUNE);
+    invoke(bank, "open_credit applicant=buyer beneficiary=seller credit=C2");
+    harness.setTime(Instant.parse("2030-03-01T00:00:00Z"));
+    assertReport(getCaller(waiterName), "pending_actions", kind + "=1");
+
+    harness.removeOrganization(getCaller(formerName));
+
+    assertReport(getCaller(waiterName), "pending_actions", kind + "=0");
+  }
+
+  private Caller getCaller(String name) {
+    return Stream.of(elevator, seller, buyer, bank, port, barge)
+        .filter(caller -> caller.organization().name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void correctionIsNotListedAfterItsNewSerialHasBeenIssued() {
+    invoke(elevator, "request_correction correction=K1 serial=1 reason=typo new_serial=2");
+    assertThat(listActions(seller)).containsExactly("approve_correction");
+
+    issueReceipt(2, "corn", "1000");
+
+    assertThat(listActions(seller)).isEmpty();
+    assertRejected(seller, "approve_correction warehouse=elevator correction=K1", "already exists");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "transfer_receipt to=buyer",
+        "redeem_receipt quantity=1",
+        "pledge_receipt bank=other-bank"
+      })
+  void loanRequestAndAmendmentAreNotListedAfterTheirReceiptHasChanged(String change) {
+    requestLoan("L1", 2, "corn", "principal=1 maturity=" + JUNE);
+    openLoan("L2", 3, "corn", "principal=1 maturity=" + JUNE);
+    invoke(seller, "request_collateral_change bank=bank loan=L2 receipts=elevator/3,elevator/2");
+    assertThat(listActions(bank)).containsExactly("open_loan", "approve_collateral_change");
+
+    invoke(seller, change + " warehouse=elevator serial=2");
+
+    assertThat(listActions(bank)).isEmpty();
+  }
+
+  @Test
+  void requestIsNotListedAfterAnotherOfItsNameHasBeenOpened() {
+    requestLoan("L1", 2, "corn", "principal=1 maturity=" + JUNE);
+    invoke(seller, "transfer_receipt to=buyer" + RECEIPT);
+    invoke(
+        buyer,
+        "request_loan bank=bank account=main loan=L1 receipts=elevator/1 principal=1 maturity="
+            + JUNE);
+
+    invoke(bank, "open_loan borrower=buyer bank_account=main loan=L1");
+
+    assertThat(listActions(bank)).isEmpty();
+  }
+
+  @Test
+  void counterpartyOfABorrowersOwnDisputeIsItsBank() {
+    openLoan("L1", 2, "corn", "principal=1 maturity=" + JUNE);
+    invoke(seller, "dispute_loan bank=bank loan=L1");
+
+    assertReport(seller, "pending_actions", "counterparty=bank");
+    assertReport(barge, "pending_actions", "counterparty=seller");
   }
 }

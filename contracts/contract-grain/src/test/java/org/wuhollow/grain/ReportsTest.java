@@ -194,4 +194,15 @@ class ReportsTest extends GrainTestBase {
     assertThat(runReport(seller, "holding_totals holder=seller"))
         .contains(formatFields("count=200001"));
   }
+
+  @Test
+  void unknownSiteIsRejected() {
+    for (String report : List.of("holdings", "holding_totals", "daily_position")) {
+      assertThatThrownBy(() -> runReport(elevator, report + " site=Ames"))
+          .hasMessageContaining("case-sensitive");
+      assertThatThrownBy(() -> runReport(elevator, report + " warehouse=port site=ames"))
+          .hasMessageContaining("site port/ames does not exist");
+    }
+    assertThat(runReport(elevator, "holdings site=gulf")).contains("\"rows\":[]");
+  }
 }

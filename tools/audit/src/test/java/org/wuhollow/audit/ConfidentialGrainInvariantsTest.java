@@ -19,16 +19,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.SecretEvaluator.Payment;
 import org.wuhollow.grain.model.Document;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Holding;
+import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.LoanTerms;
 import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Ruling;
+import org.wuhollow.grain.model.TermsStatus;
+import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ValidityFlag;
 
 /** The current contract. A test has no key unless it stores one. */
 class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
@@ -375,6 +380,12 @@ class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
     network.commitUpdate(next, TestNetwork.ALL_IDS.toArray(Integer[]::new));
     network.memberIds = List.of(ELEVATOR, SELLER, BUYER, BARGE);
     List.of(SELLER, BUYER, BARGE).forEach(id -> network.commit(id, DECIDE + "release"));
+    if (grainVersion == 4) {
+      network.selectGrainVersion(5);
+      TestNetwork.Draft release = network.simulate(SELLER, "release_pledge" + RECEIPT);
+      release.requiredIds = List.of(ELEVATOR, SELLER, BUYER, BARGE, GuardRule.MAJORITY_ID);
+      assertThat(network.commit(release)).containsExactly(ValidityFlag.VALID);
+    }
     storePeer("only");
 
     assertThat(runAudit().failures()).isEmpty();
@@ -403,5 +414,104 @@ class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
     network.secrets.storePrivateKey(cluster, BANK);
 
     assertThat(runAudit().failures()).isEmpty();
+  }
+
+  @Test
+  void findsAReleaseThatDropsTheEarlierPledgeToAMember() throws IOException {
+    commitLoanOfTwoShares();
+    network.commit(SELLER, DISPUTE);
+    List.of(ELEVATOR, BUYER).forEach(id -> network.commit(id, DECIDE + "release"));
+    TestNetwork.Draft draft = network.simulate(BARGE, DECIDE + "release");
+    String key = GrainKeys.buildReceiptKey(ELEVATOR, 1);
+    Receipt freed = Receipt.decode(getWrittenValue(draft, key)).withStatus(TitleStatus.LIVE);
+    draft.writeValue(key, freed.encode(), freed.holding().listOverridableGuards());
+
+    assertViolation(draft, "a released receipt does not get its earlier holding");
+  }
+
+  @Test
+  void findsAPartialRepaymentThatEndsAReleasedLoan() throws IOException {
+    commitReleasedLoan();
+    TestNetwork.Draft draft = network.simulate(SELLER, "repay_loan bank=bank loan=L2 amount=99.99");
+    LoanTerms terms = LoanTerms.decode(getWrittenValue(draft, "loan-terms/4/2/L2"));
+    draft.writeValue("loan-terms/4/2/L2", terms.withStatus(TermsStatus.PAID).encode(), null);
+    draft.writeValue("loan/4/L2", new Loan(Loan.Status.REPAID, SELLER, "main").encode(), null);
+
+    assertViolation(draft, "those whose shares are paid");
+  }
+
+  @Test
+  void findsALastRepaymentThatLeavesAReleasedLoanOpen() throws IOException {
+    commitReleasedLoan();
+    network.commit(BANK, "deposit_cash owner=seller account=main amount=5");
+    TestNetwork.Draft draft = network.simulate(SELLER, "repay_loan bank=bank loan=L2");
+    LoanTerms terms = LoanTerms.decode(getWrittenValue(draft, "loan-terms/4/2/L2"));
+    draft.writeValue("loan-terms/4/2/L2", terms.withStatus(TermsStatus.OPEN).encode(), null);
+    draft.keys.removeIf(access -> new String(access.key(), UTF_8).equals("loan/4/L2"));
+
+    assertViolation(draft, "those whose shares are paid");
+  }
+
+  @Test
+  void findsARepaymentThatEndsThePledgeOfAReleasedReceipt() throws IOException {
+    commitReleasedLoan();
+    String key = GrainKeys.buildReceiptKey(ELEVATOR, 1);
+    byte[] freed = getWrittenValue(network.simulate(BANK, "release_pledge" + RECEIPT), key);
+    TestNetwork.Draft draft = network.simulate(SELLER, "repay_loan bank=bank loan=L2 amount=99.99");
+    draft.writeValue(key, freed, List.of(SELLER));
+
+    assertViolation(draft, "other receipts than the loan's collateral");
+  }
+
+  /** Only a release exempts a repayment from freeing the receipts whose shares it pays. */
+  @Test
+  void findsAPaidShareThatStaysPledgedAfterAMajoritysBar() throws IOException {
+    commitLoanOfTwoShares();
+    network.commit(SELLER, DISPUTE);
+    List.of(ELEVATOR, SELLER, BUYER).forEach(id -> network.commit(id, DECIDE + "bar"));
+    network.secrets.storePrivateKey(cluster, BANK);
+    LoanTerms unpaid =
+        LoanTerms.decode(
+            getWrittenValue(
+                network.simulate(SELLER, "repay_loan bank=bank loan=L2 amount=1"),
+                "loan-terms/4/2/L2"));
+    TestNetwork.Draft draft =
+        network.simulate(SELLER, "repay_loan bank=bank loan=L2 amount=60 release=1");
+    LoanTerms terms = LoanTerms.decode(getWrittenValue(draft, "loan-terms/4/2/L2"));
+    draft.writeValue(
+        "loan-terms/4/2/L2", unpaid.withRepaid(terms.servicing().repaid(), 0).encode(), null);
+    draft.keys.removeIf(access -> new String(access.key(), UTF_8).startsWith("receipt/"));
+
+    assertViolation(draft, "those whose shares are paid");
+  }
+
+  @Test
+  void findsAHoldersReleaseOfAPledgeToAMember() throws IOException {
+    commitReleasedLoan();
+    String key = GrainKeys.buildReceiptKey(ELEVATOR, 1);
+    TestNetwork.Draft release = network.simulate(BANK, "release_pledge" + RECEIPT);
+    TestNetwork.Draft draft =
+        network.simulate(SELLER, "redeem_receipt warehouse=elevator serial=2");
+    draft.functionId = release.functionId;
+    draft.arguments = release.arguments;
+    draft.keys.clear();
+    draft.writeValue(key, getWrittenValue(release, key), List.of(SELLER));
+
+    assertViolation(draft, "the caller is not entitled to change it");
+  }
+
+  private void commitReleasedLoan() throws IOException {
+    commitLoanOfTwoShares();
+    network.commit(SELLER, DISPUTE);
+    List.of(ELEVATOR, BUYER, BARGE).forEach(id -> network.commit(id, DECIDE + "release"));
+    network.secrets.storePrivateKey(cluster, BANK);
+  }
+
+  private static byte[] getWrittenValue(TestNetwork.Draft draft, String key) {
+    return draft.keys.stream()
+        .filter(access -> key.equals(new String(access.key(), UTF_8)))
+        .map(access -> ((Change.Write) access.change()).value())
+        .findFirst()
+        .orElseThrow();
   }
 }

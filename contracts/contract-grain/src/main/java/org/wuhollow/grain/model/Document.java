@@ -16,7 +16,7 @@ public record Document(String name, String sha256, int authorId) {
   private static final int HASH_BYTES = 32;
   private static final int MAX_NAME_LENGTH = 32;
 
-  /** Writes nothing for an empty list, so it must be the record's last field. */
+  /** Writes nothing for an empty list, so it must be the record's last field, or have a flag. */
   static void writeTrailingList(List<Document> documents, ValueWriter writer) {
     if (!documents.isEmpty()) {
       writer.writeList(

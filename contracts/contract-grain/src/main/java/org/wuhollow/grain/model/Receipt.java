@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param parentSerials the receipts that it replaces
  * @param correction the name of a correction that the warehouse has requested and not withdrawn, or
  *     empty
+ * @param correctionHolderId the member to which the latest correction was requested, also after its
+ *     withdrawal; 0 if there was none since contract version 5
  * @param documents what the warehouse attached at the issue
  */
 public record Receipt(
@@ -23,6 +25,7 @@ public record Receipt(
     List<Long> parentSerials,
     Memos memos,
     String correction,
+    int correctionHolderId,
     List<Document> documents) {
   private static final int PARTLY_REDEEMED = 1;
   private static final int HAS_MEMO_KEY = 2;
@@ -66,6 +69,7 @@ public record Receipt(
         List.of(),
         Memos.NONE,
         "",
+        0,
         List.of());
   }
 
@@ -81,6 +85,7 @@ public record Receipt(
         parentSerials,
         Memos.NONE,
         "",
+        0,
         List.of());
   }
 
@@ -96,6 +101,7 @@ public record Receipt(
         parentSerials,
         memos,
         correction,
+        correctionHolderId,
         documents);
   }
 
@@ -107,7 +113,17 @@ public record Receipt(
   /** Returns a partly redeemed copy with no offer. */
   public Receipt withRemainder(long remainder) {
     return new Receipt(
-        goods, remainder, holding, null, true, ticket, parentSerials, memos, correction, documents);
+        goods,
+        remainder,
+        holding,
+        null,
+        true,
+        ticket,
+        parentSerials,
+        memos,
+        correction,
+        correctionHolderId,
+        documents);
   }
 
   public Receipt withOffer(@Nullable Offer newOffer) {
@@ -121,6 +137,7 @@ public record Receipt(
         parentSerials,
         memos,
         correction,
+        correctionHolderId,
         documents);
   }
 
@@ -135,11 +152,12 @@ public record Receipt(
         parentSerials,
         newMemos,
         correction,
+        correctionHolderId,
         documents);
   }
 
   /** Returns a copy with the mark {@code name} and no offer. */
-  public Receipt withCorrection(String name) {
+  public Receipt withCorrection(String name, int holderId) {
     return new Receipt(
         goods,
         quantity,
@@ -150,6 +168,7 @@ public record Receipt(
         parentSerials,
         memos,
         name,
+        holderId,
         documents);
   }
 
@@ -164,6 +183,7 @@ public record Receipt(
         parentSerials,
         memos,
         correction,
+        correctionHolderId,
         newDocuments);
   }
 
@@ -188,6 +208,9 @@ public record Receipt(
       writer.writeText(correction);
     }
     Document.writeTrailingList(documents, writer);
+    if (correctionHolderId != 0) {
+      writer.writeNumber(correctionHolderId);
+    }
     return writer.toBytes();
   }
 
@@ -209,6 +232,8 @@ public record Receipt(
     List<Long> parentSerials = reader.readList(reader::readNumber);
     String text = reader.readText();
     String correction = (flags & HAS_CORRECTION) == 0 ? "" : reader.readText();
+    List<Document> documents =
+        (flags & HAS_DOCUMENTS) == 0 ? List.of() : Document.readTrailingList(reader);
     boolean isNote = (flags & TEXT_IS_NOTE) != 0;
     Memos memos =
         new Memos(
@@ -226,6 +251,7 @@ public record Receipt(
         parentSerials,
         memos,
         correction,
-        (flags & HAS_DOCUMENTS) == 0 ? List.of() : Document.readTrailingList(reader));
+        reader.hasMoreFields() ? reader.readInt() : 0,
+        documents);
   }
 }

@@ -24,6 +24,7 @@ import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
 import org.wuhollow.contract.spi.SecretVault;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.transaction.StateKeys;
@@ -59,6 +60,9 @@ final class ReportRunner {
   private final Keyring keyring;
   private final InstantSource clock;
   private final Cache<Long, OrganizationDirectory> directoriesByConfigurationNumber =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_DIRECTORY_COUNT).build();
+
+  private final Cache<Long, Integer> rulesVersionsByConfigurationNumber =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_DIRECTORY_COUNT).build();
 
   /** A retry keeps its first attempt's height, which a history that lags can reach. */
@@ -102,12 +106,11 @@ final class ReportRunner {
             : PageCursor.decode(request.getCursor(), call);
     requireHeight(snapshot, cursor.height());
     try (HistoryView view = history.openView(snapshot, definition.getId(), cursor.height())) {
-      OrganizationDirectory organizations =
-          getOrganizations(
-              snapshot,
-              cursor.height() == snapshot.getHeight()
-                  ? configuration.getNumber()
-                  : HeightContext.readContext(blocks, cursor.height()).configurationNumber());
+      long configurationNumber =
+          cursor.height() == snapshot.getHeight()
+              ? configuration.getNumber()
+              : HeightContext.readContext(blocks, cursor.height()).configurationNumber();
+      OrganizationDirectory organizations = getOrganizations(snapshot, configurationNumber);
       // The caller can have joined above the height.
       Organization caller =
           organizations
@@ -133,7 +136,7 @@ final class ReportRunner {
                   arguments,
                   cursor,
                   organizations,
-                  createSecretReader(configuration, view)),
+                  createSecretReader(configuration, configurationNumber, view)),
               new ViewStateReader(view),
               new PageSource(
                   view,
@@ -166,7 +169,16 @@ final class ReportRunner {
     }
   }
 
-  private SecretReader createSecretReader(NetworkConfiguration configuration, HistoryView view) {
+  private SecretReader createSecretReader(
+      NetworkConfiguration configuration, long configurationNumber, HistoryView view) {
+    int rulesVersion =
+        rulesVersionsByConfigurationNumber
+            .asMap()
+            .computeIfAbsent(
+                configurationNumber, number -> configuration.rewindTo(number).getRulesVersion());
+    if (!RulesFeature.SECRETS.isActiveUnder(rulesVersion)) {
+      return new PublicBalanceReader(view);
+    }
     return MemberSecrets.createReader(
         keyring,
         configuration,

@@ -68,6 +68,7 @@ class ReportHeightTest {
     @Override
     public List<Report> getReports() {
       return List.of(
+          defineReport("balance", context -> context.getSecrets().findBalance("owned/5/item")),
           defineReport("time", ContractContext::getTimestampMs),
           defineReport("caller", context -> context.getCaller().organization().id()),
           defineReport(
@@ -100,7 +101,10 @@ class ReportHeightTest {
   /** Member 5 endorses block 1, leaves in block 2, and member 6 takes its name in block 3. */
   @BeforeEach
   void openLedger(@TempDir Path directory) throws Exception {
-    Genesis.Builder genesis = TestChain.createGenesis();
+    openLedger(directory, TestChain.createGenesis());
+  }
+
+  private void openLedger(Path directory, Genesis.Builder genesis) throws Exception {
     addMember(genesis.getConfigurationBuilder(), 5)
         .getContractsBuilder(1)
         .addFunctionsBuilder()
@@ -143,6 +147,24 @@ class ReportHeightTest {
           .isEqualTo(expectedByHeight.get(height))
           .isEqualTo(attestReport("members", height));
     }
+  }
+
+  @Test
+  void anotherMembersBalanceIsPublicAtTheHeightsBeforeSecrets(@TempDir Path directory)
+      throws Exception {
+    assertThat(runReport(createRequest("balance"))).isEqualTo("Optional.empty");
+    closeLedger();
+    Genesis.Builder genesis = TestChain.createGenesis();
+    genesis.getConfigurationBuilder().setRulesVersion(3);
+    openLedger(directory, genesis);
+    assertThat(runReport(createRequest("balance"))).isEqualTo("Optional[1]");
+
+    chain.appendUpdate(next -> next.setRulesVersion(4), 6);
+    ledger.catchUp();
+    history.awaitHead();
+
+    assertThat(runReport(createRequest("balance"))).isEqualTo("Optional.empty");
+    assertThat(runReport(createRequest("balance").setHeight(3))).isEqualTo("Optional[1]");
   }
 
   @Test

@@ -170,7 +170,11 @@ final class TitleInvariant {
               callerId == change.change().getOrganizationId(1)
                   && after.status() == before.status()
                   && (after.offer() == null || after.equals(before));
-          case "release_pledge" -> callerId == before.bankId() && before.agreement().isEmpty();
+          // The validator has required a majority in place of a bank that has left.
+          case "release_pledge" ->
+              callerId == (effects.isMember(before.bankId()) ? before.bankId() : before.holderId())
+                  && before.status() == TitleStatus.PLEDGED
+                  && before.agreement().isEmpty();
           case "enforce_loan", "collect_repayment", "decide_credit" -> callerId == before.bankId();
           // The caller is the warehouse that issues the new receipt, and the holder stays.
           case "deliver_shipment" -> after.status() == TitleStatus.DELIVERED;
