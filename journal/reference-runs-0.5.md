@@ -59,3 +59,10 @@ The time until it answers again was not measured.
 The manual has [the run of 160d1743](../docs/reference/performance.md#outages-and-pauses), which passed the audit. One orderer's machine was starved by its host in parts of these runs, but none was slowed on purpose during the site's loss.
 An unaudited run of 358a3f5d refused nothing for the site's loss (worst second 1.5 s) or the slow orderer, and [260,000 after the power loss](backlog-after-an-outage.md#on-the-reference-setup).
 `raft` was not run. This cluster took 290 core-hours.
+
+## At the limits, for bugs
+
+**Question.** Do 240 one-core peers now keep up at peak, as 240 members and as 60 members of four, and do restarted peers return in time? The run above failed through the fixed costs of 240 endorsers and their connections on the slowest machines,
+which one machine cannot show. 256 machines are the smallest cluster with 240 peers, the orderers and the load.
+
+**Second question.** After a power loss at peak, what do the nodes wait for before the first commit, under both plugins? When do current reports answer again after overload? Both depend on 40 million keys, 2-core machines and the round trips of the reference setup.
