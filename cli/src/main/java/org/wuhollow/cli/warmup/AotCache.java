@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ final class AotCache {
   private final Path file;
   private final NodeRole role;
 
-  private AotCache(Path file, NodeRole role) {
+  AotCache(Path file, NodeRole role) {
     this.file = file;
     this.role = role;
   }
@@ -62,9 +63,7 @@ final class AotCache {
   boolean createFile(BooleanSupplier isCancelled) throws InterruptedException {
     Path directory = file.resolveSibling("");
     try {
-      if (Files.exists(directory)) {
-        LocalFileSystem.INSTANCE.deleteRecursively(directory);
-      }
+      deleteEarlierFiles(directory);
       // The name is unique, since the training run of a killed node can still be writing.
       Path trainingDirectory =
           Files.createTempDirectory(Files.createDirectories(directory), "training");
@@ -89,6 +88,14 @@ final class AotCache {
       LOG.warn("Cannot create the AOT cache, without which a start is slower: {}", e.toString());
     }
     return true;
+  }
+
+  private static void deleteEarlierFiles(Path directory) {
+    try {
+      LocalFileSystem.INSTANCE.deleteRecursively(directory);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.info("Cannot delete the earlier files in {}: {}", directory, e.toString());
+    }
   }
 
   /** Returns false if it was cancelled. */

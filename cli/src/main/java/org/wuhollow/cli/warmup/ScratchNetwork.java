@@ -63,6 +63,7 @@ final class ScratchNetwork {
   private final String orderingPlugin;
   private final Supplier<List<ContractDefinition>> contracts;
   private final AtomicBoolean isStopped = new AtomicBoolean();
+  private volatile boolean hasFailed;
   private volatile @Nullable Benchmark benchmark;
   private volatile @Nullable Thread uncommonTrafficThread;
 
@@ -157,9 +158,14 @@ final class ScratchNetwork {
 
   void abortLoad(Throwable failure) {
     if (!isStopped.getAndSet(true)) {
+      hasFailed = true;
       LOG.warn("The warm-up failed; the process runs without it", failure);
     }
     requestStop();
+  }
+
+  boolean hasFailed() {
+    return hasFailed;
   }
 
   private void deleteDirectory() throws IOException {

@@ -6,8 +6,6 @@ import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
 import com.google.common.base.Ticker;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +19,6 @@ import org.slf4j.Marker;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeRole;
 import org.wuhollow.protocol.ContractDefinition;
-import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.Transport;
 
 /**
@@ -81,26 +78,15 @@ public final class WarmUp {
       Duration duration,
       Supplier<List<ContractDefinition>> contracts) {
     CompilerPriority.startThread();
-    try {
-      Path path = Files.createTempDirectory("wuhollow-warm-up");
-      // Unlike a node, a client would not find these files at its next start.
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteQuietly(path)));
-      var network =
-          new ScratchNetwork(path.resolve("scratch"), DiskReserve.DEFAULT, plan, "raft", contracts);
+    try (var directory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")))) {
+      Runtime.getRuntime().addShutdownHook(new Thread(directory::close));
+      Path path = directory.getPath().resolve("scratch");
+      var network = new ScratchNetwork(path, DiskReserve.DEFAULT, plan, "raft", contracts);
       new WarmUp(network, duration, callCounter).runNetwork(() -> {});
-      deleteQuietly(path);
     } catch (IOException e) {
       LOG.warn("Skipping the warm-up, which needs a temporary directory: {}", e.toString());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  private static void deleteQuietly(Path directory) {
-    try {
-      LocalFileSystem.INSTANCE.deleteRecursively(directory);
-    } catch (IOException | UncheckedIOException e) {
-      LOG.debug("Cannot delete {}", directory, e);
     }
   }
 
@@ -192,7 +178,9 @@ public final class WarmUp {
       }
     }
     logging.getTurboFilterList().remove(filter);
-    LOG.info(isLoaded ? "Ended the warm-up, since the process has load" : "Warmed up");
+    if (!network.hasFailed()) {
+      LOG.info(isLoaded ? "Ended the warm-up, since the process has load" : "Warmed up");
+    }
   }
 
   /** The default handler of uncaught exceptions would stop the real node. */

@@ -50,7 +50,8 @@ class WarmUpTest {
         waitForMessage(log, "Warmed up");
         cluster.invokeGrain("bank1", "open_account owner=trader1 account=second").assertSuccess();
 
-        assertThat(Files.readString(log)).doesNotContain("warm-up failed");
+        assertThat(Files.readString(log))
+            .doesNotContain("warm-up failed", "Collecting endorsements");
         assertThat(peerPath.resolve("warm-up")).doesNotExist();
         cluster.assertConsistent();
       } finally {
@@ -74,7 +75,8 @@ class WarmUpTest {
             "--port=0",
             "--dir=" + organization);
 
-    assertThat(runUntilMessage(command, "Warmed up")).doesNotContain("warm-up failed");
+    assertThat(runUntilMessage(command, "Warmed up"))
+        .doesNotContain("warm-up failed", "Collecting endorsements");
     assertThat(temporaryDirectory).isDirectoryNotContaining("glob:**/wuhollow-warm-up*");
   }
 

@@ -31,7 +31,10 @@ public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
   private final int organizationId;
   private final Supplier<NetworkConfiguration> configurationSupplier;
   private final AtomicInteger clientCount = new AtomicInteger();
-  private final AtomicBoolean hasCollected = new AtomicBoolean();
+
+  /** A warm-up's log filter recognizes the creating thread, but not the shared event loops. */
+  private final AtomicBoolean shouldLogFirstProposal = new AtomicBoolean(LOG.isInfoEnabled());
+
   private final Counter proposalCounter;
   private @Nullable Collector collector;
 
@@ -87,7 +90,7 @@ public final class PeerCollector implements CollectorEndpoint, AutoCloseable {
 
   private void recordProposals(int proposalCount) {
     proposalCounter.increment(proposalCount);
-    if (proposalCount > 0 && !hasCollected.getAndSet(true)) {
+    if (proposalCount > 0 && shouldLogFirstProposal.getAndSet(false)) {
       LOG.info("Collecting endorsements for the member's clients");
     }
   }
