@@ -56,3 +56,7 @@ One run each. The second, at 358a3f5d, has the other changes of that day too, an
 
 A p99 of 1 s needs cold nodes that carry the load. The real ones first committed 18 s after their start, and carried 12,000 tx/s 6 s later. No client can shorten either.
 The client then needs another 8 s for the operations that it has deferred meanwhile, which wait behind new ones or are refused at 10 s.
+
+## A test near its bound
+
+`refusesNothingWhenThePeakHitsColdNodes` requires no refusal, and a p99 of 1 s. With seeds 1 to 12, none refuses anything, and the p99 is 939 to 1,146 ms; four exceed the bound. The test is deterministic with its seed, and is unchanged.

@@ -84,6 +84,7 @@ public final class WideAreaCluster {
   private final Set<Integer> faultyIds;
   private final List<PayloadWaste> unreportedWaste = new ArrayList<>();
   private final List<Long> latenciesMs = new ArrayList<>();
+  private double linkBytesPerMs = LINK_BYTES_PER_MS;
   private long usefulCount;
   private long wastedCount;
   private long wastedBytes;
@@ -166,6 +167,11 @@ public final class WideAreaCluster {
   public void restartOrderer(int ordererId) {
     orderers.put(ordererId, createOrderer(ordererId));
     getOrderer(ordererId).start();
+  }
+
+  /** Sets the rate at which each orderer sends to all others together. */
+  public void setLinkBytesPerMs(double linkBytesPerMs) {
+    this.linkBytesPerMs = linkBytesPerMs;
   }
 
   public SimulatedScheduler getScheduler(int ordererId) {
@@ -274,7 +280,7 @@ public final class WideAreaCluster {
   private void sendMessage(int senderId, int recipientId, OrdererMessage message) {
     double queueDelayMs =
         Math.max(0, linkIdleTimesMs[senderId] - events.getTimeMs())
-            + message.getSerializedSize() / LINK_BYTES_PER_MS;
+            + message.getSerializedSize() / linkBytesPerMs;
     linkIdleTimesMs[senderId] = events.getTimeMs() + queueDelayMs;
     events.schedule(
         (long) queueDelayMs + SITE_DELAYS_MS[getSiteIndex(senderId)][getSiteIndex(recipientId)],

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.protocol.replication.OrdererMessage.BodyCase;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Slow, paused and returning orderers, in simulated time at 12,000 transactions a second. */
 class StallAtPeakTest {
@@ -126,6 +127,17 @@ class StallAtPeakTest {
 
     assertThat(scenario.getRefusedCount()).isZero();
     assertThat(scenario.computeWorstP99Ms(delayTimeMs + 4_000, 4)).isLessThan(200);
+  }
+
+  @Test
+  @ExpectedFailure("a sudden delay to most peers starts the throttle, as a queue would")
+  void suddenLongDelayToThePeersThrottlesNothing() {
+    PeakScenario scenario = new PeakScenario(1, SMALL_TRANSACTION_BYTES);
+
+    scenario.cluster.getCommitQueue().setDeliveryDelayMs(1_500);
+    scenario.runFor(9_000);
+
+    assertThat(scenario.getRefusedCount()).isZero();
   }
 
   @Test
