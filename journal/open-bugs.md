@@ -45,7 +45,7 @@ Most of these need separate machines at full size.
 - Rotating the encryption key gives a repeated operation a second pending approval request. It applies once.
 - By reading, in 0.5.0: `list_approvals` fails as a whole if the member has confined identities, and a listed request was decided under rules version 4 in a block that is offline.
 - In 0.5.0, a gateway's approval request is bound to its `Preview-Digest` only if the endorsing peer has been upgraded.
-- Cursors from before the activation of rules version 5, and a replica that 0.4.0 wrote last, are not checked against a discarded chain.
+- Cursors from before the activation of rules version 5 are not checked against a discarded chain.
 - `import payments` checks each row alone, so a file above the balance is paid in part.
 - Without an ordering quorum, the console can give "queue is full" as the cause of a wait.
 - `bench` with transfers only offers nothing once its member has no receipt left, and exits with 0.

@@ -55,7 +55,7 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - A lagging peer can endorse an approval under a request that a repeat with a digest has replaced. Authority keys change without an event.
 - A confined identity's transaction under the reference `revoked-token:X` commits in its customer's scope, but is looked up in the member's.
 - `GET /v1/blocks/H` decodes a whole block, which may exceed the memory of its permit. `events --cursor-file` syncs the cursor, but not the output.
-- `replicate --from-height H` fails if its first peer lags below H. After the reuse of a name, grain's event `customer` matches the newcomer's filters.
+- After the reuse of a name, grain's event `customer` matches the newcomer's filters.
 - No report shows which loans to a bank's own customer still need `protect_loan`.
 - Seen: while a replica's peer runs 0.4.0, a former member's rows stay under the newcomer's name. Records of a key that is lost for good slow the healing of others.
 - Seen once: with the payee's bank paused, 2 of 217 uncovered payments ended unsettled after 16 attempts, before their timeout.

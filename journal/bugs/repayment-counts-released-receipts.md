@@ -17,6 +17,4 @@ the index and the replica would show an overdue loan. A rejection that names the
 
 **Test.** `LoanRepaymentsTest.partialRepaymentNeedsNoReleaseCountAfterAMajoritysRelease`, and `ConfidentialGrainInvariantsTest.passesAPartialRepaymentOfSeveralSharesAfterARelease`.
 
-**Open.** The replica's `loans` lists the released `receipts` (`recordOfAReleasedLoanHasNoReceipts`), and has no `outstanding` for an open loan (`recordOfAnOpenLoanHasWhatIsOutstanding`). Both have one cause:
-a formatter sees one record, and neither a release nor an enforcement rewrites the terms. An `outstanding` in open terms would stay after an enforcement, which
-`AgreementStatusTest.noRecordContradictsAnEnforcedLoan` forbids. A fix needs computed columns in the replica's views.
+The replica's `loans` had [the same mistake](replica-loans-ignore-other-records.md).

@@ -84,7 +84,7 @@ final class Batch {
   void addPage(String contract, StatePage page) {
     ContractChanges target = findChanges(contract);
     if (target != null) {
-      page.rows().forEach(row -> target.writeRecord(row.key(), page.height(), row.record()));
+      page.rows().forEach(row -> target.writeRecord(row.key(), page.height(), row.record(), null));
     }
   }
 

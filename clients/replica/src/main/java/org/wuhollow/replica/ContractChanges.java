@@ -13,7 +13,7 @@ import org.wuhollow.client.reader.TransactionContent.KeyChange;
 
 /** The changes of one contract's keys in a batch. Each key is in one table, or is undecoded. */
 final class ContractChanges {
-  /** Where an addition is in the ledger. {@code blockTime} comes from {@link SqlValues}. */
+  /** Where a change is in the ledger. {@code blockTime} comes from {@link SqlValues}. */
   record Origin(EventCursor cursor, int changeIndex, String blockTime) {}
 
   private final String contract;
@@ -30,18 +30,25 @@ final class ContractChanges {
 
   void addChange(KeyChange change, Origin origin) {
     switch (change.kind()) {
-      case WRITE -> writeRecord(change.key(), origin.cursor().height(), change.record());
-      case DELETE -> removeRecord(change.key(), origin.cursor().height(), false);
+      case WRITE -> writeRecord(change.key(), origin.cursor().height(), change.record(), origin);
+      case DELETE -> {
+        postReplacement(change.key(), null, origin);
+        removeRecord(change.key(), origin.cursor().height(), false);
+      }
       case ADD -> addDelta(change, origin);
     }
   }
 
-  void writeRecord(String key, long height, @Nullable String json) {
+  /** {@code origin} is null for a record of the state, which makes no posting. */
+  void writeRecord(String key, long height, @Nullable String json, @Nullable Origin origin) {
     RecordTable table = findTable(key);
     List<@Nullable String> values = table == null ? null : table.convertRecord(json).orElse(null);
     if (table == null || values == null) {
       removeRecord(key, height, true);
     } else {
+      if (origin != null) {
+        postReplacement(key, values, origin);
+      }
       String sqlKey = SqlValues.convertText(key);
       undecodedKeys.remove(sqlKey);
       getChanges(table).writeRow(sqlKey, height, values);
@@ -66,6 +73,17 @@ final class ContractChanges {
     database.execute(
         "INSERT INTO %s (key) SELECT key FROM %s WHERE is_present ON CONFLICT DO NOTHING"
             .formatted(table, stage));
+  }
+
+  /** Precedes the write of {@code values}, which are null for a deletion. */
+  private void postReplacement(String key, @Nullable List<@Nullable String> values, Origin origin) {
+    RecordTable table = findTable(key);
+    if (table != null && table.hasPostings()) {
+      String sqlKey = SqlValues.convertText(key);
+      if (!undecodedKeys.getOrDefault(sqlKey, false)) {
+        getChanges(table).postReplacement(sqlKey, values, origin);
+      }
+    }
   }
 
   private void removeRecord(String key, long height, boolean isUndecoded) {
@@ -96,18 +114,8 @@ final class ContractChanges {
     }
     BigDecimal delta = change.amount() == null ? null : RecordLayout.findDelta(json).orElse(null);
     TableChanges changes = getChanges(table);
-    if (delta != null
-        && table.getType().sum().filter(sum -> !sum.postingTable().isEmpty()).isPresent()) {
-      changes
-          .getPostings()
-          .addNumber(height)
-          .addNumber(origin.cursor().index())
-          .addNumber(origin.changeIndex())
-          .addValue(origin.blockTime())
-          .addValue(sqlKey)
-          .addValue(delta.toPlainString())
-          .addValues(table.removeSum(values))
-          .endRow();
+    if (delta != null && table.hasPostings()) {
+      changes.getPostings().addPosting(origin, sqlKey, delta, values);
     }
     changes.addDelta(sqlKey, height, values, delta);
   }

@@ -56,6 +56,12 @@ interface LedgerSource {
 
   long fetchHeight();
 
+  /** Asks all own peers, since the one that {@link #fetchHeight} asks can lag. */
+  long fetchHighestHeight();
+
+  /** {@code height} is from 1 to that of the ledger. */
+  long fetchBlockTimeMs(long height);
+
   /** {@code height} is from 1 to {@code ledgerHeight}. */
   Hash fetchBlockHash(long height, long ledgerHeight);
 

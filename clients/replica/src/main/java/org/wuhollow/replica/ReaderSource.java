@@ -148,6 +148,16 @@ final class ReaderSource implements LedgerSource {
     return reader.fetchHeight();
   }
 
+  @Override
+  public long fetchHighestHeight() {
+    return reader.fetchHighestHeight();
+  }
+
+  @Override
+  public long fetchBlockTimeMs(long height) {
+    return reader.listBlocks(height, 1).getFirst().timeMs();
+  }
+
   /** Prefers the next block, which the replica needs anyway. Its own can be offline. */
   @Override
   public Hash fetchBlockHash(long height, long ledgerHeight) {

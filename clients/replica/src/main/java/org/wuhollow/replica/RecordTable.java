@@ -77,6 +77,10 @@ final class RecordTable {
         .map(table -> getTableName(contract, table));
   }
 
+  boolean hasPostings() {
+    return getType().sum().filter(sum -> !sum.postingTable().isEmpty()).isPresent();
+  }
+
   /** Returns the index of the field to which deltas add, or -1. */
   int getSumIndex() {
     return sumIndex;

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.EventCursor;
 
 /** The row of {@code wuhollow.replica}: whose replica the database is, and how far it has come. */
@@ -119,18 +122,51 @@ final class ReplicaPosition {
             .filter(cursor::equals)
             .findFirst()
             .orElse(cursor);
+    if (cursor.blockHash().isEmpty()) {
+      checkBlockTime(ledger, ledgerHeight);
+    }
     // The stream checks a cursor that the peer has not reached.
     if (height == 0 || height > ledgerHeight) {
       return;
     }
     EventCursor actual = cursor.withBlockHash(ledger.fetchBlockHash(height, ledgerHeight));
     if (!cursor.blockHash().isEmpty() && !cursor.blockHash().equals(actual.blockHash())) {
-      throw new ReplicaException(
-          "the replica's block %s is of a chain that the members have discarded; use a new database"
-              .formatted(height));
+      throw createDiscardedChainException();
     }
     cursor = actual;
     database.executeUpdate("UPDATE wuhollow.replica SET block_cursor = ?", cursor.toString());
+  }
+
+  /**
+   * Identifies the last block without its hash. A block that replaces it was ordered after a
+   * recovery, and so has a later time. Release 0.4.0 can have stored the time of the next block.
+   */
+  private void checkBlockTime(LedgerSource ledger, long ledgerHeight) throws SQLException {
+    List<Long> storedTimesMs =
+        database.executeQuery(
+            "SELECT (extract(epoch FROM block_time) * 1000)::bigint FROM wuhollow.replica WHERE height > 0 AND isfinite(block_time)",
+            row -> row.getLong(1));
+    if (storedTimesMs.isEmpty()) {
+      return;
+    }
+    if (height > ledgerHeight) {
+      throw new LedgerException(
+          ErrorCode.UNAVAILABLE,
+          "the peer has height %s, and cannot confirm the replica's block %s yet"
+              .formatted(ledgerHeight, height));
+    }
+    long timeMs = storedTimesMs.getFirst();
+    if (ledger.fetchBlockTimeMs(height) != timeMs
+        && (height == ledger.fetchHighestHeight()
+            || ledger.fetchBlockTimeMs(height + 1) != timeMs)) {
+      throw createDiscardedChainException();
+    }
+  }
+
+  private ReplicaException createDiscardedChainException() {
+    return new ReplicaException(
+        "the replica's block %s is of a chain that the members have discarded; use a new database"
+            .formatted(height));
   }
 
   /** Checks first, since the statement waits for every reader of the table. */

@@ -222,9 +222,10 @@ public final class Replicator {
 
   private long chooseStart(long ledgerHeight) {
     long height = range.startHeight().orElse(Math.min(ledgerHeight, range.endHeight()));
-    if (height > ledgerHeight) {
+    long highestHeight = height > ledgerHeight ? ledger.fetchHighestHeight() : ledgerHeight;
+    if (height > highestHeight) {
       throw new ReplicaException(
-          "the start height, " + height + ", is above the ledger's height, " + ledgerHeight);
+          "the start height, " + height + ", is above the ledger's height, " + highestHeight);
     }
     return height;
   }

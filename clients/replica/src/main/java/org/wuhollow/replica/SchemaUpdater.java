@@ -6,9 +6,7 @@ import static org.wuhollow.replica.RecordTable.quoteName;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.wuhollow.contract.RecordType;
@@ -86,7 +84,7 @@ record SchemaUpdater(Database database, String contract) {
     }
     for (RecordType type : newTypes) {
       if (type.view().isPresent()) {
-        replaceView(type, type.view().get(), getJoinedType(type, newTypes));
+        replaceView(type.view().get().name(), new ViewQuery(contract, type, newTypes));
       }
     }
     database.executeUpdate(
@@ -192,44 +190,14 @@ record SchemaUpdater(Database database, String contract) {
     }
   }
 
-  /** A view can be replaced only by one that starts with the same columns. */
-  private void replaceView(RecordType type, RecordType.View view, RecordType joined)
-      throws SQLException {
-    String name = getTableName(contract, view.name());
-    Map<String, String> expressions = new LinkedHashMap<>();
-    database
-        .executeQuery(
+  private void replaceView(String viewName, ViewQuery query) throws SQLException {
+    String name = getTableName(contract, viewName);
+    List<String> columns =
+        database.executeQuery(
             "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?) ORDER BY attnum",
-            row -> quoteName(row.getString(1)),
-            name)
-        .forEach(column -> expressions.put(column, ""));
-    expressions.put("\"key\"", "base.key");
-    expressions.put("\"height\"", "greatest(base.height, joined.height)");
-    for (Field field : type.fields()) {
-      String column = quoteName(field.getColumnName());
-      expressions.put(column, "base." + column);
-    }
-    for (Field field : joined.fields()) {
-      String column = quoteName(field.getColumnName());
-      if (!expressions.getOrDefault(column, "").startsWith("base.")) {
-        expressions.put(column, "joined." + column);
-      } else if (!view.joinFields().contains(field.path())) {
-        expressions.put(column, "coalesce(base." + column + ", joined." + column + ")");
-      }
-    }
-    database.execute(
-        "CREATE OR REPLACE VIEW %s AS SELECT %s FROM %s AS base LEFT JOIN %s AS joined ON %s"
-            .formatted(
-                name,
-                expressions.entrySet().stream()
-                    .map(entry -> entry.getValue() + " AS " + entry.getKey())
-                    .collect(joining(", ")),
-                getTableName(contract, type.name()),
-                getTableName(contract, joined.name()),
-                view.joinFields().stream()
-                    .map(path -> quoteName(type.getField(path).getColumnName()))
-                    .map(column -> "base." + column + " = joined." + column)
-                    .collect(joining(" AND "))));
+            row -> row.getString(1),
+            name);
+    database.execute("CREATE OR REPLACE VIEW " + name + " AS " + query.buildQuery(columns));
   }
 
   private Optional<String> findPostingTable(RecordType type) {
@@ -247,17 +215,22 @@ record SchemaUpdater(Database database, String contract) {
     return new RecordTable(contract, type).removeSum(type.fields());
   }
 
-  private static boolean isViewKept(
-      RecordType old, List<RecordType> oldTypes, List<RecordType> newTypes) {
-    return findSuccessor(old, newTypes).flatMap(RecordType::view).equals(old.view())
-        && Stream.of(old, getJoinedType(old, oldTypes))
-            .allMatch(
-                type ->
-                    findSuccessor(type, newTypes)
-                        .filter(
-                            next ->
-                                subtractColumns(type.fields(), next.fields()).findAny().isEmpty())
-                        .isPresent());
+  /** Other substitutions change no column, so the view is replaced without a drop. */
+  private boolean isViewKept(RecordType old, List<RecordType> oldTypes, List<RecordType> newTypes) {
+    return findSuccessor(old, newTypes)
+            .flatMap(SchemaUpdater::findPlainView)
+            .equals(findPlainView(old))
+        && new ViewQuery(contract, old, oldTypes)
+            .listSourceTypes().stream()
+                .allMatch(
+                    type ->
+                        findSuccessor(type, newTypes)
+                            .filter(
+                                next ->
+                                    subtractColumns(type.fields(), next.fields())
+                                        .findAny()
+                                        .isEmpty())
+                            .isPresent());
   }
 
   /** A newly indexed field can be too long, and one that is no longer indexed can fit again. */
@@ -274,9 +247,9 @@ record SchemaUpdater(Database database, String contract) {
         .findFirst();
   }
 
-  private static RecordType getJoinedType(RecordType type, List<RecordType> types) {
-    String name = type.view().orElseThrow().joinedType();
-    return types.stream().filter(other -> other.name().equals(name)).findFirst().orElseThrow();
+  private static Optional<RecordType.View> findPlainView(RecordType type) {
+    return type.view()
+        .map(view -> new RecordType.View(view.name(), view.joinedType(), view.joinFields()));
   }
 
   private static Stream<Field> subtractColumns(List<Field> fields, List<Field> others) {

@@ -93,6 +93,11 @@ final class SqlValues {
     return converted.toString();
   }
 
+  /** Returns a literal of a converted value, whatever {@code standard_conforming_strings} is. */
+  static String quoteText(String value) {
+    return "E'" + value.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
   static String convertTime(Instant time) {
     if (time.isAfter(MAX_TIME)) {
       return "infinity";

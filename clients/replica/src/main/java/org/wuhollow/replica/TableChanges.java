@@ -29,10 +29,11 @@ final class TableChanges {
   /** Sorted, so that the merge visits each page of the primary key once. */
   private final Map<String, Change> changesByKey = new TreeMap<>();
 
-  private final CopyBuffer postings = new CopyBuffer();
+  private final Postings postings;
 
   TableChanges(RecordTable table) {
     this.table = table;
+    postings = new Postings(table);
   }
 
   void writeRow(String key, long height, List<@Nullable String> values) {
@@ -66,23 +67,37 @@ final class TableChanges {
     }
   }
 
-  /** Its columns are those of {@link #writeChanges}. */
-  CopyBuffer getPostings() {
+  Postings getPostings() {
     return postings;
   }
 
-  void writeChanges(Database database) throws SQLException {
-    List<Field> fields = table.getType().fields();
-    String postingTable = table.findPostingTableName().orElse(null);
-    if (postingTable != null) {
-      database.copyRows(
-          postingTable
-              + " (height, transaction_index, change_index, block_time, key, delta"
-              + RecordTable.listColumns(table.removeSum(fields))
-              + ")",
-          postings);
+  /**
+   * Posts the change of the sum by a write of {@code values}, or without them by a deletion, unless
+   * it is 0 or unknown. Must precede that change.
+   */
+  void postReplacement(
+      String key, @Nullable List<@Nullable String> values, ContractChanges.Origin origin) {
+    Change previous = changesByKey.get(key);
+    String newSum = values == null ? "0" : values.get(table.getSumIndex());
+    String oldSum =
+        previous == null || previous.operation() == Operation.DELETE
+            ? "0"
+            : previous.values().get(table.getSumIndex());
+    if (newSum == null || oldSum == null) {
+      return;
     }
+    BigDecimal delta = new BigDecimal(newSum).subtract(new BigDecimal(oldSum));
+    if (previous == null || previous.operation() == Operation.ADD) {
+      postings.addRelativePosting(
+          origin, key, delta, values == null && previous != null ? previous.values() : values);
+    } else if (delta.signum() != 0) {
+      postings.addPosting(origin, key, delta, values == null ? previous.values() : values);
+    }
+  }
 
+  void writeChanges(Database database) throws SQLException {
+    postings.writeRows(database);
+    List<Field> fields = table.getType().fields();
     var rows = new CopyBuffer();
     Set<Operation> operations = EnumSet.noneOf(Operation.class);
     changesByKey.forEach(

@@ -42,6 +42,7 @@ final class FakeLedger implements LedgerSource {
   private volatile long chainId;
   private volatile boolean isKeyMissing;
   private volatile long firstStateHeight;
+  private volatile long lagBlockCount;
 
   FakeLedger(List<RecordType> types, KeyChange... openingState) {
     version = new Version(1, types, json -> json);
@@ -103,9 +104,14 @@ final class FakeLedger implements LedgerSource {
     memberNames = namesById;
   }
 
-  /** Gives every block another hash. */
+  /** Gives every block another hash and time. */
   void replaceChain() {
     chainId = 1;
+  }
+
+  /** Lowers what {@link #fetchHeight} returns. */
+  void setLagBlockCount(long blockCount) {
+    lagBlockCount = blockCount;
   }
 
   void setFirstStateHeight(long height) {
@@ -163,7 +169,17 @@ final class FakeLedger implements LedgerSource {
 
   @Override
   public long fetchHeight() {
+    return fetchHighestHeight() - lagBlockCount;
+  }
+
+  @Override
+  public long fetchHighestHeight() {
     return blocks.size() - 1L;
+  }
+
+  @Override
+  public long fetchBlockTimeMs(long height) {
+    return 1_000 * height + chainId;
   }
 
   @Override
@@ -228,7 +244,7 @@ final class FakeLedger implements LedgerSource {
 
       @Override
       public OptionalLong findBlockTimeMs() {
-        return OptionalLong.of(1_000 * cursor.height());
+        return OptionalLong.of(fetchBlockTimeMs(cursor.height()));
       }
 
       @Override

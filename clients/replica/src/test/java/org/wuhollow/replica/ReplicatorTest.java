@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
@@ -40,7 +41,8 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.TransactionContent;
 import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.contract.RecordType;
-import org.wuhollow.testsupport.ExpectedFailure;
+import org.wuhollow.contract.RecordType.Condition;
+import org.wuhollow.contract.RecordType.Substitution;
 import org.wuhollow.testsupport.PostgresServer;
 
 /** Runs against a real PostgreSQL. */
@@ -58,6 +60,7 @@ class ReplicatorTest {
   private final List<String> messages = new CopyOnWriteArrayList<>();
   private String url;
   private Duration statementTimeout = TIMEOUT;
+  private long startHeight;
 
   private static final class SimulatedCrash extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -190,17 +193,15 @@ class ReplicatorTest {
           }
         });
     int transactionCount = 0;
-    int postingCount = 0;
+    List<String> expectedPostings = new ArrayList<>();
     int crashCount = 0;
     for (int round = 0; round < 25; round++) {
       for (int blockCount = 1 + random.nextInt(3); blockCount > 0; blockCount--) {
         KeyChange[] changes = new KeyChange[random.nextInt(40)];
         for (int index = 0; index < changes.length; index++) {
+          Map<String, String> earlier = new TreeMap<>(model);
           changes[index] = drawChange(random, model);
-          postingCount +=
-              changes[index].kind() == KeyChange.Kind.ADD && changes[index].amount() != null
-                  ? 1
-                  : 0;
+          findPosting(changes[index], earlier, model).ifPresent(expectedPostings::add);
         }
         ledger.addBlock(changes);
         transactionCount += changes.length;
@@ -216,7 +217,8 @@ class ReplicatorTest {
     }
     assertThat(select("count(*) FROM wuhollow.transactions"))
         .containsExactly("" + transactionCount);
-    assertThat(select("count(*) FROM shop.postings")).containsExactly("" + postingCount);
+    assertThat(select("key, delta FROM shop.postings ORDER BY height, transaction_index"))
+        .isEqualTo(expectedPostings);
     assertThat(crashCount).isGreaterThan(3);
   }
 
@@ -313,7 +315,6 @@ class ReplicatorTest {
   }
 
   @Test
-  @ExpectedFailure("a write of a sum, such as a site's first receipt, makes no posting")
   void postingsAddUpToASumThatWasWritten() throws Exception {
     var ledger = new FakeLedger(List.of(ACCOUNTS));
     ledger.addBlock(createWrite("account/1", "{\"balance\":10}"), createAddition("account/1", 3L));
@@ -321,6 +322,105 @@ class ReplicatorTest {
     replicate(ledger);
 
     assertThat(select("sum(delta) FROM shop.postings")).containsExactly("13");
+  }
+
+  @Test
+  void postingOfADeletionHasTheFieldsOfItsRecord() throws Exception {
+    var ledger =
+        new FakeLedger(
+            List.of(ACCOUNTS.withFields(TEXT, "site")),
+            createWrite("account/1", "{\"balance\":10,\"site\":\"a\"}"));
+    ledger.addBlock(
+        createDeletion("account/1"),
+        createWrite("account/2", "{\"balance\":4,\"site\":\"b\"}"),
+        createDeletion("account/2"));
+
+    replicate(ledger);
+
+    assertThat(select("site, delta FROM shop.postings ORDER BY transaction_index"))
+        .containsExactly("a|-10", "b|4", "b|-4");
+  }
+
+  @Test
+  void writeMakesNoPostingWhileTheEarlierSumHasYetToBeLoaded() throws Exception {
+    var ledger = new FakeLedger(List.of(ITEMS), createWrite("account/1", "{\"balance\":10}"));
+    replicate(ledger);
+    PostgresServer.executeSql(url, "DELETE FROM shop._undecoded");
+    ledger.installVersion(2, List.of(ITEMS, ACCOUNTS), json -> json);
+    ledger.addBlock(createWrite("account/1", "{\"balance\":11}"));
+    ledger.setFirstStateHeight(1);
+
+    replicate(ledger);
+
+    assertThat(select("balance FROM shop.accounts")).containsExactly("11");
+    assertThat(select("delta FROM shop.postings")).isEmpty();
+  }
+
+  @Test
+  void substitutionsChangeAViewWithoutADropOrALoad() throws Exception {
+    RecordType statuses = RecordType.of("statuses", "status/").withFields(TEXT, "name", "status");
+    RecordType rulings = RecordType.of("rulings", "ruling/").withFields(TEXT, "name", "decision");
+    RecordType items =
+        ITEMS
+            .withFields(DECIMAL, "total", "paid", "rest")
+            .withFields(JSON, "tags")
+            .withFields(TEXT, "note")
+            .withView("deals", "statuses", "name");
+    var ledger = new FakeLedger(List.of(items, statuses, rulings));
+    for (String name : List.of("a", "b", "c")) {
+      ledger.addBlock(
+          createWrite(
+              "item/" + name, "{\"name\":\"" + name + "\",\"total\":9.5,\"paid\":2,\"tags\":[1]}"));
+    }
+    ledger.addBlock(
+        createWrite("status/a", "{\"name\":\"a\",\"status\":\"open\"}"),
+        createWrite("status/b", "{\"name\":\"b\",\"status\":\"it's \\\\\"}"));
+    ledger.addBlock(
+        createWrite("ruling/1", "{\"name\":\"a\",\"decision\":\"release\"}"),
+        createWrite("ruling/2", "{\"name\":\"a\",\"decision\":\"release\"}"),
+        createWrite("ruling/3", "{\"name\":\"b\",\"decision\":\"bar\"}"));
+    replicate(ledger);
+    PostgresServer.executeSql(url, "CREATE VIEW own_view AS SELECT * FROM shop.deals");
+    var open = new Condition("statuses", "status", "open");
+    var quoted = new Condition("statuses", "status", "it's \\");
+    var released = new Condition("rulings", "decision", "release");
+    List<Substitution> substitutions =
+        List.of(
+            Substitution.ofDifference(open, "rest", "total", "paid"),
+            Substitution.ofConstant(released, "rest", "1"),
+            Substitution.ofConstant(quoted, "rest", "0"),
+            Substitution.ofConstant(quoted, "note", "'\\"),
+            Substitution.ofConstant(quoted, "paid", "no number"),
+            Substitution.ofConstant(released, "tags", "[]"));
+    ledger.installVersion(
+        1, List.of(items.withSubstitutions(substitutions), statuses, rulings), json -> json);
+    ledger.setFirstStateHeight(Long.MAX_VALUE);
+
+    replicate(ledger);
+
+    assertThat(select("name, height, paid, rest, tags, note FROM own_view ORDER BY name"))
+        .containsExactly("a|5|2|7.5|[]|null", "b|4|null|0|[1]|'\\", "c|3|2|null|[1]|null");
+
+    PostgresServer.executeSql(url, "DROP VIEW own_view");
+    ledger.setFirstStateHeight(0);
+    ledger.installVersion(2, List.of(items, statuses), json -> json);
+    replicate(ledger);
+    assertThat(select("DISTINCT rest, tags FROM shop.deals")).containsExactly("null|[1]");
+  }
+
+  @Test
+  void startsAtAHeightThatOnlyTheFirstPeerLacks() throws Exception {
+    var ledger = new FakeLedger(List.of(ITEMS));
+    ledger.addBlock(createWrite("item/1", "{}"));
+    ledger.addBlock(createWrite("item/2", "{}"));
+    ledger.setLagBlockCount(1);
+
+    startHeight = 3;
+    assertRefused(ledger, "the start height, 3, is above the ledger's height, 2");
+    startHeight = 2;
+    assertThat(createReplicator(ledger, 2).replicate()).isEqualTo(2);
+
+    assertThat(select("count(*) FROM shop.items")).containsExactly("2");
   }
 
   @Test
@@ -395,12 +495,48 @@ class ReplicatorTest {
     ledger.addBlock(createAddition("account/1", 4L));
     replicate(ledger);
     ledger.addBlock();
-    PostgresServer.executeSql(url, "UPDATE wuhollow.replica SET height = 3");
+    PostgresServer.executeSql(
+        url, "UPDATE wuhollow.replica SET height = 3, block_time = to_timestamp(3)");
     ledger.addBlock(createAddition("account/1", 5L));
 
     replicate(ledger);
 
     assertThat(select("balance FROM shop.accounts")).containsExactly("12");
+  }
+
+  @Test
+  void refusesADiscardedChainThatThePreviousReleaseHasWritten() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    ledger.addBlock(createAddition("account/1", 1_000L));
+    replicate(ledger);
+    PostgresServer.executeSql(url, "ALTER TABLE wuhollow.replica DROP COLUMN block_cursor");
+    var recovered = new FakeLedger(List.of(ACCOUNTS));
+    recovered.replaceChain();
+
+    Future<Long> replicator = startReplicator(recovered, 2);
+    waitUntil(() -> messages.stream().anyMatch(message -> message.contains("cannot confirm")));
+    recovered.addBlock(createAddition("account/1", 7L));
+    recovered.addBlock(createAddition("account/1", 8L));
+
+    assertThat(replicator)
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withMessageContaining("have discarded");
+    assertThat(select("balance FROM shop.accounts")).containsExactly("1000");
+  }
+
+  @Test
+  void continuesAfterThePreviousReleaseHasStoredTheNextBlocksTime() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    ledger.addBlock(createAddition("account/1", 3L));
+    replicate(ledger);
+    PostgresServer.executeSql(
+        url, "UPDATE wuhollow.replica SET block_cursor = NULL, block_time = to_timestamp(2)");
+    ledger.addBlock(createAddition("account/1", 4L));
+
+    replicate(ledger);
+
+    assertThat(select("balance FROM shop.accounts")).containsExactly("7");
   }
 
   @Test
@@ -650,6 +786,18 @@ class ReplicatorTest {
     return createAddition(key, choice == 3 ? null : Long.valueOf(amount));
   }
 
+  private static Optional<String> findPosting(
+      KeyChange change, Map<String, String> before, Map<String, String> after) {
+    if (change.kind() == KeyChange.Kind.ADD) {
+      return Optional.ofNullable(change.amount()).map(amount -> change.key() + "|" + amount);
+    }
+    String oldSum = before.getOrDefault(change.key(), "0");
+    String newSum = after.getOrDefault(change.key(), "0");
+    return oldSum.startsWith("un") || newSum.startsWith("un") || oldSum.equals(newSum)
+        ? Optional.empty()
+        : Optional.of(change.key() + "|" + (Long.parseLong(newSum) - Long.parseLong(oldSum)));
+  }
+
   private void assertRefused(FakeLedger ledger, String expectedMessage) {
     assertThatThrownBy(() -> replicate(ledger))
         .isInstanceOf(ReplicaException.class)
@@ -681,7 +829,7 @@ class ReplicatorTest {
     return new Replicator(
         ledger,
         new DatabaseAddress(url, null),
-        new Replicator.Range(OptionalLong.of(0), endHeight),
+        new Replicator.Range(OptionalLong.of(startHeight), endHeight),
         messages::add,
         statementTimeout);
   }

@@ -27,6 +27,7 @@ public record RecordType(
   public static final int MAX_FIELDS = 128;
   public static final int MAX_INDEXES = 8;
   public static final int MAX_INDEX_FIELDS = 5;
+  public static final int MAX_SUBSTITUTIONS = 16;
 
   private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_]{0,47}");
 
@@ -100,11 +101,60 @@ public record RecordType(
    * Shows each record together with that of {@code joinedType} which has equal {@code joinFields}.
    * The latter supplies the fields that the former lacks.
    */
-  public record View(String name, String joinedType, List<String> joinFields) {
+  public record View(
+      String name, String joinedType, List<String> joinFields, List<Substitution> substitutions) {
     public View {
       checkName("view", name);
       joinFields = List.copyOf(joinFields);
+      substitutions = List.copyOf(substitutions);
       require(!joinFields.isEmpty(), "view '" + name + "' has no joinFields");
+      require(
+          substitutions.size() <= MAX_SUBSTITUTIONS,
+          "view '" + name + "' has over " + MAX_SUBSTITUTIONS + " substitutions");
+    }
+
+    public View(String name, String joinedType, List<String> joinFields) {
+      this(name, joinedType, joinFields, List.of());
+    }
+  }
+
+  /**
+   * Holds for a row of a view if a record of {@code type} has the row's {@code joinFields}, and
+   * {@code text} in its {@code TEXT} field {@code path}.
+   */
+  public record Condition(String type, String path, String text) {}
+
+  /**
+   * Gives a view's field another value where {@code condition} holds. That is for a fact which
+   * another key records. Of several for one field, the first that holds applies.
+   *
+   * @param constant the value's text, or empty for NULL
+   * @param operandPaths unless empty, the value is the first of these fields less the others
+   */
+  public record Substitution(
+      Condition condition, String path, Optional<String> constant, List<String> operandPaths) {
+    public Substitution {
+      operandPaths = List.copyOf(operandPaths);
+      require(
+          constant.isEmpty() || operandPaths.isEmpty(),
+          "the substitution of '" + path + "' has both a constant and operandPaths");
+      require(
+          operandPaths.size() <= MAX_FIELDS,
+          "the substitution of '" + path + "' has over " + MAX_FIELDS + " operandPaths");
+    }
+
+    public static Substitution ofNull(Condition condition, String path) {
+      return new Substitution(condition, path, Optional.empty(), List.of());
+    }
+
+    public static Substitution ofConstant(Condition condition, String path, String constant) {
+      return new Substitution(condition, path, Optional.of(constant), List.of());
+    }
+
+    /** All fields are {@code DECIMAL}. */
+    public static Substitution ofDifference(
+        Condition condition, String path, String... operandPaths) {
+      return new Substitution(condition, path, Optional.empty(), List.of(operandPaths));
     }
   }
 
@@ -187,6 +237,21 @@ public record RecordType(
         Optional.of(new View(viewName, joinedType, List.of(joinFields))));
   }
 
+  /** Replaces the substitutions of the view that {@link #withView} has declared. */
+  public RecordType withSubstitutions(List<Substitution> substitutions) {
+    View declared =
+        view.orElseThrow(
+            () -> new IllegalArgumentException("record type '" + name + "' has no view"));
+    return new RecordType(
+        name,
+        keyPrefix,
+        fields,
+        indexes,
+        sum,
+        Optional.of(
+            new View(declared.name, declared.joinedType, declared.joinFields, substitutions)));
+  }
+
   public Field getField(String path) {
     return getField(fields, path);
   }
@@ -209,15 +274,19 @@ public record RecordType(
   }
 
   private void checkView(View declared, List<RecordType> types) {
-    RecordType joined =
-        types.stream()
-            .filter(type -> type.name.equals(declared.joinedType))
-            .findAny()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "joinedType '" + declared.joinedType + "' is not declared"));
-    declared.joinFields.forEach(path -> checkFieldType(joined.fields, path, getField(path).type()));
+    RecordType joined = getJoinableType(declared, declared.joinedType, types);
+    for (Substitution substitution : declared.substitutions) {
+      Condition condition = substitution.condition;
+      checkFieldType(
+          getJoinableType(declared, condition.type, types).fields, condition.path, FieldType.TEXT);
+      checkFieldType(
+          fields,
+          substitution.path,
+          substitution.operandPaths.isEmpty()
+              ? getField(substitution.path).type()
+              : FieldType.DECIMAL);
+      substitution.operandPaths.forEach(path -> checkFieldType(fields, path, FieldType.DECIMAL));
+    }
     for (Field field : fields) {
       require(
           joined.fields.stream()
@@ -227,6 +296,18 @@ public record RecordType(
                           && other.type() != field.type()),
           "field '" + field.path() + "' has two types in view '" + declared.name + "'");
     }
+  }
+
+  private RecordType getJoinableType(View declared, String typeName, List<RecordType> types) {
+    RecordType joined =
+        types.stream()
+            .filter(type -> type.name.equals(typeName))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException("joinedType '" + typeName + "' is not declared"));
+    declared.joinFields.forEach(path -> checkFieldType(joined.fields, path, getField(path).type()));
+    return joined;
   }
 
   private RecordType appendFields(List<Field> added) {

@@ -9,6 +9,8 @@ import static org.wuhollow.contract.RecordType.FieldType.TIME;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.contract.spi.RecordTypeCodec;
 
 class RecordTypeTest {
@@ -31,6 +33,46 @@ class RecordTypeTest {
       byte[] truncated = Arrays.copyOf(encoded, length);
       assertThatIllegalArgumentException().isThrownBy(() -> RecordTypeCodec.decode(truncated));
     }
+  }
+
+  @Test
+  void substitutionsFollowTheEncodingOfThePreviousRelease() {
+    var condition = new RecordType.Condition("statuses", "customer", "F1");
+    List<RecordType> types =
+        List.of(
+            TERMS.withSubstitutions(
+                List.of(
+                    RecordType.Substitution.ofNull(condition, "offer.expires"),
+                    RecordType.Substitution.ofConstant(condition, "customer", ""),
+                    RecordType.Substitution.ofDifference(
+                        condition, "balance", "balance", "balance"))),
+            STATUSES);
+
+    byte[] encoded = RecordTypeCodec.encode(types);
+
+    assertThat(RecordTypeCodec.decode(encoded)).isEqualTo(types);
+    assertThat(encoded).startsWith(RecordTypeCodec.encode(List.of(TERMS, STATUSES)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "absent, customer, balance, balance, 'absent'",
+    "statuses, owner, balance, balance, type TEXT",
+    "statuses, customer, absent, balance, not declared",
+    "statuses, customer, customer, balance, type DECIMAL",
+    "statuses, customer, balance, customer, type DECIMAL"
+  })
+  void refusesASubstitutionThatNoViewCouldCompute(
+      String type, String conditionPath, String path, String operandPath, String expectedMessage) {
+    var substitution =
+        RecordType.Substitution.ofDifference(
+            new RecordType.Condition(type, conditionPath, "x"), path, operandPath);
+
+    assertRefused(
+        () ->
+            RecordType.checkTypes(
+                List.of(TERMS.withSubstitutions(List.of(substitution)), STATUSES)),
+        expectedMessage);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.OrganizationNames;
 import org.wuhollow.contract.RecordFormatter;
@@ -230,6 +231,10 @@ final class GrainRecordFormatter implements RecordFormatter {
   }
 
   private static void writeDisputeRecord(RecordJson writer, KeySegments key, byte[] value) {
+    if (key.getType().equals("ruling") && key.getOrganizationId(3) != GuardRule.MAJORITY_ID) {
+      // Any member can write such a key under its own ID.
+      throw new IllegalArgumentException("a ruling's key does not have the guard of a majority");
+    }
     var loanWriter = new LoanJson(writer);
     loanWriter.writeParties(key.toLoanId());
     switch (key.getType()) {

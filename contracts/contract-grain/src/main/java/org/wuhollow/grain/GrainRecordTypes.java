@@ -11,6 +11,8 @@ import static org.wuhollow.contract.RecordType.FieldType.TIME;
 import java.util.List;
 import java.util.stream.Stream;
 import org.wuhollow.contract.RecordType;
+import org.wuhollow.contract.RecordType.Condition;
+import org.wuhollow.contract.RecordType.Substitution;
 
 /** Declares every field that {@link GrainRecordFormatter} writes, except for {@code kind}. */
 final class GrainRecordTypes {
@@ -113,7 +115,8 @@ final class GrainRecordTypes {
             .withFields(JSON, "receipts", "amendment")
             .withIndex("bank", "loan")
             .withIndex("borrower", "customer")
-            .withView("loans", "loan_statuses", "bank", "borrower", "loan"),
+            .withView("loans", "loan_statuses", "bank", "borrower", "loan")
+            .withSubstitutions(listLoanSubstitutions()),
         createLoanType("loan_statuses", "loan/")
             .withFields(TEXT, "status")
             .withIndex("bank", "loan"),
@@ -122,6 +125,22 @@ final class GrainRecordTypes {
         createLoanType("rulings", "ruling/").withFields(TEXT, "decision").withFields(JSON, "votes"),
         createLoanType("tenders", "tender/").withFields(TEXT, "account"),
         RecordType.of("tender_queues", "tender-queue/").withFields(JSON, "loans"));
+  }
+
+  /** Neither an enforcement nor a release rewrites the terms, nor did a repayment of version 1. */
+  private static List<Substitution> listLoanSubstitutions() {
+    var open = new Condition("loan_statuses", "status", "open");
+    var enforced = new Condition("loan_statuses", "status", "enforced");
+    var repaid = new Condition("loan_statuses", "status", "repaid");
+    var released = new Condition("rulings", "decision", "release");
+    return List.of(
+        Substitution.ofDifference(open, "outstanding", "repayment", "repaid"),
+        Substitution.ofConstant(enforced, "outstanding", "0"),
+        Substitution.ofConstant(repaid, "outstanding", "0"),
+        Substitution.ofDifference(repaid, "repaid", "repayment"),
+        Substitution.ofConstant(released, "receipts", "[]"),
+        Substitution.ofNull(released, "amendment"),
+        Substitution.ofNull(enforced, "amendment"));
   }
 
   private static List<RecordType> listCreditTypes() {

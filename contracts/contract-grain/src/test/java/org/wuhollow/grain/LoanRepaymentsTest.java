@@ -14,7 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.contract.SecretAmount;
 import org.wuhollow.contract.SecretReader;
+import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.grain.model.Ruling;
 import org.wuhollow.testsupport.ExpectedFailure;
 
 /** By weight, the three receipts secure 700, 200 and 100. */
@@ -53,16 +55,6 @@ class LoanRepaymentsTest extends LoanTestBase {
     LoanTerms terms = LoanTerms.decode(value);
     assertThat(requested)
         .contains(terms.principal().amount(), terms.interest(), terms.servicing().repaid());
-  }
-
-  @Test
-  @ExpectedFailure("the replica's loans.outstanding is NULL for an open loan")
-  void recordOfAnOpenLoanHasWhatIsOutstanding() {
-    String key = "loan-terms/4/2/L1";
-    byte[] value = harness.findEntry(key).orElseThrow().value();
-
-    assertThat(new GrainRecordFormatter().formatValue(key, value, Integer::toString).orElseThrow())
-        .contains("\"outstanding\"");
   }
 
   @Test
@@ -186,15 +178,14 @@ class LoanRepaymentsTest extends LoanTestBase {
   }
 
   @Test
-  @ExpectedFailure("the replica's loans.receipts lists the receipts that a majority has released")
-  void recordOfAReleasedLoanHasNoReceipts() {
-    invoke(seller, DISPUTE);
-    voteByMajority("release");
-    String key = "loan-terms/4/2/L1";
-    byte[] value = harness.findEntry(key).orElseThrow().value();
+  void rulingUnderAMembersOwnIdIsNotDecoded() {
+    byte[] value = new Ruling(Ruling.Decision.RELEASE, List.of()).encode();
+    var formatter = new GrainRecordFormatter();
 
-    assertThat(new GrainRecordFormatter().formatValue(key, value, Integer::toString).orElseThrow())
-        .contains("\"receipts\":[]");
+    assertThat(formatter.formatValue("ruling/4/2/2/L1", value, Integer::toString)).isEmpty();
+    assertThat(
+            formatter.formatValue(GrainKeys.buildRulingKey(4, 2, "L1"), value, Integer::toString))
+        .isPresent();
   }
 
   /** A transaction cannot branch on an amount, and the end of a loan is public. */

@@ -67,6 +67,18 @@ class ReplicaTest {
         processes.forEach(Process::destroyForcibly);
         load.join();
       }
+      cluster
+          .invokeGrain("warehouse1", "register_site site=late location=Iowa license=L9")
+          .assertSuccess();
+      cluster
+          .invokeGrain(
+              "warehouse1",
+              "issue_receipt site=late ticket=LATE1 serial=99999999999 owner=trader1 commodity=corn grade=2 gross=1000")
+          .assertSuccess();
+      cluster
+          .invokeGrain(
+              "warehouse1", "adjust_stock site=late commodity=corn measured=990 reason=count")
+          .assertSuccess();
       cluster.assertConsistent();
 
       try (LedgerReader reader =
@@ -78,7 +90,9 @@ class ReplicaTest {
             .isEqualTo(height);
         JsonNode state = readState(cluster, height);
         assertRecords(url, reader.listRecordTypes("grain"), state);
-        assertPostings(url, readState(cluster, 0), state);
+        JsonNode openingState = readState(cluster, 0);
+        assertPostings(url, openingState, state);
+        assertStockPostings(url, openingState, state);
         assertTransactions(url, reader, height);
 
         String lateUrl = server.createDatabase("");
@@ -250,6 +264,27 @@ class ReplicaTest {
                 "SELECT DISTINCT bank = 'bank1' OR owner = 'bank1' FROM grain.accounts WHERE balance IS NULL"))
         .as("whether an unknown balance is the member's own")
         .doesNotContain("t");
+  }
+
+  private static void assertStockPostings(String url, JsonNode openingState, JsonNode state)
+      throws SQLException {
+    Map<String, BigDecimal> stocks = readStocks(openingState);
+    for (String posting :
+        PostgresServer.executeSql(url, "SELECT key, delta FROM grain.stock_postings")) {
+      String[] columns = posting.split("\\|", -1);
+      stocks.merge(columns[0], new BigDecimal(columns[1]), BigDecimal::add);
+    }
+    assertThat(stocks).isNotEmpty().isEqualTo(readStocks(state));
+  }
+
+  private static Map<String, BigDecimal> readStocks(JsonNode state) {
+    Map<String, BigDecimal> stocks = new TreeMap<>();
+    for (JsonNode row : state) {
+      if (row.get("key").asText().startsWith("balance/")) {
+        stocks.put(row.get("key").asText(), new BigDecimal(row.at("/value/quantity").asText()));
+      }
+    }
+    return stocks;
   }
 
   private static void assertTransactions(String url, LedgerReader reader, long endHeight)

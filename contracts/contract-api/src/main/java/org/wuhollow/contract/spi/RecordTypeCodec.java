@@ -26,6 +26,12 @@ public final class RecordTypeCodec {
     var bytes = new ByteArrayOutputStream();
     try (var output = new DataOutputStream(bytes)) {
       writeList(output, RecordType.checkTypes(types), type -> writeType(output, type));
+      // Last, where release 0.4.0 does not read them.
+      if (types.stream().anyMatch(type -> !listSubstitutions(type).isEmpty())) {
+        for (RecordType type : types) {
+          writeList(output, listSubstitutions(type), item -> writeSubstitution(output, item));
+        }
+      }
     } catch (IOException e) {
       throw new IllegalArgumentException("a text of the record types is too long", e);
     }
@@ -34,7 +40,16 @@ public final class RecordTypeCodec {
 
   public static List<RecordType> decode(byte[] encoded) {
     try (var input = new DataInputStream(new ByteArrayInputStream(encoded))) {
-      return RecordType.checkTypes(readList(input, () -> readType(input)));
+      List<RecordType> types = readList(input, () -> readType(input));
+      if (input.available() > 0) {
+        for (int index = 0; index < types.size(); index++) {
+          List<RecordType.Substitution> items = readList(input, () -> readSubstitution(input));
+          if (!items.isEmpty()) {
+            types.set(index, types.get(index).withSubstitutions(items));
+          }
+        }
+      }
+      return RecordType.checkTypes(types);
     } catch (IOException e) {
       throw new IllegalArgumentException("the encoding of the record types is malformed", e);
     }
@@ -87,6 +102,29 @@ public final class RecordTypeCodec {
             () ->
                 new RecordType.View(
                     input.readUTF(), input.readUTF(), readList(input, input::readUTF))));
+  }
+
+  private static List<RecordType.Substitution> listSubstitutions(RecordType type) {
+    return type.view().map(RecordType.View::substitutions).orElse(List.of());
+  }
+
+  private static void writeSubstitution(DataOutputStream output, RecordType.Substitution item)
+      throws IOException {
+    output.writeUTF(item.condition().type());
+    output.writeUTF(item.condition().path());
+    output.writeUTF(item.condition().text());
+    output.writeUTF(item.path());
+    writeList(output, item.constant().stream().toList(), output::writeUTF);
+    writeList(output, item.operandPaths(), output::writeUTF);
+  }
+
+  private static RecordType.Substitution readSubstitution(DataInputStream input)
+      throws IOException {
+    return new RecordType.Substitution(
+        new RecordType.Condition(input.readUTF(), input.readUTF(), input.readUTF()),
+        input.readUTF(),
+        readOptional(input, input::readUTF),
+        readList(input, input::readUTF));
   }
 
   private static <T> void writeList(DataOutputStream output, List<T> items, ItemWriter<T> writer)
