@@ -55,7 +55,6 @@ Most of these need separate machines at full size.
 
 ## Gaps in the tests
 
-- For 0.4.0, `PreviousReleaseTest` checks no secret balance, and `ActivationTest` not the version of grain in force.
 - No test has a power loss under the history, or reads across a contract's upgrade.
 - `MembershipPartitionTest` no longer has a founder with an unordered update in `updates.bin`, and `OutdatedUpdatesFileTest` no longer heals an orderer through a moved peer.
 - The [stamp of a directory](directory-stamp.md) has run only on ext4, and without a reboot.

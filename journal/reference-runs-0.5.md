@@ -66,3 +66,21 @@ An unaudited run of 358a3f5d refused nothing for the site's loss (worst second 1
 which one machine cannot show. 256 machines are the smallest cluster with 240 peers, the orderers and the load.
 
 **Second question.** After a power loss at peak, what do the nodes wait for before the first commit, under both plugins? When do current reports answer again after overload? Both depend on 40 million keys, 2-core machines and the round trips of the reference setup.
+
+### 240 one-core peers at c411805a
+
+One run each, in this order on the same 256 machines, with a million keys. The load rose for 90 s, and then stayed at 12,000 tx/s. The cluster took 185 core-hours.
+
+| Network | Commit | Refused at peak | Admitted p99 | Peers over 120 blocks behind, before any kill | Audit |
+|---|---|---|---|---|---|
+| 240 members | c411805a | **40%**, and 56% on other machines before | 4.6 s | 4 | Passed |
+| 60 members of four peers | c411805a | **4.0%** | 1.5 s | 1 | Passed |
+| The same | 45308202 | 4.6% | 2.8 s | 13 | Not run |
+
+An earlier run of 45308202 with 60 members had refused 0.04%, so I suspected a regression. The third row refutes it: these machines are slower.
+The median machine was over 80% busy, of which the kernel and the network's tunnel took 30 points, and its host took another 7%.
+
+With 240 members, six peers refused nearly everything that was refused by a peer. Their processes got 52 to 59% of a core, and four of them belong to large members. Three also relayed 12 to 16 MB/s.
+A transaction took 899 bytes. In the first 20 s, the clients' first handshakes with all 240 peers delayed operations by up to 17 s.
+
+With 60 members, twelve peers were killed for 5 s. **Ten were not ready 55 s after their start**, when the load ended. Each needed about 10 to 14 s to open its ledger, and the slowest replayed 20 to 29 blocks a second, against 25 live, while compiling took a quarter of the core.

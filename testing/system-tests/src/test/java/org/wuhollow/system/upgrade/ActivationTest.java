@@ -78,8 +78,20 @@ final class ActivationTest {
           .invokeGrain(
               "bank1", "deposit_cash owner=trader1 account=main amount=6", "--identity", "clerk")
           .assertInvalidRequest("exceeds amount_limit 5");
+      assertThat(cluster.runCommand("config show --as bank1").assertSuccess().output())
+          .containsPattern("contract grain: .*version 5");
+      assertEarlierBalanceContinues(cluster);
       cluster.assertConsistent();
     }
+  }
+
+  /** In a network of 0.4.0, the first deposit is secret. */
+  private static void assertEarlierBalanceContinues(TestCluster cluster) throws Exception {
+    cluster
+        .invokeGrain("bank1", "deposit_cash owner=trader1 account=earlier amount=2")
+        .assertSuccess();
+    assertThat(cluster.runCommand("report grain accounts --as bank1").assertSuccess().output())
+        .containsPattern("\"earlier\",\\s+\"balance\" : \"9\\.25\"");
   }
 
   /** An orderer would keep the update, and order it at the stopped one's return. */
@@ -93,6 +105,9 @@ final class ActivationTest {
 
     cluster.startCluster("--no-activation").assertSuccess();
     cluster.invokeGrain("bank1", "open_account owner=trader1 account=earlier").assertSuccess();
+    cluster
+        .invokeGrain("bank1", "deposit_cash owner=trader1 account=earlier amount=7.25")
+        .assertSuccess();
     assertThat(
             cluster
                 .runCommand("config show --json --as bank1")
