@@ -13,11 +13,22 @@ Measured in one process with the disk store, 6 million keys, on a shared machine
 
 With 40 million keys, up to 20 million can accumulate. By extrapolation that is 0.7 s for each block, where the peak allows 0.17 s.
 
-**Fix.** From rules version 3, a deletion in the identity contract, which never deletes, is `KEY_UNWRITABLE`. It costs nothing.
-Three colluding members can still do this in the grain contract, and one in an installed contract whose policy it meets alone.
+**First fix.** From rules version 3, a deletion in the identity contract, which never deletes, is `KEY_UNWRITABLE`.
+Three colluding members could still do this in the grain contract, and one in an installed contract whose policy it meets alone.
 
-**Considered for that rest, on paper.** The store could remember the intervals in which its immutable runs have no live row. Each flush would discard them, and members who rewrite one key in a few hundred
-would split them again. A merge into the base whenever scans pass many deleted keys would let those members cause unbounded disk writes. Neither was built.
+**Fix of the rest.** `RangeCache` already held the current rows of the intervals that a block had scanned. It now keeps a page across blocks if a scan of it costs more than its rows are charged:
+more than 32 deleted keys per row. The validator sees every change, so the page stays exact, and flags do not depend on it.
 
-**Test.** `ValidityRulesTest.identityRecordsCannotBeDeletedFromRulesVersion3`, which also compares the audit's flags.
-`SortedRunStateStoreTest.repeatedScanDoesNotPassOverDeletedKeys` shows the rest, and is expected to fail.
+| Option, on paper | Why not |
+|---|---|
+| Charge for deleted keys | Their number differs between peers. |
+| Merge into the base when scans pass many | Members could cause unbounded disk writes, and delete millions more during a merge. |
+| Remember empty intervals in the store, and seek past them | One live row in a few hundred makes each charged row cost a seek. |
+| Keep every scanned page | A member flushes the cache with dense rows. |
+
+A page ends after 4,096 deleted keys, or rows that are written at one end would evict the whole interval. The gaps between retained pages are retained too, or each would cost an uncharged seek.
+
+**Cost.** Up to 1/64 of the heap, and one look-up for each change while a page is retained. The first scan after a start still passes over all deleted keys.
+Beyond the capacity, which takes over 32 deleted keys for each of about 500,000 rows with a heap of 4 GiB, the pages that save least are scanned again. Not measured at full size.
+
+**Tests.** `ValidityRulesTest.identityRecordsCannotBeDeletedFromRulesVersion3`; `DeletedKeysTest`, which counts the work in the real store and replaces a timed test of the store alone; `StateOverlayTest`.

@@ -143,10 +143,10 @@ final class PublishedState {
     }
 
     @Override
-    public void scanMetadata(
+    public ScanExtent scanMetadata(
         ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
       try {
-        getSnapshot().scanMetadata(startKey, endKey, rowLimit, rows);
+        return getSnapshot().scanMetadata(startKey, endKey, rowLimit, rows);
       } catch (UncheckedIOException e) {
         throw reportError(e);
       }

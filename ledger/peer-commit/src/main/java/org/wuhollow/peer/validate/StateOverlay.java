@@ -68,11 +68,19 @@ final class StateOverlay {
   /** The sequence numbers in key order. Kept only while blocks have range reads. */
   private @Nullable NavigableMap<StateKey, Long> sequenceByKey;
 
-  /** Null until the block's first range read. */
-  private @Nullable RangeCache rangeCache;
+  private final RangeCache rangeCache;
+  private boolean hasRangeReads;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private long prefetchedSum;
+
+  StateOverlay() {
+    this(Runtime.getRuntime().maxMemory() / 64);
+  }
+
+  StateOverlay(long rangeCacheBytes) {
+    rangeCache = new RangeCache(rangeCacheBytes);
+  }
 
   /** Loads the start of each key's chain, so that the cache misses overlap. */
   void prefetchChains(Slice slice) {
@@ -129,9 +137,7 @@ final class StateOverlay {
     if (sequenceByKey != null) {
       sequenceByKey.put(copyKey(sequence), sequence);
     }
-    if (rangeCache != null) {
-      rangeCache.putRow(current.batch, changeIndex);
-    }
+    rangeCache.putRow(current.batch, changeIndex);
   }
 
   /** Ends a block, and returns its changes, which stay valid until the floor reaches it. */
@@ -143,10 +149,11 @@ final class StateOverlay {
             finished.number + 1,
             finished.getEndSequence(),
             freeBatches.isEmpty() ? new ChangeBatch() : freeBatches.pop());
-    if (rangeCache == null) {
+    if (!hasRangeReads) {
       sequenceByKey = null;
     }
-    rangeCache = null;
+    hasRangeReads = false;
+    rangeCache.finishBlock();
     return finished.batch;
   }
 
@@ -251,9 +258,7 @@ final class StateOverlay {
       int rowLimit,
       ReadBudget budget) {
     budget.chargeRange();
-    if (rangeCache == null) {
-      rangeCache = new RangeCache();
-    }
+    hasRangeReads = true;
     RangeHasher hasher = new RangeHasher();
     ByteString pageStartKey = startKey;
     int remainingCount = rowLimit;
@@ -263,7 +268,7 @@ final class StateOverlay {
       ByteString cachedEndKey = rangeCache.findCachedEnd(pageStartKey);
       ByteString pageEndKey =
           cachedEndKey == null
-              ? loadPage(rangeCache, snapshot, pageStartKey, endKey, remainingCount)
+              ? loadPage(snapshot, pageStartKey, endKey, remainingCount)
               : selectLowerKey(endKey, cachedEndKey);
       var rows = rangeCache.getRows(pageStartKey, pageEndKey).entrySet().iterator();
       for (; remainingCount > 0 && rows.hasNext(); remainingCount--) {
@@ -279,22 +284,16 @@ final class StateOverlay {
 
   /** Caches an interval from {@code startKey} to at most {@code endKey}, and returns its end. */
   private ByteString loadPage(
-      RangeCache cache,
-      StateSnapshot snapshot,
-      ByteString startKey,
-      ByteString endKey,
-      int rowLimit) {
+      StateSnapshot snapshot, ByteString startKey, ByteString endKey, int rowLimit) {
     int pageRowLimit = Math.min(rowLimit, StateSnapshot.PAGE_ROWS);
-    ByteString scanEndKey = selectLowerKey(endKey, cache.findNextStart(startKey));
+    ByteString scanEndKey = selectLowerKey(endKey, rangeCache.findNextStart(startKey));
     var page = new ProbeBatch();
-    snapshot.scanMetadata(startKey, scanEndKey, pageRowLimit, page);
-    ByteString pageEndKey =
-        page.size() < pageRowLimit
-            ? scanEndKey
-            : StateKeys.createSuccessor(page.copyKey(page.size() - 1));
-    cache.addInterval(startKey, pageEndKey);
+    StateSnapshot.ScanExtent extent =
+        snapshot.scanMetadata(startKey, scanEndKey, pageRowLimit, page);
+    ByteString pageEndKey = extent.endKey();
+    rangeCache.addPage(startKey, pageEndKey, extent.deletedCount());
     for (int i = 0; i < page.size(); i++) {
-      cache.putRow(page, i);
+      rangeCache.putRow(page, i);
     }
     getSequenceByKey()
         .subMap(new StateKey(startKey), new StateKey(pageEndKey))
@@ -302,7 +301,7 @@ final class StateOverlay {
         .forEach(
             sequence -> {
               BlockChanges owner = getOwner(sequence);
-              cache.putRow(owner.batch, owner.getIndex(sequence));
+              rangeCache.putRow(owner.batch, owner.getIndex(sequence));
             });
     return pageEndKey;
   }

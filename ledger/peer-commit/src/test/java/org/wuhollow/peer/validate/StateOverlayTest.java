@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.RangeHasher;
 import org.wuhollow.core.transaction.ReadBudget;
@@ -28,12 +28,13 @@ import org.wuhollow.peer.state.StateSnapshot;
 
 /** Compares the overlay, above a snapshot that lags by a random number of blocks, with a map. */
 class StateOverlayTest {
-  private final StateOverlay overlay = new StateOverlay();
+  private StateOverlay overlay;
   private final NavigableMap<String, Long> versionByKey = new TreeMap<>();
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 2_000})
-  void pointsAndRangesMatchAModel(int keyCount) {
+  @CsvSource({"10, 1000000", "2000, 1000000", "2000, 20000"})
+  void pointsAndRangesMatchAModel(int keyCount, int rangeCacheBytes) {
+    overlay = new StateOverlay(rangeCacheBytes);
     var random = new Random(keyCount);
     List<MetadataSnapshot> snapshots =
         new ArrayList<>(List.of(new MetadataSnapshot(new TreeMap<>())));
@@ -104,16 +105,24 @@ class StateOverlayTest {
   private record MetadataSnapshot(NavigableMap<String, Long> versionByKey)
       implements StateSnapshot {
     @Override
-    public void scanMetadata(
+    public ScanExtent scanMetadata(
         ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
+      // It stops early at random, and any number of deleted keys must give the same digests.
+      var random = new Random(startKey.toStringUtf8().hashCode() + versionByKey.size());
+      int pageRowLimit = random.nextBoolean() ? rowLimit : 1 + random.nextInt(rowLimit);
       versionByKey
           .subMap(
               StateKeys.getContractKey(startKey).toStringUtf8(),
               StateKeys.getContractKey(endKey).toStringUtf8())
           .entrySet()
           .stream()
-          .limit(rowLimit)
+          .limit(pageRowLimit)
           .forEach(row -> addRow(rows, row.getKey(), row.getValue()));
+      return new ScanExtent(
+          rows.size() < pageRowLimit
+              ? endKey
+              : StateKeys.createSuccessor(rows.copyKey(rows.size() - 1)),
+          random.nextInt(2_000));
     }
 
     @Override

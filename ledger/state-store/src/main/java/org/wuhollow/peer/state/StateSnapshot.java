@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.transaction.IntegerValues;
+import org.wuhollow.core.transaction.StateKeys;
 
 /**
  * An immutable view of a {@link StateStore}. Thread-safe until it is closed. Damaged data is a
@@ -15,6 +16,14 @@ public interface StateSnapshot extends RowScanner, AutoCloseable {
    * values, and each can have up to {@code max_transaction_bytes}.
    */
   int PAGE_ROWS = 64;
+
+  /**
+   * What one call of {@link #scanMetadata} has covered.
+   *
+   * @param endKey the scan has returned all rows from its start key up to but excluding this key
+   * @param deletedCount the deleted keys that it passed over, which differs between peers
+   */
+  record ScanExtent(ByteString endKey, int deletedCount) {}
 
   /** Returns null for an absent key. */
   @Nullable StateEntry get(StateKey key);
@@ -42,12 +51,22 @@ public interface StateSnapshot extends RowScanner, AutoCloseable {
     }
   }
 
-  /** Like {@link #scan}, but reads no values, and appends the rows to {@code rows}. */
-  default void scanMetadata(ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
-    for (StateRow row : scan(startKey, endKey, rowLimit)) {
+  /**
+   * Like {@link #scan}, but reads no values, and appends the rows to {@code rows}. It can stop
+   * early once it has passed over many deleted keys.
+   */
+  default ScanExtent scanMetadata(
+      ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
+    List<StateRow> scannedRows = scan(startKey, endKey, rowLimit);
+    for (StateRow row : scannedRows) {
       byte[] key = row.stateKey().toByteArray();
       setEntry(rows, rows.addStateKey(key, 0, key.length), row.entry());
     }
+    return new ScanExtent(
+        scannedRows.size() < rowLimit
+            ? endKey
+            : StateKeys.createSuccessor(scannedRows.getLast().stateKey()),
+        0);
   }
 
   @Override

@@ -153,7 +153,11 @@ public final class StateModel {
             .toList();
     assertThat(snapshot.scan(start, end, rowLimit)).isEqualTo(expected);
     var batch = new ProbeBatch();
-    snapshot.scanMetadata(start, end, rowLimit, batch);
+    assertThat(snapshot.scanMetadata(start, end, rowLimit, batch).endKey())
+        .isEqualTo(
+            expected.size() < rowLimit
+                ? end
+                : StateKeys.createSuccessor(expected.getLast().stateKey()));
     assertMetadata(batch, expected.stream().map(StateRow::stateKey).toList());
   }
 

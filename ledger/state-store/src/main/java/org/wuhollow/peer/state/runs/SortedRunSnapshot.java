@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.state.EncodedRow;
 import org.wuhollow.peer.state.ProbeBatch;
@@ -15,6 +16,9 @@ import org.wuhollow.peer.state.StateSnapshot;
 
 /** Reads the memtables and then the runs, each newest first. */
 final class SortedRunSnapshot implements StateSnapshot {
+  /** Lets the caller of {@link #scanMetadata} learn where the deleted keys of a long range are. */
+  private static final int MAX_DELETED_KEYS_PER_SCAN = 4_096;
+
   private static final ThreadLocal<BatchLookup> LOOKUPS = ThreadLocal.withInitial(BatchLookup::new);
 
   private final KeyHasher hasher;
@@ -87,17 +91,24 @@ final class SortedRunSnapshot implements StateSnapshot {
   @Override
   public List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit) {
     List<StateRow> rows = new ArrayList<>();
-    scanRange(
-        startKey, endKey, rowLimit, row -> rows.add(new StateRow(row.copyKey(), row.copyEntry())));
+    var _ =
+        scanRange(
+            startKey,
+            endKey,
+            rowLimit,
+            Integer.MAX_VALUE,
+            row -> rows.add(new StateRow(row.copyKey(), row.copyEntry())));
     return rows;
   }
 
   @Override
-  public void scanMetadata(ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
-    scanRange(
+  public ScanExtent scanMetadata(
+      ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
+    return scanRange(
         startKey,
         endKey,
         rowLimit,
+        MAX_DELETED_KEYS_PER_SCAN,
         row -> row.copyMetadataTo(rows, rows.addStateKey(row.key, 0, row.keyLength)));
   }
 
@@ -144,21 +155,32 @@ final class SortedRunSnapshot implements StateSnapshot {
     return lookup.findRow(key, hash, runs);
   }
 
-  private void scanRange(
-      ByteString startKey, ByteString endKey, int rowLimit, Consumer<EncodedRow> consumer) {
+  private ScanExtent scanRange(
+      ByteString startKey,
+      ByteString endKey,
+      int rowLimit,
+      int deletedLimit,
+      Consumer<EncodedRow> consumer) {
     byte[] end = endKey.toByteArray();
     try {
       MergingCursor cursor = createCursor(startKey.toByteArray(), 0);
+      int deletedCount = 0;
       for (int rowCount = 0; rowCount < rowLimit; ) {
         EncodedRow row = cursor.nextRow();
         if (row == null || row.compareKey(end, end.length) >= 0) {
-          return;
+          return new ScanExtent(endKey, deletedCount);
         }
-        if (!row.isDeleted()) {
+        if (row.isDeleted()) {
+          deletedCount++;
+        } else {
           consumer.accept(row);
           rowCount++;
         }
+        if (rowCount == rowLimit || deletedCount == deletedLimit) {
+          return new ScanExtent(StateKeys.createSuccessor(row.copyKey()), deletedCount);
+        }
       }
+      return new ScanExtent(startKey, 0);
     } catch (InternalError e) {
       throw MappedFile.describeMappingError(e);
     }
