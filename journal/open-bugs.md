@@ -30,8 +30,6 @@ Most of these need separate machines at full size.
 
 ## Contracts
 
-- A function that catches `DeltaRejection` can get a final rejection where a conflict is due.
-- The `operation_index` of a contended atomic rejection can name a later operation than the first that fails.
 - By reading: a sandboxed contract can see whether files exist, and use memory outside its heap and CPU time between calls.
 - A buyer can find a correspondent account's secret balance by repeated attempts, if it is below the `limit`.
 

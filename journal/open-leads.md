@@ -61,7 +61,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Seen once: with the payee's bank paused, 2 of 217 uncovered payments ended unsettled after 16 attempts, before their timeout.
 - A backup of 0.4.0 that `rsync` without `-t` writes over a stamped directory, within 60 s of the orderer's stop, passes for the original.
 - The console repeats a clerk's unsent submission at a sign-in within 10 minutes, even if another identity has entered it meanwhile. Seen: edited empty ticket rows accumulate.
-- An atomic transaction's rejection can quote another deadline than the one that fails first at its block time: `CallSequence.convertRejection` omits the time bounds of the earlier operations. `AtomicDeadlineTest` shows it. A fix changes the result's bytes, so it needs a rules version.
 - Seen: a proof cannot disclose a permit's secret argument by name.
 - By reading: a JAR's slow check or report delays other contracts' proofs, and a hanging formatter all of its member's event streams.
 

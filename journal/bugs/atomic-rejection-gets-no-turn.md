@@ -7,6 +7,7 @@
 **Fix.** The forwarded values of a rejection end with the number of calls that completed, and the guards let the checks of those pass. A false number yields at most another rejection's record.
 Peers of 0.4.0 ignore the number, and behave as before.
 
-**Remains.** A guard still computes another record if a later call depends on an amount that an earlier one stored. Scans of more than 16 rows get [no turn](scanning-rejection-gets-no-turn.md) either.
+A guard still computes another record if a later call depends on an amount that an earlier one stored. It claims the keys nevertheless, so after its second refusal at a height that the caller's peer has,
+the SDK submits the record without it (`ContendedRejectionTest.settlesWithoutAnArbiterThatAlwaysComputesAnotherRecord`).
 
 **Test.** `SecretEndorsementTest.guardsReproduceARejectionAfterPassedSecretChecks` and `passedCallCountOfTheCallerNeverYieldsAnExecution`.

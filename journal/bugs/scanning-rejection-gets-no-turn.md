@@ -18,7 +18,11 @@ Every settled reason held at its height, and the audits passed.
 
 **Cost.** These rejections now delay the key's deltas, as those with a direct read do: about nine deltas for each rejection in both runs.
 
-**Remains.** There is no turn for more than 16 rows, for rows that do not fit in the transaction, or against insertions. Such a call can still
+**More than 16 rows.** The first fix listed at most 16 rows. Raising that alone would have fixed nothing: a waiter held the turn of one key at a time, and gave it up when the next key was busy.
+A simulation showed that no reader of even two busy keys of one guard was ever served, whether it was accepted or rejected. A reader whose turn has come now places a *barrier* on all its keys, or on none.
+That stops new claims until those in flight have ended. The waiters that it overtakes get a turn before the next barrier, and an unused barrier is charged like a lapsed claim.
+
+**Remains.** There is no turn for rows that do not fit in the transaction or in half a read budget, or against insertions. Such a call can still
 end as `Refused` with `CONFLICT`, which is true, and is also the outcome of an accepted transaction that scans a hot range.
 
-**Tests.** `RejectionRecordTest.arbiterQueuesARejectionBehindTheDeltaOfAScannedRow`, which failed before, and the tests that follow it. `contendedRejectionListsSeventeenScannedRows` is expected to fail.
+**Tests.** `RejectionRecordTest.arbiterQueuesARejectionBehindTheDeltaOfAScannedRow` and the tests that follow it; `KeyClaimsTest.servesReadersOfSeveralKeysThatAreAllBusy`.

@@ -43,6 +43,19 @@ class ContendedRejectionTest extends SimulatedClientTest {
     assertThat(network.getPeer(31).proposalCount).isEqualTo(expectedRequestCount);
   }
 
+  @Test
+  void settlesWithoutAnArbiterThatAlwaysComputesAnotherRecord() {
+    for (int peerId : List.of(21, 22)) {
+      network
+          .getPeer(peerId)
+          .scriptedFailures
+          .addAll(Collections.nCopies(1_000, Failure.Code.RESULT_MISMATCH));
+    }
+
+    assertThat(listEndorsersOfRecords()).containsOnly(List.of(1));
+    assertThat(network.getPeer(21).proposalCount + network.getPeer(22).proposalCount).isEqualTo(2);
+  }
+
   private List<List<Integer>> listEndorsersOfRecords() {
     ledger.scriptedRejectionFlags.addAll(Collections.nCopies(2, ValidityFlag.READ_CONFLICT));
     runExpecting(Outcome.Rejected.class, createIncrement("2", "refusal", "limit reached"));

@@ -84,7 +84,8 @@ public interface ContractContext {
   /**
    * Adds to an {@linkplain IntegerValues integer value} without reading it, so concurrent additions
    * do not conflict. The transaction is invalid if, when it commits, the key is absent or the sum
-   * is outside the inclusive bounds.
+   * is outside the inclusive bounds. From rules version 5, the SDK then executes the function
+   * again.
    *
    * @throws DeltaRejection if that is already so in the snapshot
    */

@@ -34,6 +34,13 @@ public record GuardRule(String keyType, List<Integer> organizationSegments) {
         : accountKey.substring(0, typeEnd) + DEBIT_SUFFIX + accountKey.substring(typeEnd);
   }
 
+  /** Returns whether {@code key} is a result of {@link #toDebitKey}. */
+  public static boolean isDebitKey(String key) {
+    int typeEnd = key.indexOf('/');
+    return key.startsWith(
+        DEBIT_SUFFIX, (typeEnd < 0 ? key.length() : typeEnd) - DEBIT_SUFFIX.length());
+  }
+
   /** Returns the further rule that a contract needs if this rule's keys are accounts. */
   public GuardRule forDebits() {
     return new GuardRule(toDebitKey(keyType), organizationSegments);

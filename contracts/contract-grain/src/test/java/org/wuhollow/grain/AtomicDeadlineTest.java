@@ -23,7 +23,6 @@ import org.wuhollow.contract.spi.SequenceRejection;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** The block times at which the rejection of two operations with deadlines can be recorded. */
 class AtomicDeadlineTest {
@@ -41,8 +40,6 @@ class AtomicDeadlineTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "an atomic transaction's rejection can quote a deadline that does not fail first")
   void rejectionEndsAtTheDeadlineOfAnEarlierOperation() {
     assertThat(runOperations().getTimeBounds().notAfterMs()).isEqualTo(89_999);
   }

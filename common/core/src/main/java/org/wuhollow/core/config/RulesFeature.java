@@ -76,6 +76,8 @@ public enum RulesFeature {
   /** A debit is checked against the opening balance that its own transaction has written. */
   PENDING_OPENING_BALANCES(5),
 
+  /** A delta that fails in block order is a conflict, so the function decides what follows. */
+  DELTA_CONFLICTS(5),
   /** The body of a secret text has a tag. */
   TAGGED_TEXTS(5),
 

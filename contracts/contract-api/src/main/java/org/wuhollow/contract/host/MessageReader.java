@@ -108,15 +108,19 @@ public final class MessageReader {
   /** The rows of the result's ranges have no guards or values. */
   SimulationResult readResult() throws IOException {
     return new SimulationResult(
-        readList(
-            () ->
-                new SimulationResult.KeyAccess(
-                    readBytes(), input.readLong(), readChange(), readBounds(), readGuards())),
+        readList(this::readAccess),
         readList(this::readRange),
         readList(() -> new SimulationResult.Event(readText(), readBytes())),
         readList(this::readInt),
         readBytes(),
-        readTimeBounds());
+        readTimeBounds(),
+        new SimulationResult.Observations(
+            readList(this::readAccess), readList(this::readRange), readTimeBounds()));
+  }
+
+  private SimulationResult.KeyAccess readAccess() throws IOException {
+    return new SimulationResult.KeyAccess(
+        readBytes(), input.readLong(), readChange(), readBounds(), readGuards());
   }
 
   private SimulationResult.@Nullable ReadBounds readBounds() throws IOException {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.Organization;
+import org.wuhollow.contract.spi.BlockTimeBounds;
 import org.wuhollow.contract.spi.Change;
 import org.wuhollow.contract.spi.Invocation;
 import org.wuhollow.contract.spi.OrganizationDirectory;
@@ -147,24 +148,8 @@ public final class MessageWriter {
   }
 
   void writeResult(SimulationResult result) {
-    writeList(
-        result.keys(),
-        access -> {
-          writeBytes(access.key());
-          output.writeLong(access.readVersion());
-          writeChange(access.change());
-          writeBounds(access.readBounds());
-          writeGuards(access.overridableGuards());
-        });
-    writeList(
-        result.ranges(),
-        range -> {
-          writeBytes(range.startKey());
-          writeBytes(range.endKey());
-          output.writeInt(range.rowLimit());
-          // A range's hash covers only keys and versions.
-          writeList(range.rows(), this::writeRowVersion);
-        });
+    writeList(result.keys(), this::writeAccess);
+    writeList(result.ranges(), this::writeRange);
     writeList(
         result.events(),
         event -> {
@@ -173,8 +158,31 @@ public final class MessageWriter {
         });
     writeList(result.requiredOrganizations(), output::writeInt);
     writeBytes(result.returnValue());
-    output.writeLong(result.timeBounds().notBeforeMs());
-    output.writeLong(result.timeBounds().notAfterMs());
+    writeTimeBounds(result.timeBounds());
+    writeList(result.observations().lookups(), this::writeAccess);
+    writeList(result.observations().emptyRanges(), this::writeRange);
+    writeTimeBounds(result.observations().timeBounds());
+  }
+
+  private void writeAccess(SimulationResult.KeyAccess access) {
+    writeBytes(access.key());
+    output.writeLong(access.readVersion());
+    writeChange(access.change());
+    writeBounds(access.readBounds());
+    writeGuards(access.overridableGuards());
+  }
+
+  private void writeRange(SimulationResult.RangeRead range) {
+    writeBytes(range.startKey());
+    writeBytes(range.endKey());
+    output.writeInt(range.rowLimit());
+    // A range's hash covers only keys and versions.
+    writeList(range.rows(), this::writeRowVersion);
+  }
+
+  private void writeTimeBounds(BlockTimeBounds bounds) {
+    output.writeLong(bounds.notBeforeMs());
+    output.writeLong(bounds.notAfterMs());
   }
 
   private void writeBounds(SimulationResult.@Nullable ReadBounds bounds) {

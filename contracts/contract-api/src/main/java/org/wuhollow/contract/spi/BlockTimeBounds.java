@@ -22,6 +22,10 @@ public record BlockTimeBounds(long notBeforeMs, long notAfterMs) {
     return timeMs > notAfterMs ? new BlockTimeBounds(notAfterMs + 1, Long.MAX_VALUE) : this;
   }
 
+  boolean overlaps(BlockTimeBounds other) {
+    return notBeforeMs <= other.notAfterMs && other.notBeforeMs <= notAfterMs;
+  }
+
   BlockTimeBounds intersect(BlockTimeBounds other) {
     return new BlockTimeBounds(
         Math.max(notBeforeMs, other.notBeforeMs), Math.min(notAfterMs, other.notAfterMs));

@@ -70,6 +70,10 @@ public final class CallSequence {
   private final Deque<FunctionTarget> runningTargets = new ArrayDeque<>(2);
   private List<Call> unusedPermits = List.of();
   private BlockTimeBounds timeBounds = BlockTimeBounds.UNBOUNDED;
+
+  /** The block times at which each call so far compares with its bounds as at the timestamp. */
+  private BlockTimeBounds rejectionTimeBounds = BlockTimeBounds.UNBOUNDED;
+
   private int operationIndex;
   private int nestedCallCount;
   private boolean isQuery;
@@ -105,7 +109,7 @@ public final class CallSequence {
         }
         completeCall(call, result, false);
       } catch (ContractRejection e) {
-        throw e instanceof SequenceRejection ? e : convertRejection(e, contractId);
+        throw convertRejection(e, contractId);
       }
     }
     SortedMap<Integer, SimulationResult> results = new TreeMap<>();
@@ -118,7 +122,11 @@ public final class CallSequence {
     SimulationResult result;
     try {
       result = environment.runCall(call, state, this::callFunction);
+      restrictRejectionTime(result.observations().timeBounds());
     } catch (RuntimeException e) {
+      if (e instanceof ConditionalRejection conditional) {
+        restrictRejectionTime(conditional.getConditions().timeBounds());
+      }
       throw nestedFailure == null ? e : nestedFailure;
     } finally {
       runningTargets.pop();
@@ -129,14 +137,17 @@ public final class CallSequence {
     return result;
   }
 
+  /** All bounds contain the timestamp, unless an installed contract's process has forged them. */
+  private void restrictRejectionTime(BlockTimeBounds bounds) {
+    if (rejectionTimeBounds.overlaps(bounds)) {
+      rejectionTimeBounds = rejectionTimeBounds.intersect(bounds);
+    }
+  }
+
   private CallResult callFunction(String contract, String function, Map<String, String> arguments) {
     if (nestedFailure == null) {
       try {
         return runNestedCall(resolveCall(contract, function, arguments));
-      } catch (SequenceRejection e) {
-        nestedFailure = e;
-      } catch (ContractRejection e) {
-        nestedFailure = new SequenceRejection(e, null, BlockTimeBounds.UNBOUNDED);
       } catch (RuntimeException e) {
         nestedFailure = e;
       }
@@ -184,13 +195,14 @@ public final class CallSequence {
     try {
       result = runCall(call, selectState(target));
     } catch (ContractRejection e) {
+      if (nestedFailure != null) {
+        throw nestedFailure;
+      }
       String message =
           Invocation.NO_PERMIT_MESSAGE.equals(e.getMessage())
               ? callingName + " needs a permit to act for the caller in " + call.describeRequest()
               : target.getQualifiedName() + ": " + e.getMessage();
-      throw e instanceof SequenceRejection
-          ? e
-          : new SequenceRejection(new ContractRejection(message), null, getTimeBounds(e));
+      throw new ContractRejection(message);
     }
     Map<String, byte[]> secretArguments = new HashMap<>();
     if (!target.isQuery()) {
@@ -216,8 +228,7 @@ public final class CallSequence {
 
   private void completeCall(Call call, SimulationResult result, boolean isNested) {
     List<KeyChange> changes = getState(call.target().contractId()).mergeResult(result);
-    if (result.timeBounds().notBeforeMs() > timeBounds.notAfterMs()
-        || result.timeBounds().notAfterMs() < timeBounds.notBeforeMs()) {
+    if (!timeBounds.overlaps(result.timeBounds())) {
       throw new ContractRejection("no block time satisfies the deadlines of all calls");
     }
     timeBounds = timeBounds.intersect(result.timeBounds());
@@ -229,7 +240,6 @@ public final class CallSequence {
   }
 
   private SequenceRejection convertRejection(ContractRejection rejection, int contractId) {
-    BlockTimeBounds bounds = getTimeBounds(rejection);
     SortedMap<Integer, SimulationResult> conditions = null;
     if (rejection instanceof ConditionalRejection conditional) {
       conditions = new TreeMap<>();
@@ -238,21 +248,15 @@ public final class CallSequence {
       } else {
         var unused = getState(contractId).mergeResult(conditional.getConditions());
         for (var entry : states.entrySet()) {
-          conditions.put(entry.getKey(), entry.getValue().buildConditions(bounds));
+          conditions.put(entry.getKey(), entry.getValue().buildConditions(rejectionTimeBounds));
         }
       }
     }
-    return new SequenceRejection(rejection, conditions, bounds);
+    return new SequenceRejection(rejection, conditions, rejectionTimeBounds);
   }
 
   private PendingState getState(int contractId) {
     return states.computeIfAbsent(contractId, id -> new PendingState(environment.getSnapshot(id)));
-  }
-
-  private static BlockTimeBounds getTimeBounds(ContractRejection rejection) {
-    return rejection instanceof ConditionalRejection conditional
-        ? conditional.getConditions().timeBounds()
-        : BlockTimeBounds.UNBOUNDED;
   }
 
   private static ContractRejection rejectCall(

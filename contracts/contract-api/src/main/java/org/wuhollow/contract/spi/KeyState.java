@@ -26,8 +26,11 @@ final class KeyState {
   private final StateReader.@Nullable Row row;
   private boolean isRead;
 
-  /** Like {@code isRead}, but a delta that leaves its bounds does not set it. */
+  /** Whether a rejection needs the version. A delta that leaves its bounds does not set it. */
   private boolean isReadExactly;
+
+  /** Whether an earlier call's look-up found the snapshot's integer. */
+  private boolean isFoundByLookup;
 
   /** Null until a delta leaves its bounds; then all deltas so far, the failed ones inverted. */
   private @Nullable List<Change.Delta> deltaConditions;
@@ -55,6 +58,15 @@ final class KeyState {
       return row;
     }
     return value == null ? null : new StateReader.Row(encodedKey, PENDING_VERSION, guards, value);
+  }
+
+  /** Adds what a call's look-up found in {@link #peekRow} to the conditions of a rejection. */
+  void mergeLookup(SimulationResult.KeyAccess lookup) {
+    if (lookup.readVersion() == SimulationResult.NOT_READ) {
+      isFoundByLookup |= change == null;
+    } else {
+      isReadExactly |= !isIndependentOfSnapshot();
+    }
   }
 
   /** Adds the access of a call that saw {@link #peekRow}. */
@@ -231,12 +243,14 @@ final class KeyState {
 
   /** Returns what a rejection needs of this key: its version, bounds on its value, or nothing. */
   Optional<SimulationResult.KeyAccess> toCondition(byte[] encodedKey) {
-    if (isReadExactly) {
+    // A debit that has passed would pass again as long as no other debit of its account commits.
+    if (isReadExactly || (change != null && GuardRule.isDebitKey(key))) {
       return Optional.of(
-          new SimulationResult.KeyAccess(encodedKey, toAccess(encodedKey).readVersion(), null));
+          new SimulationResult.KeyAccess(encodedKey, row == null ? 0 : row.version(), null));
     }
+    ReadBounds bounds = readBounds == null && isFoundByLookup ? ReadBounds.WIDEST : readBounds;
     List<Change.Delta> deltas = deltaConditions != null ? deltaConditions : copyDeltas();
-    if (deltas.isEmpty() && readBounds == null) {
+    if (deltas.isEmpty() && bounds == null) {
       return Optional.empty();
     }
     return Optional.of(
@@ -244,7 +258,7 @@ final class KeyState {
             encodedKey,
             SimulationResult.NOT_READ,
             deltas.isEmpty() ? null : new Change.Add(deltas),
-            readBounds));
+            bounds));
   }
 
   private List<Change.Delta> copyDeltas() {

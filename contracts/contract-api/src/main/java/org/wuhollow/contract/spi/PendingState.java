@@ -24,6 +24,7 @@ final class PendingState implements StateReader {
   private final StateReader snapshot;
   private final NavigableMap<byte[], KeyState> keyStates = new TreeMap<>(Arrays::compareUnsigned);
   private final List<RangeRead> ranges = new ArrayList<>();
+  private final List<RangeRead> lookupRanges = new ArrayList<>();
   private final List<SimulationResult.Event> events = new ArrayList<>();
   private final Set<Integer> requiredOrganizations = new TreeSet<>();
 
@@ -64,13 +65,11 @@ final class PendingState implements StateReader {
    * @return the changed keys; one with deltas once per delta
    */
   List<CallSequence.KeyChange> mergeResult(SimulationResult result) {
-    for (RangeRead range : result.ranges()) {
-      boolean hasChanges =
-          selectKeys(range.startKey(), range.endKey()).values().stream()
-              .anyMatch(KeyState::isChanged);
-      ranges.add(
-          hasChanges ? scanSnapshot(range.startKey(), range.endKey(), range.rowLimit()) : range);
+    result.ranges().forEach(range -> ranges.add(convertToSnapshotRange(range)));
+    for (KeyAccess lookup : result.observations().lookups()) {
+      loadKeyState(lookup.key()).mergeLookup(lookup);
     }
+    lookupRanges.addAll(result.observations().emptyRanges());
     List<CallSequence.KeyChange> changedKeys = new ArrayList<>();
     for (KeyAccess access : result.keys()) {
       loadKeyState(access.key()).mergeAccess(access);
@@ -95,7 +94,17 @@ final class PendingState implements StateReader {
   SimulationResult buildConditions(BlockTimeBounds timeBounds) {
     List<KeyAccess> keys = new ArrayList<>();
     keyStates.forEach((key, keyState) -> keyState.toCondition(key).ifPresent(keys::add));
-    return new SimulationResult(keys, ranges, List.of(), List.of(), new byte[0], timeBounds);
+    List<RangeRead> allRanges = new ArrayList<>(ranges);
+    lookupRanges.forEach(range -> allRanges.add(convertToSnapshotRange(range)));
+    return new SimulationResult(keys, allRanges, List.of(), List.of(), new byte[0], timeBounds);
+  }
+
+  /** Returns what the snapshot holds in a range that a call has read from this state. */
+  private RangeRead convertToSnapshotRange(RangeRead range) {
+    boolean hasChanges =
+        selectKeys(range.startKey(), range.endKey()).values().stream()
+            .anyMatch(KeyState::isChanged);
+    return hasChanges ? scanSnapshot(range.startKey(), range.endKey(), range.rowLimit()) : range;
   }
 
   private RangeRead scanSnapshot(byte[] startKey, byte[] endKey, int rowLimit) {

@@ -33,8 +33,6 @@ import org.wuhollow.contract.StateEntry;
 public final class Simulation implements ContractContext {
   private static final int MAX_KEY_BYTES = 512;
   private static final int MAX_CACHED_QUERY_KEYS = 64;
-  private static final SimulationResult.ReadBounds WIDEST_READ_BOUNDS =
-      new SimulationResult.ReadBounds(Long.MIN_VALUE, Long.MAX_VALUE);
 
   /**
    * Validators keep block time within six minutes of the timestamp, so a bound that is this far
@@ -51,8 +49,7 @@ public final class Simulation implements ContractContext {
   private final List<SimulationResult.Event> events = new ArrayList<>();
   private final Set<Integer> requiredOrganizations = new TreeSet<>();
   // What look-ups found. A rejection depends on that, unlike a transaction.
-  private final List<SimulationResult.KeyAccess> lookupReads = new ArrayList<>();
-  private final List<SimulationResult.KeyAccess> presenceConditions = new ArrayList<>();
+  private final List<SimulationResult.KeyAccess> lookups = new ArrayList<>();
   private final List<SimulationResult.RangeRead> emptyRanges = new ArrayList<>();
   private @Nullable KeyState lastKeyState;
   private @Nullable SecretRecorder secrets;
@@ -255,7 +252,7 @@ public final class Simulation implements ContractContext {
   private StateReader.@Nullable Row lookUpExactRow(String key) {
     StateReader.Row row = lookUpRow(key);
     if (row != null) {
-      lookupReads.add(new SimulationResult.KeyAccess(encodeKey(key, 1), row.version(), null));
+      lookups.add(new SimulationResult.KeyAccess(encodeKey(key, 1), row.version(), null));
     }
     return row;
   }
@@ -264,22 +261,19 @@ public final class Simulation implements ContractContext {
     byte[] encodedKey = encodeKey(key, 1);
     StateReader.Row row = state.get(encodedKey);
     if (row == null) {
-      lookupReads.add(new SimulationResult.KeyAccess(encodedKey, 0, null));
+      lookups.add(new SimulationResult.KeyAccess(encodedKey, 0, null));
     } else {
       recordPresence(row);
     }
     return row;
   }
 
-  /**
-   * The widest read bounds require an integer's presence, and conflict with no delta. For any other
-   * value, only its version implies its presence.
-   */
+  /** For a value that is no integer, only its version implies its presence. */
   private void recordPresence(StateReader.Row row) {
-    presenceConditions.add(
+    lookups.add(
         KeyState.isInteger(row.value())
             ? new SimulationResult.KeyAccess(
-                row.key(), SimulationResult.NOT_READ, null, WIDEST_READ_BOUNDS)
+                row.key(), SimulationResult.NOT_READ, null, SimulationResult.ReadBounds.WIDEST)
             : new SimulationResult.KeyAccess(row.key(), row.version(), null));
   }
 
@@ -374,17 +368,28 @@ public final class Simulation implements ContractContext {
     requiredOrganizations.add(invocation.caller().organization().id());
     List<SimulationResult.KeyAccess> keys = KeyState.listAccesses(keyStates, requiredOrganizations);
     return new SimulationResult(
-        keys, ranges, events, List.copyOf(requiredOrganizations), returnValue, timeBounds);
+        keys,
+        ranges,
+        events,
+        List.copyOf(requiredOrganizations),
+        returnValue,
+        timeBounds,
+        new SimulationResult.Observations(lookups, emptyRanges, rejectionTimeBounds));
   }
 
   private SimulationResult buildConditions() {
     SortedMap<byte[], SimulationResult.KeyAccess> keys = new TreeMap<>(Arrays::compareUnsigned);
-    // Of a key's conditions, each later one implies the earlier ones.
-    presenceConditions.forEach(condition -> keys.put(condition.key(), condition));
     keyStates.forEach(
         (key, keyState) ->
             keyState.toCondition(key).ifPresent(condition -> keys.put(key, condition)));
-    lookupReads.forEach(read -> keys.put(read.key(), read));
+    // A version implies every other condition of its key, and each of those implies its presence.
+    lookups.forEach(
+        lookup ->
+            keys.merge(
+                lookup.key(),
+                lookup,
+                (other, unused) ->
+                    lookup.readVersion() == SimulationResult.NOT_READ ? other : lookup));
     return new SimulationResult(
         List.copyOf(keys.values()),
         Stream.concat(ranges.stream(), emptyRanges.stream()).toList(),

@@ -20,7 +20,19 @@ public record SimulationResult(
     List<Event> events,
     List<Integer> requiredOrganizations,
     byte[] returnValue,
-    BlockTimeBounds timeBounds) {
+    BlockTimeBounds timeBounds,
+    Observations observations) {
+
+  /** Creates a result without observations. */
+  public SimulationResult(
+      List<KeyAccess> keys,
+      List<RangeRead> ranges,
+      List<Event> events,
+      List<Integer> requiredOrganizations,
+      byte[] returnValue,
+      BlockTimeBounds timeBounds) {
+    this(keys, ranges, events, requiredOrganizations, returnValue, timeBounds, Observations.NONE);
+  }
 
   /** Creates a result without time bounds. */
   public SimulationResult(
@@ -38,7 +50,22 @@ public record SimulationResult(
     }
     Set<Integer> ids = new TreeSet<>(requiredOrganizations);
     ids.addAll(furtherIds);
-    return new SimulationResult(keys, ranges, events, List.copyOf(ids), returnValue, timeBounds);
+    return new SimulationResult(
+        keys, ranges, events, List.copyOf(ids), returnValue, timeBounds, observations);
+  }
+
+  /**
+   * What the function saw without making it a condition of its transaction. The rejection of a
+   * later call depends on it, since that rejection states that this function did not reject first.
+   *
+   * @param lookups each with a version, or with the bounds that only require an integer's presence
+   * @param emptyRanges the ranges in which look-ups found no key
+   * @param timeBounds the block times that compare with every required bound as the timestamp does
+   */
+  public record Observations(
+      List<KeyAccess> lookups, List<RangeRead> emptyRanges, BlockTimeBounds timeBounds) {
+    public static final Observations NONE =
+        new Observations(List.of(), List.of(), BlockTimeBounds.UNBOUNDED);
   }
 
   /** The {@code readVersion} of a key that is changed without being read. */
@@ -73,6 +100,9 @@ public record SimulationResult(
 
   /** The inclusive range in which a key's integer must be before the transaction. */
   public record ReadBounds(long minimum, long maximum) {
+    /** Requires an integer's presence, and conflicts with no delta. */
+    static final ReadBounds WIDEST = new ReadBounds(Long.MIN_VALUE, Long.MAX_VALUE);
+
     ReadBounds intersect(@Nullable ReadBounds other) {
       return other == null
           ? this

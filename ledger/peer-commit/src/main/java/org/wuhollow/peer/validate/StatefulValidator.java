@@ -226,12 +226,15 @@ final class StatefulValidator {
   }
 
   /** Replaces the integer of each key with deltas by its sum. No other transaction reads it. */
-  private static @Nullable Verdict sumDeltas(Candidate candidate, Slice slice) {
+  private @Nullable Verdict sumDeltas(Candidate candidate, Slice slice) {
     for (int i = 0; i < candidate.keyCount; i++) {
       Verdict failure = sumKeyDeltas(candidate, slice, i, true);
       if (failure != null) {
         restoreIntegers(candidate, slice, i);
-        return failure;
+        // Only a new execution shows whether the function rejects, or catches the failure.
+        return configuration.hasFeature(RulesFeature.DELTA_CONFLICTS)
+            ? new Verdict(ValidityFlag.READ_CONFLICT, i)
+            : failure;
       }
     }
     return null;

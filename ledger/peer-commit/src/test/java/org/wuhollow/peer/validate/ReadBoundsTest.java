@@ -43,7 +43,7 @@ class ReadBoundsTest {
   /** A later partial repayment makes a full one affordable, although the account is unchanged. */
   @Test
   void failedDeltaSettlesNothingIfItsReadsChangeLaterInTheBlock() throws Exception {
-    try (TestLedger ledger = TestLedger.openInMemory(new TestChain())) {
+    try (TestLedger ledger = TestLedger.openInMemory(TestChain.createWithRulesVersion(4))) {
       ledger.commit(
           createTransaction().addWrite(KEY, 5).addWrite("open/debt", 9).addWrite("open/a", 0));
       TestTransaction scan;
@@ -70,7 +70,7 @@ class ReadBoundsTest {
   /** The state has left the validator's overlay, which would otherwise replace a partial sum. */
   @Test
   void failedDeltaIsCheckedAgainWithoutItsEarlierSums() throws Exception {
-    try (TestLedger ledger = TestLedger.openInMemory(new TestChain())) {
+    try (TestLedger ledger = TestLedger.openInMemory(TestChain.createWithRulesVersion(4))) {
       ledger.commit(createTransaction().addWrite(KEY, 5).addWrite("open/a", 0));
       ledger.reopen();
 

@@ -49,7 +49,7 @@ class ValidatorFuzzTest {
   private final ByteMutator mutator = new ByteMutator(random);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void peerAndAuditAgreeOnMutatedTransactions(int rulesVersion) throws Exception {
     Set<ValidityFlag> flags = EnumSet.noneOf(ValidityFlag.class);
     for (int i = ByteMutator.scaleIterationCount(1); i > 0; i--) {
@@ -63,7 +63,7 @@ class ValidatorFuzzTest {
             ValidityFlag.KEY_UNWRITABLE,
             ValidityFlag.RANGE_CONFLICT,
             ValidityFlag.GUARD_MISSING,
-            ValidityFlag.DELTA_OUT_OF_BOUNDS);
+            rulesVersion < 5 ? ValidityFlag.DELTA_OUT_OF_BOUNDS : ValidityFlag.READ_CONFLICT);
   }
 
   private void compareOnChain(TestChain chain, Set<ValidityFlag> flags) throws Exception {

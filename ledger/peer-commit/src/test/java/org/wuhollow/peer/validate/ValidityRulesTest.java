@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.OrganizationSet;
@@ -53,7 +54,7 @@ import org.wuhollow.protocol.TransactionStatus.State;
 import org.wuhollow.protocol.ValidityFlag;
 
 class ValidityRulesTest {
-  private final TestChain chain = new TestChain();
+  private TestChain chain = new TestChain();
   private TestLedger ledger;
   private int transactionCount;
 
@@ -67,6 +68,12 @@ class ValidityRulesTest {
     ledger.assertAuditAgrees();
     ledger.close();
     assertThat(ledger.getFatalErrors()).isEmpty();
+  }
+
+  private void reopenWithRulesVersion(int rulesVersion) throws Exception {
+    closeLedger();
+    chain = TestChain.createWithRulesVersion(rulesVersion);
+    openLedger();
   }
 
   private TestTransaction createTransaction() {
@@ -91,8 +98,11 @@ class ValidityRulesTest {
         .containsExactly(VALID);
   }
 
-  @Test
-  void deltasDoNotConflictAndAFailedOneChangesNothing() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"4, DELTA_OUT_OF_BOUNDS, DELTA_NOT_INTEGER", "5, READ_CONFLICT, READ_CONFLICT"})
+  void deltasDoNotConflictAndAFailedOneChangesNothing(
+      int rulesVersion, ValidityFlag boundsFlag, ValidityFlag typeFlag) throws Exception {
+    reopenWithRulesVersion(rulesVersion);
     ledger.commit(createTransaction().addWrite("open/a", 10).addWrite("open/b", 0));
 
     assertThat(
@@ -102,7 +112,7 @@ class ValidityRulesTest {
                 createTransaction().addDelta("open/a", -4),
                 createTransaction().addDelta("open/a", -1),
                 createTransaction().addDelta("open/absent", 1)))
-        .containsExactly(VALID, DELTA_OUT_OF_BOUNDS, VALID, DELTA_OUT_OF_BOUNDS, DELTA_NOT_INTEGER);
+        .containsExactly(VALID, boundsFlag, VALID, boundsFlag, typeFlag);
     assertThat(ledger.readInteger("open/a")).isZero();
   }
 
@@ -181,20 +191,22 @@ class ValidityRulesTest {
             VALID, RANGE_CONFLICT, RANGE_CONFLICT, VALID, RANGE_CONFLICT, RANGE_CONFLICT, VALID);
   }
 
-  @Test
-  void extremeAmountsNeverWrapAround() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"4, DELTA_OUT_OF_BOUNDS", "5, READ_CONFLICT"})
+  void extremeAmountsNeverWrapAround(int rulesVersion, ValidityFlag boundsFlag) throws Exception {
+    reopenWithRulesVersion(rulesVersion);
     assertThat(
             ledger.commit(
                 createTransaction().addWrite("open/a", 0),
                 createTransaction().addDelta("open/a", 0),
                 createTransaction().addDelta("open/a", -1)))
-        .containsExactly(VALID, VALID, DELTA_OUT_OF_BOUNDS);
+        .containsExactly(VALID, VALID, boundsFlag);
     assertThat(
             ledger.commit(
                 createTransaction().addDelta("open/a", 1L << 31),
                 createTransaction().addDelta("open/a", Long.MAX_VALUE),
                 createTransaction().addDelta("open/a", Long.MIN_VALUE)))
-        .containsExactly(VALID, DELTA_OUT_OF_BOUNDS, DELTA_OUT_OF_BOUNDS);
+        .containsExactly(VALID, boundsFlag, boundsFlag);
     assertThat(ledger.readInteger("open/a")).isEqualTo(1L << 31);
   }
 
@@ -272,19 +284,37 @@ class ValidityRulesTest {
         .containsExactly(IDENTITY_CHANGED, VALID, REFERENCE_USED);
   }
 
+  /** Its function may catch the failure, or reject with a message of its own. */
   @Test
-  void outcomesTakeTheReferenceAndOtherFailuresLeaveItFree() throws Exception {
+  void failedDeltaLeavesTheReferenceFreeForANewExecution() throws Exception {
+    ledger.commit(createTransaction().addWrite("open/a", 0).addWrite("open/b", 0));
+    var overdraft = createTransaction().addDelta("open/a", 1).addDelta("open/b", -1);
+
+    assertThat(
+            ledger.commit(
+                overdraft.setReference("r"),
+                createTransaction().addDelta("open/absent", 1).setReference("r"),
+                createTransaction().setReference("r")))
+        .containsExactly(READ_CONFLICT, READ_CONFLICT, VALID);
+    assertThat(ledger.getStatus(overdraft).getFlagSubject()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void outcomesTakeTheReferenceAndOtherFailuresLeaveItFree(int rulesVersion) throws Exception {
+    reopenWithRulesVersion(rulesVersion);
     ledger.commit(createTransaction().addWrite("open/a", 0));
     Map<ValidityFlag, TestTransaction> taking =
-        Map.of(
-            ValidityFlag.REJECTED,
-            createTransaction().setKind(ResultKind.REJECTION).setEndorsers(1),
-            ValidityFlag.REFERENCE_CANCELLED,
-            createTransaction().setKind(ResultKind.REFERENCE_CANCELLATION).setEndorsers(1),
-            DELTA_OUT_OF_BOUNDS,
-            createTransaction().addDelta("open/a", -1),
-            DELTA_NOT_INTEGER,
-            createTransaction().addDelta("open/absent", 1));
+        new EnumMap<>(
+            Map.of(
+                ValidityFlag.REJECTED,
+                createTransaction().setKind(ResultKind.REJECTION).setEndorsers(1),
+                ValidityFlag.REFERENCE_CANCELLED,
+                createTransaction().setKind(ResultKind.REFERENCE_CANCELLATION).setEndorsers(1)));
+    if (rulesVersion < 5) {
+      taking.put(DELTA_OUT_OF_BOUNDS, createTransaction().addDelta("open/a", -1));
+      taking.put(DELTA_NOT_INTEGER, createTransaction().addDelta("open/absent", 1));
+    }
     Map<ValidityFlag, TestTransaction> all = new EnumMap<>(taking);
     all.put(READ_CONFLICT, createTransaction().addRead("open/a", 0).addDelta("open/a", -1));
     all.put(CANCELLED, createTransaction().setResult(ByteString.EMPTY));

@@ -22,6 +22,7 @@ import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
+import org.wuhollow.peer.endorse.KeyQueue.Barrier;
 import org.wuhollow.peer.endorse.KeyQueue.Claim;
 import org.wuhollow.peer.endorse.KeyQueue.Mode;
 import org.wuhollow.peer.endorse.KeyQueue.OperationId;
@@ -89,6 +90,7 @@ public final class KeyClaims {
   private final SequencedMap<OperationId, Waiter> waiters = new LinkedHashMap<>();
 
   private final Set<KeyQueue> contendedKeys = new LinkedHashSet<>();
+  private final Set<Waiter> barrierWaiters = new LinkedHashSet<>();
   private final Map<Integer, Member> members = new HashMap<>();
 
   /** Kept for one more block, so that a read from an older snapshot is recognized as stale. */
@@ -247,12 +249,16 @@ public final class KeyClaims {
       if (isRead
           ? !key.admitsRead(operation, mode, attempt.snapshotHeight(), nowNanos)
           : !key.admitsDelta(operation, nowNanos) && !hasTurn(waiter, key, nowNanos)) {
-        enqueueOperation(
-            attempt,
-            operation,
-            key,
-            mayHoldClaims(operation, nowNanos) ? mode : Mode.UNCLAIMED,
-            nowNanos);
+        if (waiter == null
+            || mode != Mode.EXCLUSIVE
+            || !tryAwaitBarrier(attempt, waiter, key, accesses, nowNanos)) {
+          enqueueOperation(
+              attempt,
+              operation,
+              key,
+              mayHoldClaims(operation, nowNanos) ? mode : Mode.UNCLAIMED,
+              nowNanos);
+        }
         conflicts.recordBusy(access.entry().stateKey());
         throw new RequestFailure(
             Failure.Code.KEY_BUSY,
@@ -337,7 +343,11 @@ public final class KeyClaims {
   private void enqueueOperation(
       Attempt attempt, OperationId operation, KeyQueue key, Mode mode, long nowNanos) {
     Waiter waiter = waiters.get(operation);
-    if (waiter == null || !waiter.key.equals(key) || waiter.mode != mode || waiter.turn != null) {
+    if (waiter == null
+        || !waiter.key.equals(key)
+        || waiter.mode != mode
+        || waiter.turn != null
+        || waiter.barrier != null) {
       Member member =
           members.computeIfAbsent(operation.organizationId(), _ -> new Member(nowNanos));
       if (waiter == null && member.waiterCount >= MAX_WAITERS_PER_ORGANIZATION) {
@@ -354,12 +364,90 @@ public final class KeyClaims {
       member.waiterCount++;
       removeWaiter(replaced);
     }
+    contendedKeys.add(key);
+    renewWaiter(waiter, attempt, nowNanos);
+  }
+
+  private void renewWaiter(Waiter waiter, Attempt attempt, long nowNanos) {
     waiter.requester = attempt.requester();
     waiter.transactionId = attempt.transactionId();
     waiter.expiryNanos = nowNanos + WAITER_TIMEOUT_NANOS;
-    waiters.putLast(operation, waiter);
-    contendedKeys.add(key);
+    waiters.putLast(waiter.operation, waiter);
     scheduleSweep();
+  }
+
+  /**
+   * Lets an operation whose turn has come at another key than {@code busyKey} wait for all its keys
+   * at once. Returns false if it must queue at {@code busyKey} instead.
+   */
+  private boolean tryAwaitBarrier(
+      Attempt attempt, Waiter waiter, KeyQueue busyKey, List<Access> accesses, long nowNanos) {
+    Barrier barrier = waiter.barrier;
+    if (barrier == null
+        && waiter.mode == Mode.EXCLUSIVE
+        && !waiter.key.equals(busyKey)
+        && hasTurn(waiter, waiter.key, nowNanos)) {
+      barrier = tryAddBarrier(attempt, waiter, accesses, nowNanos);
+    }
+    if (barrier == null || !barrier.isLive(nowNanos) || !barrier.keys.contains(busyKey)) {
+      return false;
+    }
+    barrier.isAnnounced = false;
+    renewWaiter(waiter, attempt, nowNanos);
+    return true;
+  }
+
+  /** Takes all keys or none, so that two barriers never wait for each other. */
+  private @Nullable Barrier tryAddBarrier(
+      Attempt attempt, Waiter waiter, List<Access> accesses, long nowNanos) {
+    List<KeyQueue> barredKeys = new ArrayList<>();
+    for (Access access : accesses) {
+      KeyQueue key = keys.get(access.stateKey());
+      if (selectMode(access.entry(), key, waiter.operation) == Mode.EXCLUSIVE) {
+        barredKeys.add(key == null ? new KeyQueue(access.stateKey()) : key);
+      }
+    }
+    if (claimCount + barredKeys.size() >= MAX_CLAIM_COUNT
+        || !barredKeys.stream().allMatch(KeyQueue::admitsBarrier)) {
+      return null;
+    }
+    long timeoutNanos = computeTimeoutNanos(attempt.transactionId()) + computeTurnNanos();
+    var barrier = new Barrier(waiter.operation, barredKeys, nowNanos + timeoutNanos);
+    for (KeyQueue key : barredKeys) {
+      keys.put(key.stateKey, key);
+      key.addBarrier(barrier);
+    }
+    claimCount += barredKeys.size();
+    waiter.key.removeWaiter(waiter);
+    waiter.turn = null;
+    waiter.barrier = barrier;
+    barrierWaiters.add(waiter);
+    return barrier;
+  }
+
+  /** Adds the waiters whose barriers have drained to {@code turns}, and ends the lapsed ones. */
+  private void pollBarriers(Map<Requester, List<Hash>> turns, long nowNanos) {
+    for (Waiter waiter : List.copyOf(barrierWaiters)) {
+      Barrier barrier = Objects.requireNonNull(waiter.barrier);
+      if (!barrier.isLive(nowNanos)) {
+        int memberId = waiter.operation.organizationId();
+        if (barrier.isAnnounced
+            && areBlocksArriving(nowNanos)
+            && barrier.keys.stream().anyMatch(key -> key.hasHadWaiterOutside(memberId))) {
+          chargeLapse(memberId, nowNanos);
+        }
+        removeWaiter(waiter);
+      } else if (!barrier.isAnnounced && barrier.isDrained(nowNanos)) {
+        barrier.isAnnounced = true;
+        barrier.deadlineNanos =
+            nowNanos + Math.min(barrier.deadlineNanos - nowNanos, computeTurnNanos());
+        turns.computeIfAbsent(waiter.requester, _ -> new ArrayList<>()).add(waiter.transactionId);
+      }
+    }
+  }
+
+  private long computeTurnNanos() {
+    return Math.max(MIN_TIMEOUT_NANOS, meanCommitNanos);
   }
 
   private void removeWaiter(@Nullable Waiter waiter) {
@@ -367,6 +455,12 @@ public final class KeyClaims {
       waiters.remove(waiter.operation);
       Objects.requireNonNull(members.get(waiter.operation.organizationId())).waiterCount--;
       waiter.key.removeWaiter(waiter);
+      if (waiter.barrier != null) {
+        barrierWaiters.remove(waiter);
+        claimCount -= waiter.barrier.keys.size();
+        waiter.barrier.keys.forEach(KeyQueue::removeBarrier);
+        waiter.barrier.keys.forEach(this::removeIfUnused);
+      }
       removeIfUnused(waiter.key);
     }
   }
@@ -408,11 +502,12 @@ public final class KeyClaims {
     long nowNanos = nanoTime.getAsLong();
     evictExpired(nowNanos);
     Map<Requester, List<Hash>> turns = new HashMap<>();
+    pollBarriers(turns, nowNanos);
     for (KeyQueue key : contendedKeys) {
       chargeLapses(key, nowNanos);
       for (Waiter waiter : key.pollTurns(nowNanos)) {
         boolean isHeld = waiter.mode != Mode.UNCLAIMED && mayHoldClaims(waiter.operation, nowNanos);
-        long endNanos = nowNanos + (isHeld ? Math.max(MIN_TIMEOUT_NANOS, meanCommitNanos) : 0);
+        long endNanos = nowNanos + (isHeld ? computeTurnNanos() : 0);
         waiter.turn = new Claim(key, waiter.operation, endNanos, endNanos);
         if (isHeld) {
           key.addClaim(waiter.turn, waiter.mode == Mode.EXCLUSIVE);
@@ -426,17 +521,27 @@ public final class KeyClaims {
     return turns;
   }
 
-  /** While no blocks arrive, claims lapse without their holders' fault. */
   private void chargeLapses(KeyQueue key, long nowNanos) {
     List<Claim> lapsed = key.removeLapsedClaims(nowNanos);
-    if (!lapsed.isEmpty() && nowNanos - lastBlockNanos < MIN_TIMEOUT_NANOS) {
+    if (!lapsed.isEmpty() && areBlocksArriving(nowNanos)) {
       lapsed.stream()
           .map(claim -> claim.operation.organizationId())
           .distinct()
           .filter(key::hasHadWaiterOutside)
-          .map(id -> members.computeIfAbsent(id, _ -> new Member(nowNanos)))
-          .forEach(member -> member.lapses.chargeWork(LAPSE_COST_NANOS, nowNanos));
+          .forEach(id -> chargeLapse(id, nowNanos));
     }
+  }
+
+  /** While no blocks arrive, claims lapse without their holders' fault. */
+  private boolean areBlocksArriving(long nowNanos) {
+    return nowNanos - lastBlockNanos < MIN_TIMEOUT_NANOS;
+  }
+
+  private void chargeLapse(int memberId, long nowNanos) {
+    members
+        .computeIfAbsent(memberId, _ -> new Member(nowNanos))
+        .lapses
+        .chargeWork(LAPSE_COST_NANOS, nowNanos);
   }
 
   private boolean mayHoldClaims(OperationId operation, long nowNanos) {
@@ -447,7 +552,7 @@ public final class KeyClaims {
   }
 
   private void scheduleSweep() {
-    if (!isSweepScheduled && !contendedKeys.isEmpty()) {
+    if (!isSweepScheduled && !(contendedKeys.isEmpty() && barrierWaiters.isEmpty())) {
       isSweepScheduled = true;
       scheduler.schedule(this::sweepKeys, SWEEP_INTERVAL_NANOS);
     }

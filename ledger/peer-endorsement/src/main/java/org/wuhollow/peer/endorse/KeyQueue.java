@@ -56,6 +56,31 @@ final class KeyQueue {
     }
   }
 
+  /**
+   * Stops new claims on all keys of one operation, until those in flight have ended. Turns that are
+   * taken key by key would never coincide while two of the keys stay busy.
+   */
+  static final class Barrier {
+    final OperationId operation;
+    final List<KeyQueue> keys;
+    long deadlineNanos;
+    boolean isAnnounced;
+
+    Barrier(OperationId operation, List<KeyQueue> keys, long deadlineNanos) {
+      this.operation = operation;
+      this.keys = keys;
+      this.deadlineNanos = deadlineNanos;
+    }
+
+    boolean isLive(long nowNanos) {
+      return deadlineNanos - nowNanos > 0;
+    }
+
+    boolean isDrained(long nowNanos) {
+      return keys.stream().noneMatch(key -> key.hasLiveClaim(nowNanos));
+    }
+  }
+
   /** An operation that got KEY_BUSY. */
   static final class Waiter {
     final KeyQueue key;
@@ -69,6 +94,9 @@ final class KeyQueue {
     long overdueNanos;
 
     @Nullable Claim turn;
+
+    /** If it is not null, the waiter is in no key's lists. */
+    @Nullable Barrier barrier;
 
     Waiter(
         KeyQueue key, OperationId operation, Mode mode, Requester requester, Hash transactionId) {
@@ -89,6 +117,11 @@ final class KeyQueue {
   final StateKey stateKey;
   private @Nullable Claim exclusiveClaim;
   private @Nullable Claim newestDelta;
+  private @Nullable Barrier barrier;
+
+  // A barrier overtakes the waiters, so each kind of them gets a turn before the next barrier.
+  private boolean isSharedTurnDue;
+  private boolean isExclusiveTurnDue;
 
   /** Null until the first waiter, which most keys never have. */
   private @Nullable WaitLists waitLists;
@@ -121,12 +154,12 @@ final class KeyQueue {
   }
 
   boolean isUnused() {
-    return exclusiveClaim == null && newestDelta == null && !hasWaiters();
+    return exclusiveClaim == null && newestDelta == null && barrier == null && !hasWaiters();
   }
 
   boolean admitsDelta(OperationId operation, long nowNanos) {
     return findExclusiveClaim(operation, nowNanos) != null
-        || (!excludesDeltas(nowNanos) && !hasExclusiveWaiters());
+        || (!excludesDeltas(nowNanos) && !hasExclusiveWaiters() && !hasLiveBarrier(nowNanos));
   }
 
   /** A request that began before the key's last decision was published has read a stale value. */
@@ -134,7 +167,29 @@ final class KeyQueue {
     return snapshotHeight >= decidedHeight
         && !hasLiveDelta(nowNanos)
         && (findExclusiveClaim(operation, nowNanos) != null
-            || ((mode == Mode.UNCLAIMED || !hasWaiters()) && !hasLiveClaim(nowNanos)));
+            || (isNext(operation, mode, nowNanos) && !hasLiveClaim(nowNanos)));
+  }
+
+  private boolean isNext(OperationId operation, Mode mode, long nowNanos) {
+    return barrier != null && barrier.isLive(nowNanos)
+        ? barrier.operation.equals(operation) || mode == Mode.UNCLAIMED
+        : mode == Mode.UNCLAIMED || !hasWaiters();
+  }
+
+  boolean admitsBarrier() {
+    return barrier == null
+        && !(isExclusiveTurnDue && hasExclusiveWaiters())
+        && !(isSharedTurnDue && waitLists != null && !waitLists.shared().isEmpty());
+  }
+
+  void addBarrier(Barrier newBarrier) {
+    barrier = newBarrier;
+    isSharedTurnDue = true;
+    isExclusiveTurnDue = true;
+  }
+
+  void removeBarrier() {
+    barrier = null;
   }
 
   @Nullable Claim findExclusiveClaim(OperationId operation, long nowNanos) {
@@ -229,7 +284,8 @@ final class KeyQueue {
   /** Removes and returns the waiters whose turn has come. */
   List<Waiter> pollTurns(long nowNanos) {
     WaitLists lists = getWaitLists();
-    if (hasSeenDelta ? excludesDeltas(nowNanos) : hasLiveClaim(nowNanos)) {
+    if (hasLiveBarrier(nowNanos)
+        || (hasSeenDelta ? excludesDeltas(nowNanos) : hasLiveClaim(nowNanos))) {
       return List.of();
     }
     boolean isSharedPhase =
@@ -238,6 +294,7 @@ final class KeyQueue {
     if (isSharedPhase && !lists.shared().isEmpty()) {
       List<Waiter> turns = List.copyOf(lists.shared());
       lists.shared().clear();
+      isSharedTurnDue = false;
       return turns;
     }
     if (!hasExclusiveWaiters() || hasLiveClaim(nowNanos)) {
@@ -249,6 +306,7 @@ final class KeyQueue {
       lists.exclusive().putLast(organization.getKey(), organization.getValue());
     }
     consecutiveReaderCount++;
+    isExclusiveTurnDue = false;
     return List.of(first);
   }
 
@@ -262,6 +320,10 @@ final class KeyQueue {
     return exclusiveClaim != null
         && exclusiveClaim.isLive(nowNanos)
         && exclusiveClaim.deltaReleaseNanos - nowNanos > 0;
+  }
+
+  private boolean hasLiveBarrier(long nowNanos) {
+    return barrier != null && barrier.isLive(nowNanos);
   }
 
   private boolean hasLiveClaim(long nowNanos) {

@@ -70,6 +70,13 @@ final class ProposalReads {
     }
   }
 
+  /** Returns whether validators could also read each scanned row as a key, within one budget. */
+  boolean fitsBudgetTwice() {
+    ReadBudget remainder = budget.copyRemainder();
+    remainder.chargeUsageOf(budget);
+    return !remainder.isExceeded();
+  }
+
   /** Returns whether {@link #buildReads} has everything that was read. */
   boolean isComplete() {
     return Objects.requireNonNull(recordersByContractId).values().stream()

@@ -33,9 +33,6 @@ import org.wuhollow.protocol.SignedProposal;
 final class RejectionRecords {
   private static final int MAX_MESSAGE_LENGTH = 1_024;
 
-  /** A record needs the turns of all its keys at once, and delays their changes meanwhile. */
-  private static final int MAX_CLAIMED_ROW_COUNT = 16;
-
   private RejectionRecords() {}
 
   /** Throws {@link RequestFailure} if validators could not check the rejection. */
@@ -98,7 +95,7 @@ final class RejectionRecords {
               + " is not recorded: "
               + message);
     }
-    if (!signed.getIsRejectionContended()) {
+    if (!signed.getIsRejectionContended() || !reads.fitsBudgetTwice()) {
       return result;
     }
     TransactionResult extended = factory.apply(addScannedRows(keys, conditions));
@@ -123,7 +120,7 @@ final class RejectionRecords {
                                 StateKeys.create(contractId, ByteString.copyFrom(row.key())),
                                 row.version(),
                                 null))));
-    if (rows.isEmpty() || rows.size() > MAX_CLAIMED_ROW_COUNT) {
+    if (rows.isEmpty()) {
       return keys;
     }
     Map<ByteString, KeyEntry> entries =

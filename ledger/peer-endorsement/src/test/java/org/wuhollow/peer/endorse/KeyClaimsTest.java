@@ -7,9 +7,15 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.core.config.GuardRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Change;
@@ -355,6 +361,72 @@ class KeyClaimsTest {
     assertThat(claims.getKeyCount()).isZero();
   }
 
+  /** Each block has a delta of every key that admits one. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "17, 1", "17, 4"})
+  void servesReadersOfSeveralKeysThatAreAllBusy(int keyCount, int readerCount) {
+    List<ByteString> stateKeys =
+        IntStream.range(0, keyCount).mapToObj(i -> StateKeys.create(1, "balance/1/" + i)).toList();
+    List<KeyEntry> updates =
+        stateKeys.stream().map(key -> new KeyEntry(key, 1, UPDATE.change())).toList();
+    Map<String, List<KeyEntry>> entriesByOperation = new LinkedHashMap<>();
+    for (ByteString key : stateKeys) {
+      entriesByOperation.put(
+          "delta" + entriesByOperation.size(),
+          List.of(new KeyEntry(key, KeyEntry.NOT_READ, DELTA.change())));
+    }
+    IntStream.range(0, readerCount).forEach(i -> entriesByOperation.put("reader" + i, updates));
+    Map<String, Hash> queuedIds = new HashMap<>();
+    Map<String, Integer> commitCounts = new HashMap<>();
+    List<Integer> previousIds = List.of();
+    int id = 0;
+    for (int block = 0; block < 200; block++) {
+      List<Integer> endorsedIds = new ArrayList<>();
+      for (var entry : entriesByOperation.entrySet()) {
+        String operation = entry.getKey();
+        Hash queuedId = queuedIds.get(operation);
+        if (queuedId != null && !turns.remove(queuedId)) {
+          continue;
+        }
+        queuedIds.put(operation, createId(++id));
+        if (tryClaimAll(id, operation, entry.getValue())) {
+          queuedIds.remove(operation);
+          endorsedIds.add(id);
+          commitCounts.merge(operation, 1, Integer::sum);
+        }
+      }
+      advanceTime(20);
+      previousIds.forEach(this::commitTransaction);
+      previousIds = endorsedIds;
+    }
+
+    assertThat(commitCounts).containsOnlyKeys(entriesByOperation.keySet());
+    assertThat(commitCounts.values()).allMatch(count -> count >= 3);
+  }
+
+  @Test
+  void releasesTheKeysOfAReaderThatAbandonsItsBarrier() {
+    var otherDelta =
+        new KeyEntry(StateKeys.create(1, "balance/1/b"), KeyEntry.NOT_READ, DELTA.change());
+    List<KeyEntry> updates =
+        List.of(UPDATE, new KeyEntry(otherDelta.stateKey(), 1, UPDATE.change()));
+    tryClaim(1, "deltaA", DELTA);
+    tryClaim(2, "deltaB", otherDelta);
+    assertThat(tryClaimAll(3, "reader", updates)).isFalse();
+    commitTransaction(1);
+    assertTurns(3);
+    assertThat(tryClaimAll(4, "reader", updates)).isFalse();
+    assertThat(tryClaim(5, "deltaA", DELTA)).isFalse();
+    commitTransaction(2);
+    assertTurns(4);
+    advanceTime(310);
+    assertTurns(5);
+    assertThat(tryClaim(6, "deltaA", DELTA)).isTrue();
+    commitTransaction(6);
+    commitTransaction(7);
+    assertThat(claims.getKeyCount()).isZero();
+  }
+
   @Test
   void ignoresKeysThatAnotherOrganizationArbitrates() {
     KeyEntry foreign = new KeyEntry(StateKeys.create(1, "balance/2"), 1, new Change.Delete());
@@ -377,12 +449,16 @@ class KeyClaimsTest {
   }
 
   private boolean tryClaim(int id, String operation, KeyEntry entry) {
+    return tryClaimAll(id, operation, List.of(entry));
+  }
+
+  private boolean tryClaimAll(int id, String operation, List<KeyEntry> entries) {
     try {
       Proposal proposal = createProposal(operation);
       var requester = new RecordingRequester(proposal.organizationId(), turns);
       claims.claimKeys(
           new KeyClaims.Attempt(createId(id), proposal, operationNumber, requester, snapshotHeight),
-          List.of(entry),
+          entries,
           _ -> RULES);
       return true;
     } catch (RequestFailure e) {

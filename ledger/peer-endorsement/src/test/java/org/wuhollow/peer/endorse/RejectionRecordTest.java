@@ -23,6 +23,7 @@ import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Change;
 import org.wuhollow.core.transaction.Delta;
+import org.wuhollow.core.transaction.FunctionCall;
 import org.wuhollow.core.transaction.KeyEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.core.transaction.StateKeys;
@@ -37,7 +38,6 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * The endorser's record of a rejection, as the peer's and the audit's validators judge it later.
@@ -274,7 +274,7 @@ class RejectionRecordTest {
             READ_CONFLICT,
             READ_CONFLICT,
             REJECTED,
-            ValidityFlag.DELTA_OUT_OF_BOUNDS,
+            READ_CONFLICT,
             VALID);
     assertThat(ledger.getStatus(read).getFlag()).isEqualTo(READ_CONFLICT);
     assertThat(ledger.commit(createTransaction().setReference("r1"))).containsExactly(VALID);
@@ -431,8 +431,6 @@ class RejectionRecordTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "A rejection that scans more than 16 hot rows gets no turn, and may never settle.")
   void contendedRejectionListsSeventeenScannedRows() throws Exception {
     TestTransaction insertion = createTransaction();
     for (int index = 0; index < 17; index++) {
@@ -445,6 +443,32 @@ class RejectionRecordTest {
 
     var proposal = new Proposal(1, "admin", 1, 0, List.of(), ByteString.EMPTY, 0, 1);
     assertThat(TransactionResult.decode(proposal, outcome.getResult()).keys()).hasSize(17);
+  }
+
+  @Test
+  void contendedRejectionDependsOnTheLookupsOfAnEarlierOperation() throws Exception {
+    List<Consumer<SnapshotKeys>> lookups =
+        List.of(
+            keys -> keys.containsKey("open/account"),
+            keys -> keys.findFirstKey("open/a", "open/b"),
+            keys -> keys.findEntry("open/balance"),
+            keys -> keys.containsKey("open/stock"),
+            keys -> keys.containsKey("open/balance"));
+    commitValid(createTransaction().addWrite("open/stock", 0));
+    List<TestTransaction> transactions = new ArrayList<>();
+    transactions.add(createDelta(1).addWrite("open/account", 0).addDelete("open/stock"));
+    for (Consumer<SnapshotKeys> lookup : lookups) {
+      transactions.add(endorseAtomicRejection(context -> lookup.accept(context.getSnapshotKeys())));
+    }
+
+    assertThat(ledger.commit(transactions.toArray(TestTransaction[]::new)))
+        .containsExactly(
+            VALID,
+            READ_CONFLICT,
+            ValidityFlag.RANGE_CONFLICT,
+            READ_CONFLICT,
+            READ_CONFLICT,
+            REJECTED);
   }
 
   @Test
@@ -532,6 +556,31 @@ class RejectionRecordTest {
     String reference = "r" + transactionCount;
     TestTransaction transaction = createTransaction().setReference(reference);
     ProposalOutcome outcome = executeRejection(transaction, isContended, accesses);
+    assertThat(outcome.getFailure().getMessage()).isEmpty();
+    return transaction.setResult(outcome.getResult());
+  }
+
+  /** The first of two operations runs {@code accesses} and passes, and the second rejects. */
+  private TestTransaction endorseAtomicRejection(Consumer<ContractContext> accesses) {
+    var call = new FunctionCall(TestChain.CONTRACT_ID, 0, 0, List.of(), false);
+    TestTransaction transaction = createTransaction().setCalls(List.of(call, call));
+    var functions =
+        List.of(
+                ContractFunction.ofTransaction("run", accesses::accept),
+                ContractFunction.ofTransaction(
+                    "run",
+                    _ -> {
+                      throw new ContractRejection("rejected");
+                    }))
+            .iterator();
+    var signed = TestEndorser.signProposal(chain, transaction).setIsRejectionContended(true);
+    ProposalOutcome outcome =
+        new TestEndorser(endorserId, ledger, claims)
+            .executeProposals(
+                EndorseRequest.newBuilder().addProposals(signed).build(),
+                (_, _, invocation, state) ->
+                    Simulation.runWithConditions(functions.next(), invocation, state))
+            .getFirst();
     assertThat(outcome.getFailure().getMessage()).isEmpty();
     return transaction.setResult(outcome.getResult());
   }

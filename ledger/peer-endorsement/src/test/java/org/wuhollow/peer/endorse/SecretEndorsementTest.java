@@ -381,6 +381,18 @@ class SecretEndorsementTest {
         .containsExactly(List.of(1), List.of(1));
   }
 
+  /** After another debit of the account, the first operation could be the one that fails. */
+  @Test
+  void contendedRejectionDependsOnTheDebitsThatHavePassed() {
+    ProposalRun.EncodedResult own =
+        runAtCreator(joinRequests(createPayment("10.00"), createPayment("5.01")));
+
+    assertThat(describeKeys(own.result())).contains("cash-debit/3/1 read");
+    assertThat(describeKeys(runAtCreator(createPayment("15.01")).result()))
+        .contains("cash/3/1 read")
+        .doesNotContain("cash-debit/3/1 read");
+  }
+
   @Test
   void guardsReproduceARejectionAfterPassedSecretChecks() {
     Request request =

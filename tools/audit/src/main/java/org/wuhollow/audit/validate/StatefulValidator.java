@@ -313,7 +313,13 @@ public final class StatefulValidator {
         verdict.isValid()
             ? checkGuards(result, values, located.candidate, block.getRulesVersion() > 3)
             : verdict;
-    return verdict.isValid() ? checkDeltas(result, values) : verdict;
+    if (!verdict.isValid()) {
+      return verdict;
+    }
+    verdict = checkDeltas(result, values);
+    return verdict.isValid() || block.getRulesVersion() < 5
+        ? verdict
+        : new Verdict(ValidityFlag.READ_CONFLICT, verdict.subject());
   }
 
   private Verdict chargeReads(

@@ -448,7 +448,8 @@ final class EndorsementCollector {
         ProposalOutcome outcome = response.getEndorse().getOutcomes(position++);
         if (isShortOfFunds(index, outcome.getFailure(), response.getHeight())) {
           reportUnavailableFunds(index, outcome.getFailure());
-        } else if (outcome.hasFailure()) {
+        } else if (outcome.hasFailure()
+            && !isIrreproducible(index, outcome.getFailure(), response.getHeight())) {
           Attempt attempt = endorsedSet.getAttempt(index);
           RetryCause cause =
               interpretRefusal(attempt, peer, outcome.getFailure(), response.getHeight());
@@ -468,6 +469,19 @@ final class EndorsementCollector {
       }
       group.recordEndorsements(indexes.cardinality(), refusalCount);
       advance();
+    }
+
+    /**
+     * Returns whether an arbiter differs from a rejection's record again, although the record is
+     * not behind it. It lacks the caller's secrets, so a repeat would differ too. It holds the keys
+     * nevertheless, and the record is valid without its endorsement.
+     */
+    private boolean isIrreproducible(int index, Failure failure, long height) {
+      Attempt attempt = endorsedSet.getAttempt(index);
+      return attempt.result.kind() == ResultKind.REJECTION
+          && failure.getCode() == Failure.Code.RESULT_MISMATCH
+          && height <= executionHeight
+          && attempt.operation.getRefusingOrganizationIds().contains(organizationId);
     }
 
     @Override
