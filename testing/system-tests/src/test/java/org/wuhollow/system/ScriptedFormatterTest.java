@@ -65,7 +65,6 @@ import org.wuhollow.protocol.StateScanRequest;
 import org.wuhollow.protocol.StateScanResponse;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * A reader against a peer whose installed formatter fails as scripted. The value of a record is the
@@ -204,7 +203,6 @@ final class ScriptedFormatterTest {
   }
 
   @Test
-  @ExpectedFailure("A JAR's hanging formatter delays all event streams, whatever their filter.")
   void streamOfAnotherContractDoesNotCallTheFormatter() {
     var callCount = new AtomicInteger();
     formatterStatus =

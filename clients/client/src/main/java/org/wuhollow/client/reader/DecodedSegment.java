@@ -4,19 +4,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.wuhollow.client.reader.TransactionDecoder.PublicTransaction;
 import org.wuhollow.core.block.StoredTransaction;
 
 /**
  * Consecutive valid transactions, decoded once for all streams. A filter costs a look-up in an
- * index per value, however many transactions there are. Thread-safe.
+ * index per value, however many transactions there are.
+ *
+ * <p>An installed contract's formatter can hang, so a segment defers the transactions that need
+ * one. A stream that can match those reads a {@linkplain #selectVariant variant} that has them
+ * decoded. Thread-safe.
  */
 final class DecodedSegment {
   /** Consecutive valid transactions of one block. */
@@ -42,7 +50,11 @@ final class DecodedSegment {
       Map<Integer, MissingFormatterException> failuresByOffset) {}
 
   /** The transactions of a {@link BlockPart} are those from one offset to before the other. */
-  private record PartRange(TransactionDecoder decoder, int startOffset, int endOffset) {}
+  private record PartRange(BlockPart part, int startOffset, int endOffset) {
+    TransactionDecoder decoder() {
+      return part.decoder();
+    }
+  }
 
   private final List<PartRange> ranges = new ArrayList<>();
   private final List<PublicTransaction> transactions = new ArrayList<>();
@@ -53,25 +65,75 @@ final class DecodedSegment {
   private final long creationNanos = System.nanoTime();
   private final Map<EventAttribute, SharedValue<Index>> indexes = new ConcurrentHashMap<>();
 
-  /** Each part has its own call of a formatter, whose failure thus affects only one block. */
+  private final BitSet deferredOffsets = new BitSet();
+  private final Map<Set<String>, SharedValue<DecodedSegment>> variantsByContracts =
+      new ConcurrentHashMap<>();
+
   DecodedSegment(List<BlockPart> parts) {
     for (BlockPart part : parts) {
-      int startOffset = transactions.size();
-      for (PublicTransaction transaction : part.decoder().decodePublic(part.transactions())) {
-        var cursor =
-            new EventCursor(
-                part.decoder().height(), transaction.stored().index(), part.cursorHash());
-        if (transaction.missingFormatter() != null) {
-          failuresByOffset.put(transactions.size(), transaction.missingFormatter());
-        }
-        transactions.add(transaction);
-        publicEvents.add(
-            new SharedEvent(
-                new LedgerEvent(cursor, part.timeMs(), transaction.content()),
-                transaction.hasSecrets()));
-      }
-      ranges.add(new PartRange(part.decoder(), startOffset, transactions.size()));
+      addPart(part, part.decoder().decodePublic(part.transactions(), /* defersJars= */ true));
     }
+  }
+
+  /** Each part has its own call of a formatter, whose failure thus affects only one block. */
+  private DecodedSegment(DecodedSegment base, Set<String> contracts) {
+    Predicate<PublicTransaction> isDue =
+        transaction ->
+            transaction.isDeferred() && contracts.containsAll(transaction.deferredContracts());
+    for (PartRange range : base.ranges) {
+      List<PublicTransaction> part =
+          base.transactions.subList(range.startOffset(), range.endOffset());
+      Iterator<PublicTransaction> decoded =
+          range
+              .decoder()
+              .decodePublic(part.stream().filter(isDue).map(PublicTransaction::stored).toList())
+              .iterator();
+      addPart(
+          range.part(),
+          part.stream().map(other -> isDue.test(other) ? decoded.next() : other).toList());
+    }
+  }
+
+  private void addPart(BlockPart part, List<PublicTransaction> partTransactions) {
+    int startOffset = transactions.size();
+    for (PublicTransaction transaction : partTransactions) {
+      deferredOffsets.set(transactions.size(), transaction.isDeferred());
+      var cursor =
+          new EventCursor(part.decoder().height(), transaction.stored().index(), part.cursorHash());
+      if (transaction.missingFormatter() != null) {
+        failuresByOffset.put(transactions.size(), transaction.missingFormatter());
+      }
+      transactions.add(transaction);
+      publicEvents.add(
+          new SharedEvent(
+              new LedgerEvent(cursor, part.timeMs(), transaction.content()),
+              transaction.hasSecrets()));
+    }
+    ranges.add(new PartRange(part, startOffset, transactions.size()));
+  }
+
+  /** Returns a segment with the same offsets, in which no possible match is deferred. */
+  DecodedSegment selectVariant(Selector selector, EventCursor cursor) {
+    if (deferredOffsets.isEmpty()) {
+      return this;
+    }
+    // Only the parties depend on the records.
+    BitSet candidates =
+        applyConditions(
+            selector,
+            selector.conditions().stream()
+                .filter(condition -> condition.attribute() != EventAttribute.PARTY)
+                .toList(),
+            cursor);
+    candidates.and(deferredOffsets);
+    Set<String> contracts = new HashSet<>();
+    candidates.stream()
+        .forEach(offset -> contracts.addAll(transactions.get(offset).deferredContracts()));
+    return contracts.isEmpty()
+        ? this
+        : variantsByContracts
+            .computeIfAbsent(contracts, key -> new SharedValue<>())
+            .getOrCompute(() -> new DecodedSegment(this, contracts));
   }
 
   EventCursor getCursor(int offset) {
@@ -88,13 +150,22 @@ final class DecodedSegment {
    * @throws MissingFormatterException if the selector needs a record that is undecoded for now
    */
   BitSet findMatches(Selector selector, EventCursor cursor) {
+    BitSet matches = applyConditions(selector, selector.conditions(), cursor);
+    if (selector.requiresRecords()) {
+      requireFormatters(failuresByOffset, matches);
+    }
+    return matches;
+  }
+
+  private BitSet applyConditions(
+      Selector selector, List<EventFilter.Condition> conditions, EventCursor cursor) {
     int startOffset = 0;
     while (startOffset < transactions.size() && !getCursor(startOffset).isAfter(cursor)) {
       startOffset++;
     }
     var matches = new BitSet(transactions.size());
     matches.set(startOffset, transactions.size());
-    for (EventFilter.Condition condition : selector.conditions()) {
+    for (EventFilter.Condition condition : conditions) {
       if (!matches.isEmpty()) {
         Index index =
             indexes
@@ -103,9 +174,6 @@ final class DecodedSegment {
         requireFormatters(index.failuresByOffset(), matches);
         matches.and(findOffsets(index.offsetsByValue(), condition));
       }
-    }
-    if (selector.requiresRecords()) {
-      requireFormatters(failuresByOffset, matches);
     }
     return matches;
   }

@@ -287,6 +287,7 @@ public final class EventStream implements AutoCloseable {
           current
               .blocks
               .getSegment(current.segmentIndex)
+              .selectVariant(selector, cursor)
               .listEvents(
                   matches,
                   revealer,
@@ -309,7 +310,8 @@ public final class EventStream implements AutoCloseable {
             && blocks.getSegmentStartHeight(current.segmentIndex) <= height;
         current.segmentIndex++) {
       if (blocks.getSegmentEnd(current.segmentIndex).isAfter(cursor)) {
-        DecodedSegment segment = blocks.getSegment(current.segmentIndex);
+        DecodedSegment segment =
+            blocks.getSegment(current.segmentIndex).selectVariant(selector, cursor);
         BitSet matches = segment.findMatches(selector, cursor);
         if (!matches.isEmpty()) {
           return segment.getCursor(matches.nextSetBit(0)).height() == height

@@ -90,7 +90,9 @@ final class PartyFinder {
     this.records = records;
   }
 
-  /** Returns one result for each of {@code subjects}, which are in ledger order. */
+  /**
+   * Returns one result for each of {@code subjects}, in ledger order. A deferred one has no party.
+   */
   List<Parties> findParties(List<Subject> subjects, PeerCaller caller) {
     List<Parties> results = new ArrayList<>(subjects.size());
     List<Lookup> lookups = new ArrayList<>();
@@ -99,7 +101,7 @@ final class PartyFinder {
       results.add(parties);
       parties.missingFormatter = subject.transaction().missingFormatter();
       try {
-        if (parties.missingFormatter == null) {
+        if (parties.missingFormatter == null && !subject.transaction().isDeferred()) {
           addOwnParties(subject, parties.names);
           addReplacedParties(subject, parties, lookups);
         }

@@ -1,5 +1,6 @@
 package org.wuhollow.client.reader;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -116,6 +118,21 @@ final class RecordDecoders {
         decodeChanges(indexes.stream().map(groups::get).toList(), secrets).iterator();
     indexes.forEach(index -> decoded.set(index, revealed.next().requireFormatter()));
     return decoded;
+  }
+
+  /** Returns the contracts of {@code changes} whose formatter is in a JAR, and can thus be slow. */
+  Set<String> listInstalledContracts(List<KeyChange> changes) {
+    NetworkConfiguration current = configuration.get();
+    Set<String> names = Set.of();
+    for (KeyChange change : changes) {
+      ContractDefinition definition = current.findContract(change.contract());
+      if (definition != null
+          && !definition.getCodeHash().isEmpty()
+          && !names.contains(change.contract())) {
+        names = Sets.union(names, Set.of(change.contract())).immutableCopy();
+      }
+    }
+    return names;
   }
 
   List<RecordLayout> listLayouts(String contract) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,22 @@ record TransactionDecoder(
   /** A decoded transaction can take fifty times its size, so a block is decoded in segments. */
   private static final int SEGMENT_BYTES = 128 << 10;
 
-  /** A transaction as every member sees it, and the secrets that this organization may read. */
+  /**
+   * A transaction as every member sees it, and the secrets that this organization may read.
+   *
+   * @param deferredContracts unless it is empty, the records and their secrets are not decoded yet,
+   *     and need the JARs of these contracts
+   */
   record PublicTransaction(
       StoredTransaction stored,
       TransactionContent content,
       TransactionSecrets secrets,
-      @Nullable MissingFormatterException missingFormatter) {
+      @Nullable MissingFormatterException missingFormatter,
+      Set<String> deferredContracts) {
+    boolean isDeferred() {
+      return !deferredContracts.isEmpty();
+    }
+
     boolean hasSecrets() {
       return !secrets.secrets().isEmpty();
     }
@@ -49,7 +60,8 @@ record TransactionDecoder(
       StoredTransaction stored,
       TransactionContent content,
       List<ByteString> resultSecrets,
-      boolean isEndorsed) {}
+      boolean isEndorsed,
+      Set<String> deferredContracts) {}
 
   static List<List<StoredTransaction>> splitSegments(List<StoredTransaction> transactions) {
     List<List<StoredTransaction>> segments = new ArrayList<>();
@@ -68,11 +80,16 @@ record TransactionDecoder(
 
   /** Omits malformed transactions, none of which is valid. */
   List<PublicTransaction> decodePublic(List<StoredTransaction> segment) {
+    return decodePublic(segment, /* defersJars= */ false);
+  }
+
+  /** With {@code defersJars}, it calls no installed contract's formatter. */
+  List<PublicTransaction> decodePublic(List<StoredTransaction> segment, boolean defersJars) {
     List<Parts> transactions = new ArrayList<>(segment.size());
     for (StoredTransaction stored : segment) {
       try {
         if (stored.entry() != null) {
-          transactions.add(decodeParts(stored, stored.entry()));
+          transactions.add(decodeParts(stored, stored.entry(), defersJars));
         }
       } catch (MalformedDataException e) {
         if (stored.findValidEntry() != null) {
@@ -82,7 +99,13 @@ record TransactionDecoder(
     }
     List<RecordDecoders.DecodedChanges> changes =
         records.decodeChanges(
-            transactions.stream().map(parts -> parts.content().changes()).toList(),
+            transactions.stream()
+                .map(
+                    parts ->
+                        parts.deferredContracts().isEmpty()
+                            ? parts.content().changes()
+                            : List.<KeyChange>of())
+                .toList(),
             RevealedSecrets.NONE);
     return IntStream.range(0, transactions.size())
         .mapToObj(index -> combineParts(transactions.get(index), changes.get(index)))
@@ -200,12 +223,12 @@ record TransactionDecoder(
         : content.withOrganization(name);
   }
 
-  private Parts decodeParts(StoredTransaction stored, BundleEntry.Transaction entry) {
+  private Parts decodeParts(
+      StoredTransaction stored, BundleEntry.Transaction entry, boolean defersJars) {
     Proposal proposal = Proposal.decode(entry.proposal());
     TransactionResult result =
         entry.isCancellation() ? null : TransactionResult.decode(proposal, entry.result());
-    return new Parts(
-        stored,
+    TransactionContent content =
         correctCaller(
             TransactionContent.create(
                 configuration,
@@ -213,9 +236,13 @@ record TransactionDecoder(
                 entry.proposal(),
                 proposal,
                 result,
-                RevealedSecrets.NONE)),
+                RevealedSecrets.NONE));
+    return new Parts(
+        stored,
+        content,
         result == null ? List.of() : SecretRevealer.listResultSecrets(organizationId, result),
-        result != null && isEndorsed(stored.flag(), proposal, result));
+        result != null && isEndorsed(stored.flag(), proposal, result),
+        defersJars ? records.listInstalledContracts(content.changes()) : Set.of());
   }
 
   /** Only a final flag shows that the organizations that a result names have endorsed it. */
@@ -227,17 +254,19 @@ record TransactionDecoder(
   }
 
   private PublicTransaction combineParts(Parts parts, RecordDecoders.DecodedChanges changes) {
+    boolean isDeferred = !parts.deferredContracts().isEmpty();
     return new PublicTransaction(
         parts.stored(),
-        parts.content().withChanges(changes.changes()),
+        isDeferred ? parts.content() : parts.content().withChanges(changes.changes()),
         new TransactionSecrets(
             height,
             parts.stored().index(),
-            configuration.getEncryptionKeys(organizationId).isEmpty()
+            isDeferred || configuration.getEncryptionKeys(organizationId).isEmpty()
                 ? List.of()
                 : SecretRevealer.addRecordSecrets(
                     organizationId, parts.resultSecrets(), changes.requestedSecrets()),
             parts.isEndorsed()),
-        changes.missingFormatter());
+        changes.missingFormatter(),
+        parts.deferredContracts());
   }
 }

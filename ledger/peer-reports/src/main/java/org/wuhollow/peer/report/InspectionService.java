@@ -87,8 +87,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
   private final ExecutorService replacedValueExecutor = Threads.createPool("replaced-values", 2);
   private final ExecutorService lookupExecutor = Threads.createPool("lookup", 1);
 
-  /** Is separate, since any member may ask for an attestation. */
-  private final ExecutorService attestExecutor = Threads.createPool("attest", 1);
+  private final AttestationScheduler attestations;
 
   private final Map<Integer, Semaphore> permitsByOrganization = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
@@ -111,6 +110,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
         new ReportRunner(
             history, blocks, catalog, context.getKeyring(organizationId), context.getClock());
     attester = new Attester(blocks, runner, history, context.getSigningKey());
+    attestations = new AttestationScheduler(blocks, ledger::getConfiguration);
   }
 
   @Override
@@ -171,7 +171,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
       return;
     }
     startCall(
-        attestExecutor,
+        task -> attestations.scheduleTask(request, task),
         request.getSerializedSize(),
         responses,
         snapshot -> attester.signStatement(snapshot, request));
@@ -212,7 +212,7 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
     lookupExecutor.close();
     scanExecutor.close();
     replacedValueExecutor.close();
-    attestExecutor.close();
+    attestations.close();
   }
 
   private Executor selectReportExecutor(String contractName) {
