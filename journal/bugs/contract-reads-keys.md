@@ -20,6 +20,6 @@ allowed system calls, and then executes the contract's JVM. Neither needs privil
 `ProcessBuilder.start` left the child's standard input closed.
 
 **Cost.** Installed contracts need Linux 5.13 with Landlock. A child's start runs two JVMs in turn. The AArch64
-numbers are from the kernel's headers, and were not run. Native memory, and CPU time between calls, are not limited.
+numbers are from the kernel's headers, and were not run. Native memory, and CPU time between calls, were [limited later](sandbox-limits-only-calls-and-heap.md).
 
 **Test.** `ContractSandboxTest`.

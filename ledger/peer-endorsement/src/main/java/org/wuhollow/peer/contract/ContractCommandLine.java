@@ -27,6 +27,7 @@ final class ContractCommandLine {
         new ProcessBuilder(
             java,
             "-Xmx32m",
+            "-XX:CompressedClassSpaceSize=32m",
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
             "-XX:-UsePerfData",
@@ -45,6 +46,7 @@ final class ContractCommandLine {
             "-Xmx" + HEAP_MIB + "m",
             "-XX:MaxMetaspaceSize=64m",
             "-XX:MaxDirectMemorySize=16m",
+            "-XX:ReservedCodeCacheSize=64m",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseSerialGC",
             // As in the peer, less inlining shortens the compilation after a start.
@@ -67,6 +69,8 @@ final class ContractCommandLine {
     builder.environment().clear();
     // For file names only: the class path can hold any character.
     builder.environment().put("LC_ALL", "C.UTF-8");
+    // Each further arena of the C library would take 64 MiB of the limited address space.
+    builder.environment().put("MALLOC_ARENA_MAX", "2");
     // A contract that prints in a loop must not fill the peer's disk.
     return builder.directory(new File("/")).redirectError(ProcessBuilder.Redirect.DISCARD);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -29,6 +30,7 @@ import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Every target is a file, a socket or a process that the test has created. */
 class ContractSandboxTest {
@@ -63,6 +65,15 @@ class ContractSandboxTest {
       }
     }
 
+    /** No limit of the JVM applies to a confined arena. */
+    private static boolean allocateNativeMemory(long mebibyteCount) {
+      try (Arena arena = Arena.ofConfined()) {
+        return arena.allocate(mebibyteCount << 20).byteSize() > 0;
+      } catch (OutOfMemoryError e) {
+        return false;
+      }
+    }
+
     private static Object runAction(String action, String target)
         throws IOException, GeneralSecurityException {
       Path file = Path.of(target);
@@ -77,6 +88,8 @@ class ContractSandboxTest {
         case "connect" -> new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(target));
         case "start" -> new ProcessBuilder(target, "-version").start();
         case "kill" -> ProcessHandle.of(Long.parseLong(target)).orElseThrow().destroyForcibly();
+        case "exists" -> Files.exists(file);
+        case "allocate" -> allocateNativeMemory(Long.parseLong(target));
         case "compute" ->
             MessageDigest.getInstance("SHA-256")
                 .digest(
@@ -137,6 +150,18 @@ class ContractSandboxTest {
   @Test
   void contractCanUseTheJdksData() {
     assertThat(runProbe("compute", "America/Chicago")).isEqualTo("allowed");
+  }
+
+  @Test
+  void contractGetsOnlyLittleMemoryOutsideItsHeap() {
+    assertThat(runProbe("allocate", 128)).isEqualTo("allowed");
+    assertThat(runProbe("allocate", 1_024)).isEqualTo("denied");
+  }
+
+  @Test
+  @ExpectedFailure("A sandboxed contract can see whether a file exists.")
+  void contractCannotSeeWhetherAFileExists() {
+    assertThat(runProbe("exists", keyFile)).isEqualTo("denied");
   }
 
   @Test

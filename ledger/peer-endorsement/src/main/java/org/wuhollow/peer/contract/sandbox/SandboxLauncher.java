@@ -36,6 +36,14 @@ public final class SandboxLauncher {
   private static final long LANDLOCK_ACCESS_FS_READ_DIR = 8;
   private static final long ALL_ACCESS_OF_ABI_1 = (1 << 13) - 1;
   private static final int O_PATH = 0x20_0000;
+  private static final int RLIMIT_NOFILE = 7;
+  private static final int RLIMIT_AS = 9;
+
+  /** An idle contract's JVM maps about half of it. This JVM must fit too, until it is replaced. */
+  private static final long MAX_ADDRESS_SPACE_BYTES = 1L << 30;
+
+  /** Bounds the kernel's memory for pipes. */
+  private static final long MAX_OPEN_FILE_COUNT = 1_024;
 
   private final Arena arena = Arena.global();
   private final NativeFunction prctl =
@@ -43,6 +51,7 @@ public final class SandboxLauncher {
   private final NativeFunction syscall =
       new NativeFunction("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
   private final NativeFunction open = new NativeFunction("open", ADDRESS, JAVA_INT);
+  private final NativeFunction setrlimit = new NativeFunction("setrlimit", JAVA_INT, ADDRESS);
   private final NativeFunction execv = new NativeFunction("execv", ADDRESS, ADDRESS);
 
   private SandboxLauncher() {}
@@ -65,11 +74,18 @@ public final class SandboxLauncher {
     }
     MemorySegment filter = SystemCallFilter.createProgram(arena);
     long ruleset = createRuleset(listReadablePaths(command.get(command.indexOf("-cp") + 1)));
+    limitResource(RLIMIT_NOFILE, MAX_OPEN_FILE_COUNT);
+    limitResource(RLIMIT_AS, MAX_ADDRESS_SPACE_BYTES);
     checkResult(prctl.invoke(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L));
     checkResult(syscall.invoke(LANDLOCK_RESTRICT_SELF, ruleset, 0L, 0L, 0L));
     checkResult(prctl.invoke(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, filter.address(), 0L, 0L));
     var _ = execv.invoke(arguments.get(ADDRESS, 0), arguments);
     throw new IOException("cannot execute " + command.getFirst());
+  }
+
+  /** The call fails only if the hard limit is lower already. */
+  private void limitResource(int resource, long limit) {
+    var _ = setrlimit.invoke(resource, arena.allocateFrom(JAVA_LONG, limit, limit));
   }
 
   private long createRuleset(Set<Path> readablePaths) throws IOException {
