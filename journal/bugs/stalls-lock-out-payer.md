@@ -12,9 +12,15 @@ Lapses within 0.5 s count once. The SDK asks the bank of an account that its mem
 
 **Cost.** One more round trip for a cross-bank payment, and for the operations of its round that need that bank. On a quiet network, a member that abandons debits is refused a few blocks later.
 
-**Left.** The bank cannot tell a pause of the payer's own client or orderer from an abandonment. Four of those within a minute still refuse the member for up to 20 s
-(`debitsThatOnlyTheirOwnOrdererDelaysAreNotCharged`, expected to fail). A refund for a late verdict would let a member hold funds at no cost, by always submitting late.
+**Pauses of the payer itself.** The bank cannot tell a pause of the payer's own client or orderer from an abandonment, so four of those within a minute still refused the member for up to 20 s.
+A refund for a late verdict would let a member hold funds at no cost, by always submitting late. The penalty changed instead: such a member still gets the funds that nobody waits for, as a *preemptible* reservation,
+which the next debit that needs them discards at once. A discard is always safe, so the overdraft model is unchanged.
+
+Preemption alone would let a rival make every payer conflict, by submitting a small preempted debit first. So a preempted debit without a verdict, or a valid one, ends its member's reservations at that account until its budget returns.
+So does an abandoned debit that still has no verdict, which leaves a member that never submits exactly where it was.
+
+**Cost.** On an account whose funds are all reserved, such a member does not queue, and repeats after a second. A debit that it blocks can wait for the verdicts of other members' pending debits, at most one time to commit.
 A repeat after `KEY_BUSY` asks the bank first, since its turn lasts only 0.5 s.
 
 **Test.** `ReservationsTest.debitsThatAStallDelaysAreNotCharged`, `anyNumberOfStallsLocksNoMemberOut`, `turnsThatExpireDuringPausesOfThePeerAreNotCharged` and
-`memberThatAbandonsDebitsOnAQuietNetworkIsRefusedToo`; `ReservationOrderTest`.
+`memberThatAbandonsDebitsOnAQuietNetworkIsRefusedToo`; `ReservationOrderTest`. `debitsThatOnlyTheirOwnOrdererDelaysAreNotCharged` and the two tests after it cover the preemption.

@@ -45,6 +45,9 @@ final class DebitQueue {
     /** A debit of a non-guard has caused a discard, at the expense of another member. */
     void onAbandonedDebit(Debit debit);
 
+    /** A discard of {@code table} has dropped a preemptible debit. */
+    void onPreemptedDebit(ReservationTable table, Debit debit);
+
     /**
      * A non-guard has not used its turn while blocks flowed, for which another member has waited.
      */
@@ -295,8 +298,8 @@ final class DebitQueue {
     if (first == null) {
       return false;
     }
-    if (isBlockedByEarlierAttempt(first)) {
-      table.discardDebits();
+    if (isBlockedByEarlierAttempt(first) || isBlockedByPreemptibleDebits(first)) {
+      discardDebits();
       return true;
     }
     List<Debit> abandoned = new ArrayList<>();
@@ -320,7 +323,7 @@ final class DebitQueue {
     }
     Set<Integer> memberIds = new HashSet<>(waiterCountsByMemberId.keySet());
     table.getPendingDebits().forEach(debit -> memberIds.add(debit.operation().organizationId()));
-    table.discardDebits();
+    discardDebits();
     if (memberIds.size() > 1) {
       Set<Integer> chargedIds = new HashSet<>();
       for (Debit debit : abandoned) {
@@ -330,6 +333,22 @@ final class DebitQueue {
       }
     }
     return true;
+  }
+
+  private void discardDebits() {
+    for (Debit debit : table.getPendingDebits()) {
+      if (debit.isPreemptible()) {
+        listener.onPreemptedDebit(table, debit);
+      }
+    }
+    table.discardDebits();
+  }
+
+  /** Other pending debits must have their verdicts first, since a discard makes them conflict. */
+  private boolean isBlockedByPreemptibleDebits(Waiter waiter) {
+    return !waiter.exceedsLimit
+        && !table.getPendingDebits().isEmpty()
+        && table.getPendingDebits().stream().allMatch(Debit::isPreemptible);
   }
 
   /**

@@ -23,6 +23,8 @@ final class ReservationTable {
    * An endorsed debit without a verdict.
    *
    * @param isForeign whether its caller's member is no guard of the account
+   * @param isPreemptible whether its member has held up others too often, so that no debit waits
+   *     for it
    */
   record Debit(
       Hash id,
@@ -30,6 +32,7 @@ final class ReservationTable {
       long expiryHeight,
       OperationId operation,
       boolean isForeign,
+      boolean isPreemptible,
       long startNanos) {}
 
   private record ValidDebit(long height, BigInteger units) {}

@@ -1,5 +1,7 @@
 package org.wuhollow.peer.endorse;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -9,6 +11,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -80,6 +83,15 @@ public final class Reservations {
     final TimeBudget budget;
     long nextChargeNanos;
 
+    /** The last debit that was charged. While it lacks a verdict, it was more than late. */
+    @Nullable Hash abandonedId;
+
+    /**
+     * The preempted debits that lack a verdict, or were valid since the last charge. A valid one
+     * makes the debits that preempted it conflict, which must not repeat at that account.
+     */
+    final SetMultimap<ReservationTable, Hash> preemptedIds = HashMultimap.create();
+
     Lapses(long nowNanos) {
       budget = new TimeBudget(LAPSE_SHARE, nowNanos);
       nextChargeNanos = nowNanos;
@@ -148,6 +160,10 @@ public final class Reservations {
               ? null
               : current.pendingById.remove(transaction.id());
       if (pending != null) {
+        Lapses lapses = lapsesByMemberId.get(pending.memberId());
+        if (lapses != null && transaction.flag() != ValidityFlag.VALID) {
+          pending.tables().forEach(table -> lapses.preemptedIds.remove(table, transaction.id()));
+        }
         abandonment.recordVerdict(
             pending.memberId(), lastBlockNanos - pending.startNanos(), lastBlockNanos);
         pending
@@ -170,25 +186,42 @@ public final class Reservations {
   /** A debit is its member's fault once it lacks a verdict after blocks have flowed for a while. */
   private void chargeSuspectedDebits() {
     for (Iterator<Hash> ids = current.suspectedIds.iterator(); ids.hasNext(); ) {
-      PendingTransaction pending = current.pendingById.get(ids.next());
+      Hash id = ids.next();
+      PendingTransaction pending = current.pendingById.get(id);
       if (pending == null) {
         ids.remove();
       } else if (abandonment.getFlowNanos() - pending.startFlowNanos()
           > abandonment.getTimeoutNanos() / 2) {
         ids.remove();
-        chargeLapse(pending.memberId());
+        chargeLapse(pending.memberId()).abandonedId = id;
       }
     }
   }
 
-  /** A member that is already refused gets no further debt, which bounds its wait. */
-  private void chargeLapse(int memberId) {
+  /**
+   * Returns null unless the member has used up its budget of lapses, which {@code outflow} needs.
+   */
+  private @Nullable Lapses findExhaustedLapses(int memberId, Outflow outflow, long nowNanos) {
+    Lapses lapses = outflow.foreignLimit() == null ? null : lapsesByMemberId.get(memberId);
+    return lapses != null && lapses.budget.getDelayNanos(nowNanos) > 0 ? lapses : null;
+  }
+
+  /** A member that has used up its budget gets no further debt, which bounds its wait. */
+  private Lapses chargeLapse(int memberId) {
     long nowNanos = nanoTime.getAsLong();
     Lapses lapses = lapsesByMemberId.computeIfAbsent(memberId, _ -> new Lapses(nowNanos));
     if (nowNanos - lapses.nextChargeNanos >= 0 && lapses.budget.getDelayNanos(nowNanos) == 0) {
       lapses.budget.chargeWork(LAPSE_COST_NANOS, nowNanos);
+      lapses.preemptedIds.values().retainAll(current.pendingById.keySet());
       lapses.nextChargeNanos = nowNanos + MIN_LAPSE_INTERVAL_NANOS;
     }
+    return lapses;
+  }
+
+  private boolean hasObstructed(Lapses lapses, ReservationTable table) {
+    PendingTransaction abandoned = current.pendingById.get(lapses.abandonedId);
+    return lapses.preemptedIds.containsKey(table)
+        || (abandoned != null && abandoned.tables().contains(table));
   }
 
   private void scanQueues(long nowNanos) {
@@ -218,6 +251,7 @@ public final class Reservations {
             attempt.expiryHeight(),
             attempt.operation(),
             outflow.foreignLimit() != null,
+            findExhaustedLapses(attempt.operation().organizationId(), outflow, nowNanos) != null,
             nowNanos));
     List<ReservationTable> tables =
         set.pendingById
@@ -322,13 +356,6 @@ public final class Reservations {
         TableSet set, Attempt attempt, Outflow outflow, long nowNanos) {
       int memberId = attempt.operation().organizationId();
       BigInteger limit = outflow.foreignLimit();
-      Lapses lapses = limit == null ? null : lapsesByMemberId.get(memberId);
-      if (lapses != null && lapses.budget.getDelayNanos(nowNanos) > 0) {
-        throw createFailure(
-            Failure.Code.KEY_BUSY,
-            "the caller's member has abandoned too many reservations to debit ",
-            outflow);
-      }
       ReservationTable table =
           set.tablesByDebitKey.computeIfAbsent(outflow.debitKey(), _ -> new ReservationTable());
       boolean hasNewBalance = table.updateBalance(height, outflow.balance());
@@ -337,6 +364,15 @@ public final class Reservations {
               || !table.isCovered(attempt.id(), outflow.units())
               || (limit != null
                   && table.getForeignUnits(memberId).add(outflow.units()).compareTo(limit) > 0);
+      // A pause cannot be told from an abandonment, so the member keeps the funds that nobody
+      // needs.
+      Lapses lapses = findExhaustedLapses(memberId, outflow, nowNanos);
+      if (lapses != null && (needsTurn || hasObstructed(lapses, table))) {
+        throw createFailure(
+            Failure.Code.KEY_BUSY,
+            "the caller's member has abandoned too many reservations to compete for the funds of ",
+            outflow);
+      }
       DebitQueue.Decision decision =
           !needsTurn || table.isPending(attempt.id())
               ? DebitQueue.Decision.GRANTED
@@ -381,8 +417,15 @@ public final class Reservations {
     }
 
     @Override
+    public void onPreemptedDebit(ReservationTable table, ReservationTable.Debit debit) {
+      Objects.requireNonNull(lapsesByMemberId.get(debit.operation().organizationId()))
+          .preemptedIds
+          .put(table, debit.id());
+    }
+
+    @Override
     public void onUnusedTurn(int memberId) {
-      chargeLapse(memberId);
+      var _ = chargeLapse(memberId);
     }
   }
 }

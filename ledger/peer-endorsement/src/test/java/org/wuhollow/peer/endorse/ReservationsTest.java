@@ -29,7 +29,6 @@ import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.ledger.CommittedTransaction;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class ReservationsTest {
   private static final ByteString DEBIT_KEY = StateKeys.create(1, "cash-debit/1");
@@ -284,7 +283,6 @@ class ReservationsTest {
 
   /** The other lanes keep making blocks, and each of the payer's debits gets a late verdict. */
   @Test
-  @ExpectedFailure("repeated pauses of a member's own orderer lock it out of cross-bank payments")
   void debitsThatOnlyTheirOwnOrdererDelaysAreNotCharged() {
     var payer = new Client(2, BigInteger.valueOf(100));
     var other = new Client(3, BigInteger.valueOf(100));
@@ -301,6 +299,59 @@ class ReservationsTest {
       reservations.recordBlock(
           ++height, List.of(createVerdict(number, ValidityFlag.READ_CONFLICT)));
     }
+  }
+
+  /** The rival submits each debit late, so that it has a verdict but pays nothing. */
+  @Test
+  void memberThatAlwaysSubmitsLateHoldsUpOthersOnlyAFewTimes() {
+    var rival = new Client(2, BigInteger.valueOf(100));
+    var payer = new Client(3, BigInteger.valueOf(100));
+    long height = 1;
+    int reservedCount = 0;
+    int delayedCount = 0;
+    for (int number = 1_000; number < 1_400; number += 10) {
+      reservedCount += tryReserve(rival, number, height, 100, 100) ? 1 : 0;
+      boolean isReserved = tryReserve(payer, number + 1, height, 100, 1);
+      delayedCount += isReserved ? 0 : 1;
+      while (!isReserved) {
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(50);
+        reservations.recordBlock(++height, List.of());
+        isReserved = tryReserve(payer, number + 1, height, 100, 1);
+      }
+      reservations.recordBlock(
+          ++height,
+          List.of(
+              createVerdict(number + 1, ValidityFlag.VALID),
+              createVerdict(number, ValidityFlag.READ_CONFLICT)));
+    }
+
+    assertThat(reservedCount).isEqualTo(40);
+    assertThat(delayedCount).isBetween(3, 5);
+  }
+
+  /** Each preempted debit that is ordered first would make the payer's debit conflict. */
+  @Test
+  void preemptedDebitThatIsValidEndsItsMembersReservationsAtTheAccount() {
+    var rival = new Client(2, BigInteger.valueOf(100));
+    var payer = new Client(3, BigInteger.valueOf(100));
+    long height = 1;
+    int conflictCount = 0;
+    for (int number = 1_000; number < 1_400; number += 10) {
+      boolean hasRival = tryReserve(rival, number, height, 100, 100);
+      while (!tryReserve(payer, number + 1, height, 100, 1)) {
+        nowNanos += TimeUnit.MILLISECONDS.toNanos(50);
+        reservations.recordBlock(++height, List.of());
+      }
+      conflictCount += hasRival ? 1 : 0;
+      reservations.recordBlock(
+          ++height,
+          List.of(
+              createVerdict(number, ValidityFlag.VALID),
+              createVerdict(
+                  number + 1, hasRival ? ValidityFlag.READ_CONFLICT : ValidityFlag.VALID)));
+    }
+
+    assertThat(conflictCount).isBetween(3, 6);
   }
 
   @Test
