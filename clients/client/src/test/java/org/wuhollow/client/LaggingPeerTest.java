@@ -7,7 +7,9 @@ import static org.wuhollow.client.FakeNetwork.createQuery;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.secret.EncryptionKey;
 import org.wuhollow.core.transaction.TokenRevocations;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.QueryOutcome;
@@ -114,6 +116,26 @@ class LaggingPeerTest extends SimulatedClientTest {
       LedgerClient coldClient = network.openClient(TestConfigurations.GENESIS, 1, seed);
       assertThat(awaitFailure(coldClient.evaluate(createQuery("a"))).getCode())
           .isEqualTo(ErrorCode.UNAUTHORIZED);
+    }
+  }
+
+  /** A lagging peer would show, and then endorse, a request that a repeat has replaced. */
+  @Test
+  void readsAnApprovalRequestAtTheHighestOwnPeersHeight() {
+    network.changeConfiguration(
+        next -> {
+          next.getOrganizationsBuilderList()
+              .forEach(member -> member.addEncryptionKeys(EncryptionKey.generate().getPublicKey()));
+          ConfigurationDefaults.upgradeIdentityContract(next);
+        });
+    network.run(client, createIncrement("a"));
+    network.getPeer(11).maxHeight = ledger.height;
+    network.run(network.openClient(2), createIncrement("a"));
+    Query query = Query.of(FakeNetwork.IDENTITY, "identity", "get_approval", Map.of("id", "a"));
+
+    for (int seed = 0; seed < 8; seed++) {
+      LedgerClient coldClient = network.openClient(ledger.configuration, 1, seed);
+      assertThat(loop.await(coldClient.evaluate(query)).height()).isEqualTo(ledger.height);
     }
   }
 

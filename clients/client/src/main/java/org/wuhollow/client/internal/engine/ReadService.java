@@ -94,7 +94,21 @@ final class ReadService {
             call.complete(new QueryResult(outcome.getValue(), height));
           }
         };
-    window.add(new OpenQuery(contractCall, call, handler));
+    var query = new OpenQuery(contractCall, call, handler);
+    if (isApprovalQuery(contractCall)) {
+      // No validator sees that a request was replaced. Its approval then carries this height too.
+      topology.getHeightSurvey().surveyPeers(() -> window.add(query));
+    } else {
+      window.add(query);
+    }
+  }
+
+  private boolean isApprovalQuery(ContractCall call) {
+    return call.contractId() == StateKeys.IDENTITY_CONTRACT_ID
+        && Objects.requireNonNull(topology.getConfiguration().findContract(call.contractId()))
+            .getFunctions(call.functionId())
+            .getName()
+            .equals("get_approval");
   }
 
   void findOutcome(ContractCall referenceCall, OpenCall<Optional<Outcome.Settled>> call) {
