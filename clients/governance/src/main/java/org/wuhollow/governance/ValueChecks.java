@@ -73,7 +73,10 @@ final class ValueChecks {
 
   private static void checkNewPolicies(Configuration current, Configuration next) {
     List<Policy> policies = listPolicies(next);
-    policies.removeAll(listPolicies(current));
+    // An earlier release can have approved such a policy, so its upgrade must replace that.
+    if (next.getRulesVersion() == current.getRulesVersion()) {
+      policies.removeAll(listPolicies(current));
+    }
     policies.forEach(policy -> collectNamedMembers(policy, next));
   }
 

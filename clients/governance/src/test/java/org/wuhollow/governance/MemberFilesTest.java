@@ -441,6 +441,9 @@ final class MemberFilesTest {
     assertThatThrownBy(() -> ValueChecks.checkNewValues(configuration.getMessage(), draft.build()))
         .hasMessageContaining("names alder in two terms");
     ValueChecks.checkNewValues(draft.build(), draft.build());
+    Configuration previousRelease = draft.build().toBuilder().setRulesVersion(4).build();
+    assertThatThrownBy(() -> ValueChecks.checkNewValues(previousRelease, draft.build()))
+        .hasMessageContaining("names alder in two terms");
   }
 
   @Test
