@@ -10,7 +10,6 @@ Testers, which are models, found these in 0.4.0 unless stated. "By reading" mean
 - Restored orderers cannot hear from a peer of a member that joined after their backup, since they refuse its certificate.
 - A false `vouch` for an empty disk forks the chain. With an outdated `updates.bin` too, f + 1 liars can [forge blocks of 0.2.0](bugs/orderer-trusts-too-few-signers.md).
 - By reading: a peer that missed an update accepts blocks from [a quorum of former orderers](bugs/liars-of-a-later-set-sign-headers.md), and removed peer keys can sign an offline proof.
-- By reading: a block that was accepted before a pause [commits long after its time](block-time.md), so an operation can commit after its deadline.
 - An orderer reports `marker_peers` where only a vouch helps. `config show` prints default loan periods as 0.
 - A truncated reference run [is a gap](bugs/damaged-reference-run-is-deleted.md) until its blocks are online. An undecryptable payment makes its account unavailable.
 - The audit passes a backup without `backup-organization` or `keys/genesis.approval`, which `restore` refuses.
@@ -30,8 +29,6 @@ Most of these need separate machines at full size.
 
 ## Contracts
 
-- By reading: a sandboxed contract can see whether files exist, and use memory outside its heap and CPU time between calls.
-- A buyer can find a correspondent account's secret balance by repeated attempts, if it is below the `limit`.
 
 ## Clients
 

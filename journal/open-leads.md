@@ -45,15 +45,13 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - A readmitted member's earlier references are free again. A gateway on read-only tokens cannot end them at a readmission.
 - An update of a backup from a peer that lacks an old encryption key can replace complete balance runs by incomplete ones.
 - With `expiry_window_blocks` near 100,000, a snapshot's manifest may exceed the message limit of a small heap.
-- A policy of 0.4.0 that counts a member twice stays in force after the upgrade.
 
 ## Clients and contracts
 - Seen: a gateway answers 400 if its member's only peer has a clock that is 400 s off. During `--drain-delay-s`, it ends event streams.
 - Seen in overload with restarts: "the peer cannot tell the balance", while its `/status` names no cause.
 - Operations that wait for a silent member count towards a client's bound of result bytes, so large ones can refuse unrelated operations.
-- `BaseLag` can rise repeatedly if the peers' capacity is near 500 tx/s. A client's check of a collector's stall probes only one other peer. Commits above 5 s can still lock out a payer.
-- A lagging peer can endorse an approval under a request that a repeat with a digest has replaced. Authority keys change without an event.
-- A confined identity's transaction under the reference `revoked-token:X` commits in its customer's scope, but is looked up in the member's.
+- `BaseLag` can rise repeatedly if the peers' capacity is near 500 tx/s. A client's check of a collector's stall probes only one other peer.
+- Authority keys change without an event.
 - `GET /v1/blocks/H` decodes a whole block, which may exceed the memory of its permit. `events --cursor-file` syncs the cursor, but not the output.
 - After the reuse of a name, grain's event `customer` matches the newcomer's filters.
 - No report shows which loans to a bank's own customer still need `protect_loan`.
@@ -62,7 +60,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - A backup of 0.4.0 that `rsync` without `-t` writes over a stamped directory, within 60 s of the orderer's stop, passes for the original.
 - The console repeats a clerk's unsent submission at a sign-in within 10 minutes, even if another identity has entered it meanwhile. Seen: edited empty ticket rows accumulate.
 - Seen: a proof cannot disclose a permit's secret argument by name.
-- By reading: a JAR's slow check or report delays other contracts' proofs, and a hanging formatter all of its member's event streams.
 
 ## History and replicas
 - A history whose indexer has failed keeps `PastState`'s snapshot, and so the replaced state files.

@@ -14,6 +14,7 @@ import org.wuhollow.orderer.chain.BlockTime;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.OrderingValue;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class BlockTimeTest {
   private static final long THIRTY_DAYS_MS = 30 * 86_400_000L;
@@ -42,6 +43,19 @@ class BlockTimeTest {
     cluster.filter = (_, _, _) -> true;
     cluster.waitUntil(() -> !cluster.chain.isEmpty());
     assertThat(getErrorMs(cluster)).isBetween(-MAX_ERROR_MS, 0L);
+  }
+
+  @Test
+  @ExpectedFailure("A block that was accepted before a pause commits long after its time.")
+  void blockThatBecomesFinalAfterAPauseHasARecentTime() {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    cluster.filter = (_, _, message) -> !message.hasHeaderSignature();
+    cluster.submit(2, 1, 0);
+    cluster.events.runFor(120_000);
+    cluster.filter = (_, _, _) -> true;
+    cluster.waitUntil(() -> !cluster.chain.isEmpty());
+
+    assertThat(getErrorMs(cluster)).isGreaterThan(-30_000 - MAX_ERROR_MS);
   }
 
   @Test

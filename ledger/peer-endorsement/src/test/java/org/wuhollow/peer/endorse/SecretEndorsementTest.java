@@ -3,16 +3,19 @@ package org.wuhollow.peer.endorse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,6 +58,8 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.SignedProposal;
+import org.wuhollow.testsupport.ByteMutator;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.transport.Budget;
 
 /** Member 3 is the bank of members 1 and 2, and member 4 is a rival. */
@@ -169,6 +174,61 @@ class SecretEndorsementTest {
         () -> runAt(3, request, own.forwardedValues(), false),
         Failure.Code.FUNDS_UNAVAILABLE,
         "insufficient funds in cash member3/member2");
+  }
+
+  @Test
+  @ExpectedFailure("A payer finds the balance of an account that it debits by repeated attempts.")
+  void answersOfTheBankDoNotSingleOutAForeignBalance() {
+    long minUnits = 0;
+    long maxUnits = 1 << 20;
+    while (minUnits < maxUnits) {
+      long units = (minUnits + maxUnits + 1) / 2;
+      Request request =
+          createRequest(
+              1, "pay", BigDecimal.valueOf(units, 2).toString(), "23", "cash/3/2", "cash/3/1");
+      ByteString forwarded = runAtCreator(request).forwardedValues();
+      if (catchThrowable(() -> runAt(3, request, forwarded, false)) == null) {
+        minUnits = units;
+      } else {
+        maxUnits = units - 1;
+      }
+    }
+
+    assertThat(minUnits).isNotEqualTo(1_500);
+  }
+
+  /** The caller's member chooses both, and the bank decrypts and evaluates them. */
+  @Test
+  void bankEndorsesOrRefusesMutatedProposalsAndForwardedValues() {
+    var mutator = new ByteMutator(new Random(1));
+    for (Request request :
+        List.of(
+            createPayment("1"),
+            joinRequests(createPayment("1"), createPayment("2")),
+            createPayment("99"))) {
+      ByteString forwarded = runAtCreator(request).forwardedValues();
+
+      assertThat(
+              mutator.countRefusals(
+                  forwarded,
+                  150,
+                  mutated -> runAt(3, request, mutated, true),
+                  RequestFailure.class))
+          .isPositive();
+      assertThat(
+              mutator.countRefusals(
+                  request.proposal().encode(),
+                  150,
+                  mutated -> {
+                    Proposal proposal = FunctionRunner.decodeProposal(mutated);
+                    // The authenticator refuses any other creator.
+                    if (proposal.organizationId() == 1) {
+                      runAt(3, new Request(proposal, List.of()), forwarded, true);
+                    }
+                  },
+                  RequestFailure.class))
+          .isPositive();
+    }
   }
 
   @Test
