@@ -50,7 +50,7 @@ final class RangeCache {
       this.startKey = startKey;
       this.endKey = endKey;
       this.scanCost = scanCost;
-      sizeBytes = PAGE_OVERHEAD_BYTES + startKey.size() + endKey.size();
+      sizeBytes = (long) PAGE_OVERHEAD_BYTES + startKey.size() + endKey.size();
     }
 
     long getUnchargedCost() {

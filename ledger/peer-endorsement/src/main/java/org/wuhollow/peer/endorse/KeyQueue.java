@@ -171,9 +171,12 @@ final class KeyQueue {
   }
 
   private boolean isNext(OperationId operation, Mode mode, long nowNanos) {
-    return barrier != null && barrier.isLive(nowNanos)
-        ? barrier.operation.equals(operation) || mode == Mode.UNCLAIMED
-        : mode == Mode.UNCLAIMED || !hasWaiters();
+    if (mode == Mode.UNCLAIMED) {
+      return true;
+    }
+    return (barrier != null && barrier.isLive(nowNanos))
+        ? barrier.operation.equals(operation)
+        : !hasWaiters();
   }
 
   boolean admitsBarrier() {
