@@ -132,6 +132,45 @@ class BlockTimeTest {
     cluster.assertAllAcceptedBundlesOrdered();
   }
 
+  @ParameterizedTest
+  @CsvSource({"raft, 5, 0", "bft, 5, 0", "bft, 4, -600000"})
+  void configurationBlockHasItsOwnTimeFromRulesVersion5(
+      String plugin, int rulesVersion, long expectedErrorMs) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+                TestNetworks.createGenesis(plugin, 4, rulesVersion, limits -> limits), 1)
+            .startAll();
+    cluster.orderBlocks(2, 1, 0);
+    cluster.events.runFor(600_000);
+
+    orderUpdate(cluster);
+
+    assertThat(getErrorMs(cluster)).isBetween(expectedErrorMs - 5_000, expectedErrorMs);
+  }
+
+  @Test
+  void updateIsOrderedWhateverTheClocksShow() {
+    SimulatedCluster cluster = SimulatedCluster.startByzantine();
+    IntStream.rangeClosed(1, 4).forEach(id -> cluster.clockOffsetsMs.put(id, -id * THIRTY_DAYS_MS));
+
+    orderUpdate(cluster);
+
+    assertThat(cluster.chain).hasSize(1);
+  }
+
+  private static void orderUpdate(SimulatedCluster cluster) {
+    cluster
+        .orderers
+        .get(1)
+        .submitConfigurationUpdate(
+            1,
+            TestNetworks.createUpdate(
+                cluster.genesis,
+                next -> next.setLimits(next.getLimits().toBuilder().setMaxBundleTransactions(99))),
+            _ -> {});
+    cluster.waitUntil(() -> cluster.orderers.get(2).getStatus().epoch() == 1);
+  }
+
   @Test
   void leaderWithAWrongClockFollowsTheRestOfAQuorum() {
     SimulatedCluster cluster = SimulatedCluster.startByzantine();

@@ -44,7 +44,6 @@ import org.wuhollow.protocol.QueryRequest;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionServiceGrpc;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
-import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.Transport;
 
@@ -179,7 +178,6 @@ class ReaderAccessTest {
   }
 
   @Test
-  @ExpectedFailure("a report at a time includes the configuration updates before the next block")
   void reportAtATimeOmitsALaterConfigurationUpdate() throws IOException {
     long height = openAccount(admin, "idle").height();
     long timeMs = adminReader.findBlock(height).orElseThrow().summary().timeMs();

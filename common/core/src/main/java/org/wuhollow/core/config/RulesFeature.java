@@ -14,6 +14,9 @@ public enum RulesFeature {
 
   CERTIFICATE_REVOCATION(3),
 
+  /** A configuration block has the time of its proposal, instead of the previous block's. */
+  TIMED_UPDATES(5),
+
   /** A change of the members invalidates the transactions in flight that depend on them. */
   MEMBERS_VERSION(3),
 

@@ -80,7 +80,7 @@ public final class BlockAssembler {
     ByteString header =
         appendHeader(
             BlockHeader.Kind.CONFIGURATION,
-            tip.timeMs(),
+            Math.max(tip.timeMs(), value.getTimeMs()),
             List.of(BlockHeader.computePayloadDigest(update)),
             new OrderingMetadata(position.sequence(), 0, position, tip.getCursors()));
     return List.of(new AssembledBlock(header, tip, List.of(), update));

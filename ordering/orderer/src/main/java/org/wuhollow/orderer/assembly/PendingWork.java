@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.config.ConfigurationException;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.orderer.chain.BatchId;
 import org.wuhollow.orderer.chain.BlockTime;
@@ -337,6 +338,13 @@ public final class PendingWork {
     }
     OrderingValue.Builder value = OrderingValue.newBuilder();
     if (update != null) {
+      if (context.getConfiguration().hasFeature(RulesFeature.TIMED_UPDATES)) {
+        OptionalLong updateTimeMs = findNetworkTimeMs();
+        if (updateTimeMs.isEmpty()) {
+          return null;
+        }
+        value.setTimeMs(updateTimeMs.getAsLong());
+      }
       return value
           .setConfigurationUpdate(update.message.getConfigurationUpdate())
           .build()

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.orderer.admission.LaneAllocator;
 import org.wuhollow.orderer.admission.LaneBatch;
 import org.wuhollow.orderer.chain.BatchId;
@@ -166,18 +167,25 @@ public final class ProposalChecker {
     return ProposalVerdict.REFUSED;
   }
 
-  /** An update has no time, so governance works whatever the clocks show. */
   private ProposalVerdict checkTime(OrderingValue value) {
-    if (!BlockTime.isInValue(context.getConfiguration()) || value.getCertificatesCount() == 0) {
+    boolean isUpdate = value.getCertificatesCount() == 0;
+    if (isUpdate && value.getTimeMs() == 0) {
+      return ProposalVerdict.ACCEPTED;
+    }
+    if (isUpdate
+        ? !context.getConfiguration().hasFeature(RulesFeature.TIMED_UPDATES)
+        : !BlockTime.isInValue(context.getConfiguration())) {
       return value.getTimeMs() == 0 ? ProposalVerdict.ACCEPTED : refuseProposal();
     }
     OptionalLong networkTimeMs = pendingWork.findNetworkTimeMs();
     if (networkTimeMs.isEmpty()) {
       return ProposalVerdict.DEFERRED;
     }
-    return BlockTime.isAcceptable(value.getTimeMs(), networkTimeMs.getAsLong())
-        ? ProposalVerdict.ACCEPTED
-        : refuseProposal();
+    boolean isAcceptable =
+        isUpdate
+            ? BlockTime.isAcceptableForUpdate(value.getTimeMs(), networkTimeMs.getAsLong())
+            : BlockTime.isAcceptable(value.getTimeMs(), networkTimeMs.getAsLong());
+    return isAcceptable ? ProposalVerdict.ACCEPTED : refuseProposal();
   }
 
   /** Every certificate must order a batch, so each decision makes a block and can be pruned. */

@@ -22,6 +22,14 @@ public final class BlockTime {
     return proposedTimeMs > 0 && Math.abs(proposedTimeMs - networkTimeMs) <= TOLERANCE_MS;
   }
 
+  /**
+   * An update's time has no lower bound. So all accept that of the leader whose clock is the
+   * earliest, and governance works whatever the clocks show.
+   */
+  public static boolean isAcceptableForUpdate(long proposedTimeMs, long networkTimeMs) {
+    return proposedTimeMs > 0 && proposedTimeMs - networkTimeMs <= TOLERANCE_MS;
+  }
+
   /** Never decreases, except to recover from a previous time that is far ahead of the clocks. */
   public static long computeNextTimeMs(long previousTimeMs, long decidedTimeMs) {
     return previousTimeMs - decidedTimeMs > MAX_LEAD_MS
