@@ -194,7 +194,7 @@ public final class Auditor {
     var remoteStates = new SummaryStateComparison(summaries, findings);
     List<AuditObserver> observers =
         new ArrayList<>(List.of(secrets, invariants, references, indexes, histories, remoteStates));
-    histories.setPaymentSums(secrets::findSum);
+    histories.setAmountOpener(opener::findUnits);
     options.observers().forEach(observer -> observer.setPaymentSums(secrets::findSum));
     observers.addAll(options.observers());
     var delegations = new DelegationHistory(new ReplayState(delegationStore));

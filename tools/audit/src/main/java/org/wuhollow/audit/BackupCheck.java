@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.audit.check.Findings;
@@ -34,6 +35,7 @@ import org.wuhollow.protocol.StoredBlock;
  */
 final class BackupCheck {
   private static final String ORGANIZATION_FILE = "backup-organization";
+  private static final String APPROVAL_FILE = "keys/genesis.approval";
 
   private interface FileCheck {
     void checkFile(Path file) throws IOException;
@@ -59,8 +61,9 @@ final class BackupCheck {
     boolean isOrganizationIntact = checkOptionalFile(ORGANIZATION_FILE, AtomicFiles::readPayload);
     boolean areUpdatesIntact = checkOptionalFile("updates.bin", this::checkUpdates);
     if (isOrganizationIntact && areUpdatesIntact) {
-      checkOptionalFile("keys/genesis.approval", this::checkApproval);
+      checkOptionalFile(APPROVAL_FILE, this::checkApproval);
     }
+    checkRequiredFiles();
     Path initialState = backup.directory().resolve(Auditor.INITIAL_STATE_FILE);
     if (!genesis.getInitialStateHash().isEmpty() && !Files.exists(initialState)) {
       addFailure(null, initialState + " is missing; copy it from any peer");
@@ -80,6 +83,24 @@ final class BackupCheck {
       checkRequiredBlock(backup.readRequiredHeight(), null);
     } catch (IOException _) {
       // The check of the required height reports a damaged marker.
+    }
+  }
+
+  /** Without these, a restore cannot supply the approval that a new peer needs. */
+  private void checkRequiredFiles() throws IOException {
+    try {
+      if (!backup.hasHeightInMarker()) {
+        return;
+      }
+    } catch (BadDataException _) {
+      // The check of the required height reports a damaged marker.
+      return;
+    }
+    for (String name : List.of(ORGANIZATION_FILE, APPROVAL_FILE)) {
+      Path file = backup.directory().resolve(name);
+      if (!Files.exists(file)) {
+        addFailure(null, file + " is missing; run 'wuhollow backup' again");
+      }
     }
   }
 

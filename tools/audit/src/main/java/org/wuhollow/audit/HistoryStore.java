@@ -1,5 +1,6 @@
 package org.wuhollow.audit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.wuhollow.audit.format.BadDataException.require;
 import static org.wuhollow.audit.state.StateValue.VERSIONS_PER_BLOCK;
@@ -46,6 +47,17 @@ final class HistoryStore implements AutoCloseable {
     void visitChange(byte[] name, long amount, long height, long checkpointHeight);
   }
 
+  /** {@code ciphertext} is null unless this posting's amount did not decrypt at the peer. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Posting(
+      int paymentIndex,
+      BigInteger units,
+      BigInteger paymentSum,
+      boolean hasUndecrypted,
+      byte @Nullable [] ciphertext) {}
+
+  record PostingCounts(long postingCount, long ciphertextCount) {}
+
   static final byte INVARIANT = 'i';
   static final byte ROW = 'r';
   static final byte TOTAL = 's';
@@ -59,6 +71,7 @@ final class HistoryStore implements AutoCloseable {
   private static final byte CLOSED = 'C';
   private static final byte SUM_LOG = 'L';
   private static final byte POSTING = 'P';
+  private static final byte UNDECRYPTED = 'U';
   private static final byte BLOCK_TIME = 'H';
 
   private final Options options;
@@ -149,51 +162,91 @@ final class HistoryStore implements AutoCloseable {
     }
   }
 
-  /**
-   * Passes each account whose postings all decrypted, with the sum of its payments up to {@code
-   * lastVersion}. Also requires that the running sum of each posting adds up the payments so far.
-   */
-  void visitPaymentSums(long lastVersion, BiConsumer<ByteString, BigInteger> visitor)
+  /** A history omits debit keys, authority keys, and the references of rules version 1. */
+  static boolean hasRowsOf(int contractId, byte[] key) {
+    String text = new String(key, ISO_8859_1) + "/";
+    String type = text.substring(0, text.indexOf('/'));
+    return !type.endsWith("-debit")
+        && !(contractId == 0 && (type.equals("reference") || type.equals("authority")));
+  }
+
+  /** Thread-safe. */
+  @Nullable Posting findPosting(ByteString account, long version, int sequence)
       throws RocksDBException {
+    var key = ByteBuffer.allocate(2 * account.size() + 3 + Long.BYTES + Integer.BYTES).put(POSTING);
+    for (byte next : account.toByteArray()) {
+      key.put(next);
+      if (next == 0) {
+        key.put((byte) 0xff);
+      }
+    }
+    key.putShort((short) 1).putLong(version).putInt(sequence);
+    byte[] keyBytes = Arrays.copyOf(key.array(), key.position());
+    byte[] value = database.get(keyBytes);
+    if (value == null) {
+      return null;
+    }
+    Posting posting = decodePosting(value, null);
+    keyBytes[0] = UNDECRYPTED;
+    return posting.hasUndecrypted() ? decodePosting(value, database.get(keyBytes)) : posting;
+  }
+
+  /**
+   * Counts the postings and ciphertexts above {@code firstVersion} and up to {@code lastVersion}.
+   * Also requires that each posting has the sum of the account's payments so far, and notes every
+   * earlier one that did not decrypt.
+   */
+  PostingCounts countPostings(long firstVersion, long lastVersion) throws RocksDBException {
+    long postingCount = 0;
+    long ciphertextCount = 0;
     try (RocksIterator items = database.newIterator()) {
-      items.seek(new byte[] {POSTING});
-      while (items.isValid() && items.key()[0] == POSTING) {
-        visitAccount(items, lastVersion, visitor);
+      byte[] previousAccount = null;
+      Posting previous = null;
+      for (items.seek(new byte[] {POSTING});
+          items.isValid() && items.key()[0] <= UNDECRYPTED;
+          items.next()) {
+        var key = new Decoder(items.key());
+        boolean isPosting = key.readByte() == POSTING;
+        byte[] account = readEscapedKey(key);
+        long version = ByteBuffer.wrap(key.readRaw(Long.BYTES)).getLong();
+        int count = version > firstVersion && version <= lastVersion ? 1 : 0;
+        if (!isPosting) {
+          ciphertextCount += count;
+          continue;
+        }
+        postingCount += count;
+        Posting posting = decodePosting(items.value(), null);
+        previous = Arrays.equals(account, previousAccount) ? previous : null;
+        requireSuccessor(previous, posting);
+        if (posting.hasUndecrypted() && (previous == null || !previous.hasUndecrypted())) {
+          byte[] ciphertextKey = items.key();
+          ciphertextKey[0] = UNDECRYPTED;
+          require(database.get(ciphertextKey) != null, "a posting lacks its ciphertext");
+        }
+        previousAccount = account;
+        previous = posting;
       }
       items.status();
     }
+    return new PostingCounts(postingCount, ciphertextCount);
   }
 
-  /** Moves {@code items} past the postings of one account. */
-  private static void visitAccount(
-      RocksIterator items, long lastVersion, BiConsumer<ByteString, BigInteger> visitor) {
-    byte[] account = null;
-    BigInteger runningSum = BigInteger.ZERO;
-    BigInteger visitedSum = BigInteger.ZERO;
-    boolean hasUndecrypted = false;
-    for (; items.isValid(); items.next()) {
-      var key = new Decoder(items.key());
-      byte[] postingAccount = key.readByte() == POSTING ? readEscapedKey(key) : null;
-      if (account != null && !Arrays.equals(account, postingAccount)) {
-        break;
-      }
-      account = postingAccount;
-      var fields = new Decoder(items.value());
-      boolean isPayment = fields.readUvarint() > 0;
-      var units = new BigInteger(fields.readBytes(1, Integer.MAX_VALUE));
-      runningSum = isPayment ? runningSum.add(units) : runningSum;
-      require(
-          runningSum.equals(new BigInteger(fields.readBytes(1, Integer.MAX_VALUE))),
-          "the postings of an account do not add up");
-      hasUndecrypted |= fields.readByte() == 1;
-      visitedSum =
-          ByteBuffer.wrap(key.readRaw(Long.BYTES)).getLong() <= lastVersion
-              ? runningSum
-              : visitedSum;
-    }
-    if (account != null && !hasUndecrypted) {
-      visitor.accept(ByteString.copyFrom(account), visitedSum);
-    }
+  private static void requireSuccessor(@Nullable Posting previous, Posting posting) {
+    BigInteger sum = previous == null ? BigInteger.ZERO : previous.paymentSum();
+    require(
+        posting.paymentSum().equals(posting.paymentIndex() < 0 ? sum : sum.add(posting.units()))
+            && (previous == null || !previous.hasUndecrypted() || posting.hasUndecrypted()),
+        "the postings of an account do not add up");
+  }
+
+  private static Posting decodePosting(byte[] value, byte @Nullable [] ciphertext) {
+    var fields = new Decoder(value);
+    return new Posting(
+        fields.readInt() - 1,
+        new BigInteger(fields.readBytes(1, Integer.MAX_VALUE)),
+        new BigInteger(fields.readBytes(1, Integer.MAX_VALUE)),
+        fields.readByte() == 1,
+        ciphertext);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.wuhollow.audit;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.wuhollow.audit.format.BadDataException.require;
 import static org.wuhollow.audit.state.StateValue.VERSIONS_PER_BLOCK;
 
@@ -12,8 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.wuhollow.audit.check.AuditObserver;
 import org.wuhollow.audit.check.Findings;
+import org.wuhollow.audit.format.Amount;
 import org.wuhollow.audit.format.BadDataException;
 import org.wuhollow.audit.format.Decoder;
 import org.wuhollow.audit.format.Digest;
 import org.wuhollow.audit.format.Header;
 import org.wuhollow.audit.log.PeerLedger;
 import org.wuhollow.audit.model.HistoryIndexer;
-import org.wuhollow.audit.state.PaymentSums;
 import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.audit.state.StateValue;
 import org.wuhollow.audit.state.StateView;
@@ -51,6 +52,7 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
 
   private static final class Comparison {
     private final String peer;
+    private final int nodeId;
     private final Path directory;
     private final int contractId;
     private final HistoryStore store;
@@ -64,8 +66,13 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     private boolean isOfOtherChain;
 
     Comparison(
-        String peer, Path directory, int contractId, HistoryStore store, HistoryStore.Head head) {
-      this.peer = peer;
+        PeerLedger peer,
+        Path directory,
+        int contractId,
+        HistoryStore store,
+        HistoryStore.Head head) {
+      this.peer = peer.name();
+      nodeId = peer.nodeId();
       this.directory = directory;
       this.contractId = contractId;
       this.store = store;
@@ -80,6 +87,7 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
   private final List<HistoryIndexer> indexers =
       ServiceLoader.load(HistoryIndexer.class).stream().map(ServiceLoader.Provider::get).toList();
   private final Map<Integer, ContractDefinition> contractsById = new HashMap<>();
+  private final Map<Integer, Integer> organizationIdsByPeerId = new HashMap<>();
   private final Map<IndexKey, Long> blockIndexSums = new HashMap<>();
   private final Map<IndexKey, Long> stateIndexSums = new HashMap<>();
 
@@ -93,7 +101,7 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
 
   private final Map<Integer, Long> stateSums = new HashMap<>();
   private StateView state = ReplayState.createEmpty();
-  private PaymentSums paymentSums = PaymentSums.UNKNOWN;
+  private Function<Amount, Optional<Long>> amountOpener = _ -> Optional.empty();
   private long height;
 
   HistoryStoreComparison(Findings findings) {
@@ -106,14 +114,13 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     String[] names = Objects.requireNonNullElse(parent.toFile().list(), new String[0]);
     for (Matcher name :
         Stream.of(names).sorted().map(STORE_NAME::matcher).filter(Matcher::matches).toList()) {
-      openStore(peer.name(), parent.resolve(name.group()), Integer.parseInt(name.group(1)));
+      openStore(peer, parent.resolve(name.group()), Integer.parseInt(name.group(1)));
     }
     startComparisons();
   }
 
-  @Override
-  public void setPaymentSums(PaymentSums sums) {
-    paymentSums = sums;
+  void setAmountOpener(Function<Amount, Optional<Long>> opener) {
+    amountOpener = opener;
   }
 
   @Override
@@ -126,6 +133,9 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     configuration
         .getContractsList()
         .forEach(contract -> contractsById.put(contract.getId(), contract));
+    configuration
+        .getPeersList()
+        .forEach(peer -> organizationIdsByPeerId.put(peer.getId(), peer.getOrganizationId()));
   }
 
   @Override
@@ -147,7 +157,7 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
 
   @Override
   public void onTransaction(ValidatedTransaction validated) {
-    if (!blockIndexSums.isEmpty() && !validated.changes().isEmpty()) {
+    if (!comparisons.isEmpty() && !validated.changes().isEmpty()) {
       transactions.add(validated);
     }
     for (AppliedChange change : validated.changes()) {
@@ -165,26 +175,32 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     height = blockHeight;
     blockIndexSums.replaceAll(
         (key, _) -> transactions.parallelStream().mapToLong(each -> hashIndexes(key, each)).sum());
-    transactions.clear();
-    for (Comparison comparison : comparisons) {
-      if (comparison.firstHeight >= 0 && height <= comparison.head.height()) {
-        comparison.expectedSum += blockSums.getOrDefault(comparison.contractId, 0L);
-        comparison.expectedIndexSum += blockIndexSums.getOrDefault(comparison.indexKey, 0L);
-        if (height == comparison.head.height()) {
-          comparison.postings.endComparison(paymentSums, height);
-        }
-      }
+    List<Comparison> active =
+        comparisons.stream()
+            .filter(comparison -> comparison.firstHeight >= 0 && height <= comparison.head.height())
+            .toList();
+    for (Comparison comparison : active) {
+      comparison.expectedSum += blockSums.getOrDefault(comparison.contractId, 0L);
+      comparison.expectedIndexSum += blockIndexSums.getOrDefault(comparison.indexKey, 0L);
     }
+    if (!active.isEmpty()) {
+      transactions.parallelStream().forEach(each -> comparePostings(each, active));
+    }
+    transactions.clear();
     startComparisons();
+  }
+
+  private void comparePostings(ValidatedTransaction validated, List<Comparison> active) {
+    List<ExpectedPosting> postings =
+        ExpectedPosting.listPostings(validated, contractsById, amountOpener);
+    for (Comparison comparison : active) {
+      comparison.postings.comparePostings(
+          postings, organizationIdsByPeerId.getOrDefault(comparison.nodeId, 0));
+    }
   }
 
   @Override
   public void onFinish(long lastHeight) {
-    for (Comparison comparison : comparisons) {
-      if (comparison.firstHeight >= 0 && lastHeight < comparison.head.height()) {
-        comparison.postings.endComparison(paymentSums, lastHeight);
-      }
-    }
     comparisons.parallelStream().forEach(comparison -> finishComparison(comparison, lastHeight));
   }
 
@@ -193,7 +209,7 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
     comparisons.forEach(comparison -> comparison.store.close());
   }
 
-  private void openStore(String peer, Path directory, int contractId) {
+  private void openStore(PeerLedger peer, Path directory, int contractId) {
     for (int attempt = 1; directory.toFile().exists(); attempt++) {
       HistoryStore store = null;
       try {
@@ -216,7 +232,7 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
         if (attempt == MAX_OPEN_ATTEMPTS) {
           // Without this file, the peer was stopped before it had created the store.
           if (directory.resolve("CURRENT").toFile().exists()) {
-            reportDamage(peer, directory, e);
+            reportDamage(peer.name(), directory, e);
           }
           return;
         }
@@ -234,7 +250,6 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
           && height >= comparison.head.baseHeight()
           && height <= comparison.head.height()) {
         comparison.firstHeight = height;
-        comparison.postings.startComparison(paymentSums, height);
         comparison.expectedSum = stateSums.computeIfAbsent(comparison.contractId, this::sumState);
         if (comparison.indexKey != null) {
           comparison.expectedIndexSum =
@@ -325,7 +340,9 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
         timeSum.sum() == comparison.expectedTimeSum
             && blockTimeSum.sum() == comparison.expectedTimeSum,
         "its times differ from those of the blocks");
-    comparison.postings.throwFailure();
+    comparison.postings.finishComparison(
+        comparison.firstHeight == comparison.head.baseHeight() ? -1 : comparison.firstHeight,
+        lastHeight);
   }
 
   private static long hashStoredTime(
@@ -358,13 +375,8 @@ final class HistoryStoreComparison implements AuditObserver, AutoCloseable {
         - (endVersion <= lastVersion ? hashRow(contractId, key, row, endVersion) : 0);
   }
 
-  /** A history omits debit keys, authority keys, and the references of rules version 1. */
   private static long hashRow(int contractId, byte[] key, @Nullable StateValue row, long version) {
-    String text = new String(key, ISO_8859_1) + "/";
-    String type = text.substring(0, text.indexOf('/'));
-    if (row == null
-        || type.endsWith("-debit")
-        || (contractId == 0 && (type.equals("reference") || type.equals("authority")))) {
+    if (row == null || !HistoryStore.hasRowsOf(contractId, key)) {
       return 0;
     }
     var digest = new Digest(Digest.AUDIT_SUMMARY);

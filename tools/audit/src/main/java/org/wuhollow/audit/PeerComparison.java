@@ -86,6 +86,13 @@ final class PeerComparison {
     localPeers.keySet().stream()
         .filter(peer -> !peer.hasBlockDirectory())
         .forEach(peer -> warnOfNoBlocks(peer.name()));
+    if (localPeers.keySet().stream()
+        .allMatch(peer -> !peer.hasBlockDirectory() && peer.logs().isEmpty())) {
+      findings.addFailure(
+          null,
+          (Long) null,
+          "no peer here has data/blocks, so nothing was audited; run the audit on a peer's host");
+    }
     return heights;
   }
 

@@ -23,7 +23,6 @@ import org.wuhollow.audit.state.ReplayState;
 import org.wuhollow.protocol.SnapshotManifest;
 import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.LocalFileSystem;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Which blocks the audit expects in a peer's directories, in a backup and in a summary. */
 class StoredCopiesTest extends AuditTestBase {
@@ -206,6 +205,17 @@ class StoredCopiesTest extends AuditTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"backup-organization", "keys/genesis.approval"})
+  void backupWithoutAFileThatANewPeerNeedsFails(String name) throws IOException {
+    Path backup = convertToAuditedBackup();
+    writeBackupMarker(backup, (byte) 19);
+    assertThat(Auditor.audit(AuditOptions.of(backup)).failures()).isEmpty();
+    Files.delete(backup.resolve(name));
+
+    assertEveryAuditFails(backup, name + " is missing");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"backup-complete-1.tmp", "backup-complete-2"})
   void backupWithoutAMarkerOfVersion1Fails(String markerName) throws IOException {
     Path backup = convertToAuditedBackup();
@@ -291,7 +301,16 @@ class StoredCopiesTest extends AuditTestBase {
     return backup;
   }
 
-  private static void writeBackupMarker(Path backup, byte... payload) {
+  /** The releases that write a height to the marker also copy the genesis approval. */
+  private void writeBackupMarker(Path backup, byte... payload) throws IOException {
+    if (payload.length > 0) {
+      new AtomicFile(LocalFileSystem.INSTANCE, backup.resolve("backup-organization"))
+          .write(
+              network.genesis.getConfiguration().getOrganizations(0).getNameBytes().toByteArray());
+      Files.write(
+          Files.createDirectories(backup.resolve("keys")).resolve("genesis.approval"),
+          network.encodeGenesisApproval(1));
+    }
     new AtomicFile(LocalFileSystem.INSTANCE, backup.resolve("backup-complete-1")).write(payload);
   }
 
@@ -354,7 +373,6 @@ class StoredCopiesTest extends AuditTestBase {
   }
 
   @Test
-  @ExpectedFailure("the audit of a directory without any block passes with a warning")
   void auditThatComparesNoBlockFails() throws IOException {
     LocalFileSystem.INSTANCE.deleteRecursively(blockDirectory);
 
@@ -399,8 +417,7 @@ class StoredCopiesTest extends AuditTestBase {
   void backupBelowItsRecordedHeightFails(boolean hasHeightInMarker) throws IOException {
     Path backup = convertToBackup();
     if (hasHeightInMarker) {
-      new AtomicFile(LocalFileSystem.INSTANCE, backup.resolve("backup-complete-1"))
-          .write(new byte[] {19});
+      writeBackupMarker(backup, (byte) 19);
     } else {
       Path snapshot = Files.createDirectory(backup.resolve("data/snapshot"));
       new AtomicFile(LocalFileSystem.INSTANCE, snapshot.resolve("manifest"))

@@ -43,6 +43,7 @@ import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.contract.spi.StateReader.Row;
 import org.wuhollow.grain.GrainContract;
+import org.wuhollow.protocol.ApprovalFile;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ConfigurationUpdate;
@@ -511,6 +512,16 @@ final class TestNetwork {
                             .toList())
                     .addAllParameterNames(function.parameterNames()));
     return configuration.build();
+  }
+
+  /** Returns the content of a node's keys/genesis.approval. */
+  byte[] encodeGenesisApproval(int organizationId) {
+    ApprovalFile.Builder file = ApprovalFile.newBuilder().setFormatVersion(1);
+    file.getApprovalBuilder()
+        .setOrganizationId(organizationId)
+        .setPublicKey(getPublicKey(organizationId))
+        .setSignature(sign(organizationId, SignatureVerifier.GENESIS_APPROVAL, ByteString.EMPTY));
+    return file.build().toByteArray();
   }
 
   private ByteString getPublicKey(int organizationId) {

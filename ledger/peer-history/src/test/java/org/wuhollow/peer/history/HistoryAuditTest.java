@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,11 +26,16 @@ import org.wuhollow.audit.AuditOptions;
 import org.wuhollow.audit.AuditReport;
 import org.wuhollow.audit.Auditor;
 import org.wuhollow.audit.model.HistoryIndexer;
+import org.wuhollow.contract.report.BatchIndexer;
+import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.core.codec.ByteWriter;
+import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.peer.fixture.PaymentChain;
+import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.history.fixture.RandomLedger;
 import org.wuhollow.peer.history.fixture.TestHistory;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Audits the stores that the peer's own code writes. */
 class HistoryAuditTest {
@@ -157,7 +165,6 @@ class HistoryAuditTest {
   }
 
   @Test
-  @ExpectedFailure("the audit compares only the sum of an account's postings with its payments")
   void wrongPostingsThatCancelOutFail() throws Exception {
     writePeer(false);
     for (StoredPosting posting :
@@ -171,6 +178,69 @@ class HistoryAuditTest {
     }
 
     assertThat(runAudit().failures()).isNotEmpty();
+  }
+
+  /** The audit has no private key here, and the peer lacks that of the last payments. */
+  @Test
+  void everyChangedOrLostPostingFails() throws Exception {
+    var payments = new PaymentChain();
+    Keyring keyring = payments.createKeyring(1);
+    payments.addPublicPayment("2/bank", "1/a", 100);
+    payments.addPublicPayment("1/a", "1/a", 7);
+    payments.appendBlock();
+    payments.addPayment("1/a", "2/bank", 3);
+    payments.addInvalidPayment("1/a", "2/bank", 4);
+    payments.appendBlock();
+    payments.rotateKey(1);
+    payments.addPayment("1/a", "1/b", 5);
+    payments.appendBlock();
+    writePeer(payments.getChain(), keyring);
+    assertThat(listStoreFailures()).isEmpty();
+
+    List<StoreSnapshot.Item> items = new ArrayList<>();
+    try (RocksDB database = RocksDB.open(store.toString());
+        RocksIterator cursor = database.newIterator()) {
+      for (cursor.seek(new byte[] {StoreKeys.POSTING}); cursor.isValid(); cursor.next()) {
+        items.add(new StoreSnapshot.Item(cursor.key(), cursor.value()));
+      }
+    }
+    assertThat(items).hasSize(6 + 2);
+    for (StoreSnapshot.Item item : items) {
+      List<byte[]> edits = new ArrayList<>(Collections.singleton(null));
+      // The last byte is a posting's flag, which is only harmful if it is missing.
+      for (int index :
+          item.value()[item.value().length - 1] == 0
+              ? new int[] {0}
+              : new int[] {0, item.value().length - 1}) {
+        edits.add(item.value().clone());
+        edits.getLast()[index] ^= 1;
+      }
+      for (byte[] edited : edits) {
+        storeValue(item.key(), edited);
+        assertThat(listStoreFailures()).as("key %s", Arrays.toString(item.key())).hasSize(1);
+      }
+      storeValue(item.key(), item.value());
+    }
+  }
+
+  private void writePeer(TestChain chain, Keyring keyring) throws Exception {
+    Path data = Files.createDirectory(peer.resolve("data"));
+    try (TestLedger ledger = TestLedger.openOnDisk(chain, data);
+        var history = new TestHistory(ledger, data, (_, _) -> BatchIndexer.of(Indexer.NONE))) {
+      ledger.catchUp();
+      history.setSecrets(keyring, (_, _) -> Optional.of(BigInteger.ZERO));
+      history.awaitHead();
+      store = history.getStoreDirectory("complete");
+    }
+    Files.write(peer.resolve("genesis.bin"), chain.getGenesisBytes().toByteArray());
+    Files.writeString(peer.resolve("node.yaml"), "{role: peer, name: node1, node_id: 1}");
+  }
+
+  private List<String> listStoreFailures() throws IOException {
+    return runAudit().failures().stream()
+        .map(String::valueOf)
+        .filter(failure -> failure.contains(store + " is wrong"))
+        .toList();
   }
 
   @Test

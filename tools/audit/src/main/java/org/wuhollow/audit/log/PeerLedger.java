@@ -17,13 +17,14 @@ import org.wuhollow.audit.format.Decoder;
  *
  * @param syncedHeight the last height in its offset files, before the logs were listed
  */
-public record PeerLedger(String name, Path directory, long syncedHeight, List<BlockLog> logs) {
+public record PeerLedger(
+    String name, int nodeId, Path directory, long syncedHeight, List<BlockLog> logs) {
   /**
    * Finds the peers of a cluster's directory, or the one peer whose directory or backup this is.
    */
   public static List<StoredNode> findNodes(Path directory) throws IOException {
     StoredNode.requireAttachedData(directory.resolve("data"));
-    var node = new StoredNode("backup", directory);
+    var node = new StoredNode("backup", 0, directory);
     return !node.hasSettings() && Files.isDirectory(directory.resolve("data/blocks"))
         ? List.of(node)
         : StoredNode.findAll(directory, "peer");
@@ -33,7 +34,9 @@ public record PeerLedger(String name, Path directory, long syncedHeight, List<Bl
     List<PeerLedger> peers = new ArrayList<>();
     for (StoredNode node : nodes) {
       long syncedHeight = BlockLog.readSyncedHeight(node.directory().resolve("data/blocks"));
-      peers.add(new PeerLedger(node.name(), node.directory(), syncedHeight, findLogs(node)));
+      peers.add(
+          new PeerLedger(
+              node.name(), node.nodeId(), node.directory(), syncedHeight, findLogs(node)));
     }
     return peers;
   }
@@ -43,7 +46,7 @@ public record PeerLedger(String name, Path directory, long syncedHeight, List<Bl
   }
 
   public boolean isFinishedBackup() {
-    return new StoredNode(name, directory).isFinishedBackup();
+    return new StoredNode(name, nodeId, directory).isFinishedBackup();
   }
 
   /** Returns 1 if there is no block. */
@@ -60,9 +63,16 @@ public record PeerLedger(String name, Path directory, long syncedHeight, List<Bl
     return Math.max(syncedHeight, readHeight(directory.resolve(BACKUP_MARKER_NAME)));
   }
 
+  /**
+   * Returns whether this is a backup of release 0.3.0 or later. Throws if its marker is damaged.
+   */
+  public boolean hasHeightInMarker() throws IOException {
+    return AtomicFiles.readPayload(directory.resolve(BACKUP_MARKER_NAME)).length > 0;
+  }
+
   /** Returns a message if a backup or a restore began to fill the directory and did not finish. */
   public Optional<String> describeUnfinishedCommand() {
-    var node = new StoredNode(name, directory);
+    var node = new StoredNode(name, nodeId, directory);
     if (Files.exists(directory.resolve("data/restore-unfinished"))) {
       return Optional.of("'wuhollow restore' did not finish; run it again");
     }

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A node's directory, with the name in its settings. */
-public record StoredNode(String name, Path directory) {
+/** A node's directory, with the name and the ID in its settings. The ID is 0 if it has none. */
+public record StoredNode(String name, int nodeId, Path directory) {
   static final String SETTINGS_FILE = "node.yaml";
   static final String BACKUP_MARKER_NAME = "backup-complete-1";
 
@@ -31,7 +31,9 @@ public record StoredNode(String name, Path directory) {
       }
       if (nodeRole.equalsIgnoreCase(role)) {
         requireAttachedData(nodeDirectory.resolve("data"));
-        nodes.add(new StoredNode(settings.path("name").asText(), nodeDirectory));
+        nodes.add(
+            new StoredNode(
+                settings.path("name").asText(), settings.path("node_id").asInt(), nodeDirectory));
       }
     }
     return nodes;
