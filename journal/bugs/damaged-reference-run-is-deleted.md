@@ -17,7 +17,10 @@ and is retried, until other runs cover its span.
 used reference as unused. A run now ends in a copy of its header. The copy is shorter than a page, which release 0.3.0 ignores, so the format keeps its version.
 `runWithADamagedHeaderAnswersWhileItsBlocksAreOffline` failed before that. The tests that need an unusable run now damage both copies, or truncate the file.
 
-**Remaining.** A truncated run is a gap. Two peers do not combine the intact pages of their damaged copies.
+**A truncated run** was still a gap, since its size did not match its header. Its missing pages now count as unreadable ones, so a lost filter is rebuilt without any block
+(`intactPagesOfATruncatedRunAnswerWhileItsBlocksAreOffline`). A new or copied run must still have its full size.
+
+**Remaining.** A payment that the member's own peer endorsed although it does not decrypt leaves its account unavailable: no key of the member opens the amount, and any balance would be a guess. That peer is not correct, which the promises exclude. Two peers do not combine the intact pages of their damaged copies.
 
 **Cost.** A repair needs free space of twice the run's size, and writes at the rate of a merge. Runs below a damaged one are not merged meanwhile.
 

@@ -361,7 +361,7 @@ public final class RunDirectory<E extends RunEntry<E>> implements Closeable {
   /** The verification after a start finds a damaged page 0 again, and has the run repaired. */
   private RunHeader readHeader(PageFile file) throws IOException {
     try {
-      return RunHeader.read(file, getKind());
+      return RunHeader.readFromTruncatedFile(file, getKind());
     } catch (DamagedRunException e) {
       return RunHeader.readCopy(file, getKind()).orElseThrow(() -> e);
     }

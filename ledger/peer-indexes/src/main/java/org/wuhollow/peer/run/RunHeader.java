@@ -21,6 +21,12 @@ record RunHeader(IndexOwner owner, long entryCount, long filterCapacity, long mi
     return decodeForFile(file.readPages(0, 1), file, kind);
   }
 
+  /** As {@link #read}, but the file can lack pages at its end, which then count as unreadable. */
+  static RunHeader readFromTruncatedFile(PageFile file, IndexKind kind) throws IOException {
+    RunHeader header = decodeOrThrow(file.readPages(0, 1), file, kind);
+    return requireSize(header, file, header.countPages() >= file.countPages());
+  }
+
   /** Returns nothing if the copy is damaged, or if the run is of release 0.3.0 or earlier. */
   static Optional<RunHeader> readCopy(PageFile file, IndexKind kind) throws IOException {
     ByteBuffer copy = file.readTrailer(BYTES).orElse(null);
@@ -72,16 +78,21 @@ record RunHeader(IndexOwner owner, long entryCount, long filterCapacity, long mi
 
   private static RunHeader decodeForFile(ByteBuffer bytes, PageFile file, IndexKind kind)
       throws IOException {
-    RunHeader header =
-        decode(bytes, kind)
-            .orElseThrow(
-                () ->
-                    new DamagedRunException(
-                        file,
-                        "expected a run of the " + kind.getLabel() + " index, version " + VERSION));
-    if (header.entryCount < 0
-        || header.filterCapacity < header.entryCount
-        || header.countPages() != file.countPages()) {
+    RunHeader header = decodeOrThrow(bytes, file, kind);
+    return requireSize(header, file, header.countPages() == file.countPages());
+  }
+
+  private static RunHeader decodeOrThrow(ByteBuffer bytes, PageFile file, IndexKind kind) {
+    return decode(bytes, kind)
+        .orElseThrow(
+            () ->
+                new DamagedRunException(
+                    file,
+                    "expected a run of the " + kind.getLabel() + " index, version " + VERSION));
+  }
+
+  private static RunHeader requireSize(RunHeader header, PageFile file, boolean fitsFile) {
+    if (header.entryCount < 0 || header.filterCapacity < header.entryCount || !fitsFile) {
       throw new DamagedRunException(file, "its size does not match its header");
     }
     return header;

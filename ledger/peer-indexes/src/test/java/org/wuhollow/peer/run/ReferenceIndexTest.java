@@ -157,6 +157,33 @@ class ReferenceIndexTest {
   }
 
   @Test
+  void intactPagesOfATruncatedRunAnswerWhileItsBlocksAreOffline() throws Exception {
+    Path path = writeRun(20);
+    byte[] expected = readFile(path);
+    try (FileHandle file = fileSystem.openForWriting(path)) {
+      file.truncate(201L * PageFile.PAGE_BYTES + 7);
+    }
+
+    try (RunIndex<Holder> index = openIndex(20)) {
+      assertThat(index.findGap()).isEmpty();
+      assertThat(countRefusedHolders(index, 20))
+          .isEqualTo(20 * HOLDERS_PER_BLOCK - 200 * HOLDERS_PER_PAGE);
+      areBlocksOnline.set(true);
+      waitUntil(() -> index.findDamagedSpan().isEmpty());
+      assertThat(countRefusedHolders(index, 20)).isZero();
+    }
+
+    try (FileHandle file = fileSystem.openForWriting(path)) {
+      file.truncate(expected.length - 2L * PageFile.PAGE_BYTES);
+    }
+    areBlocksOnline.set(false);
+    try (RunIndex<Holder> index = openIndex(20)) {
+      assertThat(countRefusedHolders(index, 20)).isZero();
+      waitUntil(() -> Arrays.equals(readFile(path), expected));
+    }
+  }
+
+  @Test
   void runOfAnEarlierReleaseGetsTheCopyOfItsHeader() throws Exception {
     Path path = writeRun(20);
     byte[] expected = readFile(path);
