@@ -152,10 +152,45 @@ public final class LocalCluster {
 
   public List<NodeReport> fetchStatus(Collection<String> names)
       throws IOException, InterruptedException {
+    return runProbes(names, false);
+  }
+
+  /** Also finds the nodes that run from copies of their directories, as on other hosts. */
+  public List<NodeReport> fetchStatusFromAnyHost() throws IOException, InterruptedException {
+    return runProbes(listNodeNames(), true);
+  }
+
+  /** Throws if one of {@code names} runs elsewhere, since two copies of an orderer can fork. */
+  public void requireNoRemoteCopy(Collection<String> names)
+      throws IOException, InterruptedException {
+    List<String> stoppedNames = new ArrayList<>();
+    for (String name : names) {
+      if (findPid(name).isEmpty()) {
+        stoppedNames.add(name);
+      }
+    }
+    List<String> remoteNames =
+        runProbes(stoppedNames, true).stream()
+            .filter(NodeReport::isRemote)
+            .map(NodeReport::name)
+            .toList();
+    if (!remoteNames.isEmpty()) {
+      throw new IOException(
+          "%s already run from copies of their directories; do not start a node twice"
+              .formatted(remoteNames));
+    }
+  }
+
+  private List<NodeReport> runProbes(Collection<String> names, boolean asksOtherHosts)
+      throws IOException, InterruptedException {
     checkNames(names);
     List<Callable<NodeReport>> probes = new ArrayList<>();
     for (String name : names) {
-      probes.add(() -> new StatusProbe(directory.getNode(name), configuration).fetchReport());
+      probes.add(
+          () -> {
+            var probe = new StatusProbe(directory.getNode(name), configuration);
+            return asksOtherHosts ? probe.fetchReportFromAnyHost() : probe.fetchReport();
+          });
     }
     List<NodeReport> reports = new ArrayList<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -1,5 +1,6 @@
 package org.wuhollow.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,12 @@ public record NodeReport(
     RECOVERING,
     @JsonProperty("down")
     DOWN
+  }
+
+  /** Returns whether the node runs, but not from this directory. */
+  @JsonIgnore
+  public boolean isRemote() {
+    return state != State.DOWN && pid == null;
   }
 
   public boolean hasResponded() {

@@ -11,11 +11,13 @@ import java.net.URISyntaxException;
 import java.net.URLConnection;
 import java.util.OptionalLong;
 import org.wuhollow.cli.cluster.NodeReport.State;
+import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.Release;
 import org.wuhollow.node.DirectoryLock;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.node.NodeSettings;
+import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.transport.TlsCredential;
 
@@ -27,12 +29,14 @@ final class StatusProbe {
   private static final String LOOPBACK_HOST = "127.0.0.1";
 
   private final NodeDirectory directory;
+  private final NetworkConfiguration configuration;
   private final NodeSettings settings;
   private final String organization;
   private final String monitoringHost;
 
   StatusProbe(NodeDirectory directory, NetworkConfiguration configuration) throws IOException {
     this.directory = directory;
+    this.configuration = configuration;
     this.settings = directory.loadSettings();
     this.organization = TlsCredential.read(directory.getCredentialFile()).getOrganizationName();
     NodeDefinition definition = configuration.findNode(settings.name());
@@ -66,6 +70,33 @@ final class StatusProbe {
         status.has("rules_version") ? status.path("rules_version").asInt() : null,
         createUri("/metrics").toString(),
         status.has("details") ? status.path("details") : JSON.createObjectNode());
+  }
+
+  /** As {@link #fetchReport}, but also asks at the node's address, which can be another host's. */
+  NodeReport fetchReportFromAnyHost() throws IOException {
+    NodeReport local = fetchReport();
+    HeadResponse head =
+        local.state() == State.DOWN
+            ? RemoteNodeProbe.fetchHead(directory, configuration).orElse(null)
+            : null;
+    if (head == null) {
+      return local;
+    }
+    boolean isReady = head.getIsCurrent() && !head.getIsRecovering() && !head.getIsWarmingUp();
+    return new NodeReport(
+        local.name(),
+        local.role(),
+        organization,
+        isReady ? State.READY : State.RECOVERING,
+        null,
+        local.dataDirectory(),
+        head.hasHead() ? BlockHeader.decode(head.getHead().getHeader()).height() : 0,
+        null,
+        false,
+        null,
+        null,
+        local.metricsUrl(),
+        local.details());
   }
 
   private JsonNode fetchStatus() {

@@ -20,6 +20,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalCluster cluster = clusterOption.openClusterWithNodes(names);
+    cluster.requireNoRemoteCopy(names);
     cluster.startNodes(names);
     ClusterStatusCommand.printStatus(output, cluster.fetchStatus(names));
     return ExitCodes.SUCCESS;

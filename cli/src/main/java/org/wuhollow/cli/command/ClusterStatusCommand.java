@@ -20,7 +20,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    printStatus(output, clusterOption.openCluster().fetchStatus());
+    printStatus(output, clusterOption.openCluster().fetchStatusFromAnyHost());
     return ExitCodes.SUCCESS;
   }
 
@@ -46,6 +46,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
   }
 
   private static String formatNote(NodeReport report) {
+    if (report.isRemote() && report.details().isEmpty()) {
+      return "runs from another directory";
+    }
     if (report.state() == NodeReport.State.RECOVERING) {
       return report.hasResponded() ? report.details().toString() : "does not respond";
     }

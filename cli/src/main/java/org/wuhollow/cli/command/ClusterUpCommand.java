@@ -51,6 +51,7 @@ final class ClusterUpCommand implements Callable<Integer> {
               () -> NetworkGenerator.generate(directory.path(), specification)));
     }
     LocalCluster cluster = clusterOption.openCluster();
+    cluster.requireNoRemoteCopy(cluster.listNodeNames());
     cluster.startAll(Duration.ofSeconds(timeoutSeconds), output::printProgress);
     if (!skipsActivation) {
       ClusterUpgrade.activateRelease(directory, output::printProgress);

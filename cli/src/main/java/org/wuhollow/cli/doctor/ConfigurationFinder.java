@@ -14,10 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import org.wuhollow.core.block.BlockVerifier;
+import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.protocol.ConfigurationRequest;
+import org.wuhollow.protocol.ConfigurationResponse;
 import org.wuhollow.protocol.InspectionServiceGrpc;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.transport.TlsCredential;
@@ -45,9 +48,9 @@ final class ConfigurationFinder {
   }
 
   /**
-   * Returns {@code known} with the updates that the peers have committed since. Foreign peers are
-   * asked only if no own peer answers, since they could send an approved update that was never
-   * ordered.
+   * Returns {@code known} with the updates that the peers have committed since. A foreign peer
+   * could send an approved update that was never ordered, and the own peers can be cut off. So
+   * while an own peer answers, a foreign one must show the header of each update.
    */
   static NetworkConfiguration fetchNewestConfiguration(
       NetworkConfiguration known, Path credentialFile, Duration timeout) throws IOException {
@@ -59,9 +62,12 @@ final class ConfigurationFinder {
                     peer -> known.getOrganizationName(peer.getOrganizationId()).equals(ownName)));
     NetworkConfiguration next;
     try (var transport = new Transport(credentialFile, () -> known, Clock.systemUTC())) {
+      Optional<NetworkConfiguration> own =
+          queryPeers(transport, peersByIsOwn.getOrDefault(true, List.of()), false, timeout);
+      List<NodeDefinition> foreignPeers = peersByIsOwn.getOrDefault(false, List.of());
       next =
-          queryPeers(transport, peersByIsOwn.getOrDefault(true, List.of()), timeout)
-              .or(() -> queryPeers(transport, peersByIsOwn.getOrDefault(false, List.of()), timeout))
+          own.filter(configuration -> configuration.getNumber() > known.getNumber())
+              .or(() -> queryPeers(transport, foreignPeers, own.isPresent(), timeout))
               .orElse(known);
     }
     // A response can be truncated, and an update can replace the peers.
@@ -71,14 +77,14 @@ final class ConfigurationFinder {
   }
 
   private static Optional<NetworkConfiguration> queryPeers(
-      Transport transport, List<NodeDefinition> peers, Duration timeout) {
+      Transport transport, List<NodeDefinition> peers, boolean needsHeaders, Duration timeout) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<CompletableFuture<Optional<NetworkConfiguration>>> futures =
           peers.stream()
               .map(
                   peer ->
                       CompletableFuture.supplyAsync(
-                          () -> queryPeer(transport, peer, timeout), executor))
+                          () -> queryPeer(transport, peer, needsHeaders, timeout), executor))
               .toList();
       return futures.stream()
           .flatMap(future -> future.join().stream())
@@ -88,19 +94,27 @@ final class ConfigurationFinder {
 
   /** Returns nothing if {@code peer} does not answer, or sends an invalid update. */
   private static Optional<NetworkConfiguration> queryPeer(
-      Transport transport, NodeDefinition peer, Duration timeout) {
+      Transport transport, NodeDefinition peer, boolean needsHeaders, Duration timeout) {
     NetworkConfiguration configuration = transport.getConfiguration();
     var request = ConfigurationRequest.newBuilder().setKnownNumber(configuration.getNumber());
     try {
-      for (ByteString update :
+      ConfigurationResponse response =
           InspectionServiceGrpc.newBlockingStub(transport.getChannel(peer.getId()))
               .withDeadlineAfter(timeout)
-              .listConfigurationUpdates(request.build())
-              .getUpdatesList()) {
+              .listConfigurationUpdates(request.build());
+      int usableCount =
+          Math.min(
+              response.getUpdatesCount(),
+              needsHeaders ? response.getHeadersCount() : Integer.MAX_VALUE);
+      for (int index = 0; index < usableCount; index++) {
+        ByteString update = response.getUpdates(index);
+        if (needsHeaders) {
+          BlockVerifier.verifyOrderedUpdate(configuration, update, response.getHeaders(index));
+        }
         configuration = configuration.applyUpdate(update);
       }
       return Optional.of(configuration);
-    } catch (StatusRuntimeException | ConfigurationException _) {
+    } catch (StatusRuntimeException | ConfigurationException | MalformedDataException _) {
       return Optional.empty();
     }
   }

@@ -9,13 +9,17 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.governance.ConfigurationDraft;
 import org.wuhollow.governance.UpdateProposal;
 import org.wuhollow.node.ClusterDirectory;
@@ -25,6 +29,7 @@ import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.protocol.ConfigurationRequest;
 import org.wuhollow.protocol.ConfigurationResponse;
 import org.wuhollow.protocol.InspectionServiceGrpc;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.transport.UpdatesFile;
 
 /** The organizations' directories have missed the update that removes a peer. */
@@ -35,6 +40,7 @@ class DoctorCommandTest {
 
   private static final class UpdateService extends InspectionServiceGrpc.InspectionServiceImplBase {
     private final List<ByteString> updates;
+    private final List<SignedHeader> headers = new ArrayList<>();
 
     UpdateService(ByteString... updates) {
       this.updates = List.of(updates);
@@ -46,6 +52,7 @@ class DoctorCommandTest {
       responses.onNext(
           ConfigurationResponse.newBuilder()
               .addAllUpdates(updates.stream().skip(request.getKnownNumber()).toList())
+              .addAllHeaders(headers.stream().skip(request.getKnownNumber()).toList())
               .build());
       responses.onCompleted();
     }
@@ -100,6 +107,43 @@ class DoctorCommandTest {
         NodeContext foreignPeer = NodeContext.open(cluster.getNode(FOREIGN_PEER));
         var _ = foreignPeer.startServer(List.of(new UpdateService(update)))) {
       assertThat(listCheckedSubjects()).contains(REMOVED_PEER);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"orderer1, true", "warehouse1-peer1, false"})
+  void takesAnOrderedUpdateThatACutOffOwnPeerLacks(String signerName, boolean isTaken)
+      throws IOException {
+    ByteString header =
+        new BlockHeader(
+                BlockHeader.Kind.CONFIGURATION,
+                1,
+                0,
+                0,
+                current.getNetworkId(),
+                List.of(BlockHeader.computePayloadDigest(update)),
+                ByteString.EMPTY)
+            .encode();
+    SignedHeader.Builder signed = SignedHeader.newBuilder().setHeader(header);
+    signed
+        .addSignaturesBuilder()
+        .setNodeId(current.getOrderers().getFirst().getId())
+        .setSignature(
+            cluster
+                .getNode(signerName)
+                .loadSigningKey()
+                .sign(
+                    SignatureDomain.BLOCK_HEADER,
+                    current.getNetworkId(),
+                    BlockHeader.computeHash(header)));
+    var service = new UpdateService(update);
+    service.headers.add(signed.build());
+
+    try (NodeContext ownPeer = NodeContext.open(cluster.getNode(OWN_PEER));
+        var _ = ownPeer.startServer(List.of(new UpdateService()));
+        NodeContext foreignPeer = NodeContext.open(cluster.getNode(FOREIGN_PEER));
+        var _ = foreignPeer.startServer(List.of(service))) {
+      assertThat(listCheckedSubjects().contains(REMOVED_PEER)).isNotEqualTo(isTaken);
     }
   }
 
