@@ -9,10 +9,7 @@ Testers, which are models, found these in 0.4.0 unless stated. "By reading" mean
   By reading, the chain [forks](bugs/vouch-ignores-restarted-peers.md), since a restarted peer of 0.4.0 refuses `ListConfigurationUpdates`. The orderer could take the updates from that peer's blocks.
 - Restored orderers cannot hear from a peer of a member that joined after their backup, since they refuse its certificate.
 - A false `vouch` for an empty disk forks the chain. With an outdated `updates.bin` too, f + 1 liars can [forge blocks of 0.2.0](bugs/orderer-trusts-too-few-signers.md).
-- By reading: a peer that missed an update accepts blocks from [a quorum of former orderers](bugs/liars-of-a-later-set-sign-headers.md), and removed peer keys can sign an offline proof.
 - An orderer reports `marker_peers` where only a vouch helps. `config show` prints default loan periods as 0.
-- A truncated reference run [is a gap](bugs/damaged-reference-run-is-deleted.md) until its blocks are online. An undecryptable payment makes its account unavailable.
-- The audit passes a backup without `backup-organization` or `keys/genesis.approval`, which `restore` refuses.
 
 ## Load
 
@@ -35,7 +32,6 @@ Most of these need separate machines at full size.
 - New in 0.5.0: a read-only directory holds no `SubmissionRecord`, so a failed check at a repeated `config submit` exits with 1, although an orderer can have the update.
 - With Logback at its default level, DEBUG, gRPC logs an SDK application's reader credential and the start of each message.
 - By reading: a status call with [too low an expiry height](bugs/wrong-expiry-height.md) says `expired` for a transaction that can still commit.
-- By reading: a proof [accepts an admin key](bugs/audit-accepts-former-admin-key.md) that was replaced before the transaction.
 - A gateway's open event stream outlasts its token's revocation while the gateway reaches no peer.
 - Rotating the encryption key gives a repeated operation a second pending approval request. It applies once.
 - By reading, in 0.5.0: `list_approvals` fails as a whole if the member has confined identities, and a listed request was decided under rules version 4 in a block that is offline.

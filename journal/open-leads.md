@@ -30,9 +30,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
   No crash was seen: the JVM's limit is the heap's size, and a failed allocation of the transport [closes one connection](bugs/direct-memory-hang.md).
 - The snapshot check makes [one call per pending height](bugs/paused-sibling-stalls-snapshot-check.md), with the ledger closed. Its duration with many heads is not measured.
-- `absent_blocks` may show falsely at a lagging peer whose delegate and probe targets lag too, which needs more than 64 peers. Without a
-  delegate it does not (`SynchronizerTest.headThatTheOrderersStillShowIsNotReportedAsAbsent`).
-- By reading: a ready own peer that is cut off gives `doctor` an outdated configuration.
 - Seen once in four rounds, and its log is lost: a peer whose snapshot contradicted a head was neither ready nor halted after 120 s, and then gave no status.
   A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
@@ -62,10 +59,9 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Seen: a proof cannot disclose a permit's secret argument by name.
 
 ## History and replicas
-- A history whose indexer has failed keeps `PastState`'s snapshot, and so the replaced state files.
 - Seen twice: on cores that the host starved, a history fell behind at peak, and reports took 8 and 27 s. Whether the pacing by idle time is worse there than that of 0.4.0 is unknown.
 - Seen: `pending_actions` 10 million transactions back takes [up to 1.6 s](history-cost.md#the-cursor). [A change against it](history-cost.md#empty-ranges) has shown no gain yet, and needs a run at full size. The history's present limits were not measured in overload, or on one core.
-- The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that. Postings only have to add up.
+- The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that.
 - A report does not detect a history's file that was changed with a valid checksum. Only the audit does.
 - No test cuts the power under a history's store, which RocksDB writes natively. A copy of a running store and truncated manifests stand for that.
 - A stream or replica that catches up over small blocks of an installed contract makes a blocking call to its formatter for each. That was not timed.

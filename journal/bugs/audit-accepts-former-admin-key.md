@@ -15,7 +15,10 @@ for that window. A proof's verifier no longer accepts a key that was listed only
 |---|---|
 | Validators check no client signature | The creator's organization endorses every transaction, so it can forge only its own clients' calls. The audit and proofs check them. |
 | Removed keys can sign a proof under their old configuration | A verifier that knows only the genesis hash cannot tell such a file from one that was exported before the removal. |
-| A proof accepts an admin key that was replaced before the transaction | The file has no heights of updates. Not attempted. |
-| A proof does not run an installed contract's `checkEffects` | Not attempted: it needs a child process that other members' requests can occupy. The proven fact, that the transaction is valid, holds. |
+
+`ProofVerifierTest.refusesAStatementThatARemovedPeerSignedUnderItsLastConfiguration` is expected to fail for the second. Its file has the form of a true proof from before the removal, which must stay valid,
+and the verifier has no other input. A signed time would be signed by the same keys.
+
+**Changed since.** A statement names its block's configuration, so a proof [takes only the admin key in force there](proof-claims-too-much.md) (`ReplacedAdminKeyTest`). From rules version 4, its signers run an installed contract's `checkEffects`.
 
 **Test.** `AdminKeyHistoryTest`.

@@ -11,7 +11,7 @@ denial has raised that height to the denying peer's. A first version did so only
 
 **Cost.** One head request after a denial. If only lagging peers accept the identity, the stream waits for them.
 
-**Limit.** A peer cannot enforce a revocation that it has not received. While it is ready, it serves its older blocks to a client that asks it first. `LaggingPeerTest.revokedIdentityReadsNothingAtACutOffPeer` is expected to fail.
+**Limit.** A peer cannot enforce a revocation that it has not received. It [now refuses](cut-off-peer-serves-revoked-identity.md) after 5 s.
 
 **Test.** `ScriptedNodeReaderTest.deniedStreamTakesNoBlockFromALaggingPeer`, which failed before.
 The real case now prints no event.

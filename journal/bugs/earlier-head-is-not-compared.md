@@ -11,10 +11,8 @@ The thresholds for a halt are unchanged, and signatures are still verified only 
 
 **Rejected.** Comparing only `KnownHead`. A higher head of the second chain replaces it before the blocks arrive.
 
-**Cost.** Up to 256 KiB of encoded headers per node. A peer that knows of [given-up blocks](peers-wait-for-given-up-blocks.md), and is not
-restarted as the procedure says, now halts when they are replaced. It became ready before.
+**Cost.** Up to 256 KiB of encoded headers per node. A peer that knew of [given-up blocks](peers-wait-for-given-up-blocks.md) halted when they were replaced, until it learned of vouches.
 
 **Limits.** A restart forgets the heads. A node's heads are [evicted](snapshot-skips-shown-heads.md) beyond that size.
 
-**Tests.** `SynchronizerTest.blockThatContradictsAnEarlierHeadHaltsThePeerOnlyIfAQuorumSignedThatHead`, and on real processes
-`OrdererFaultTest.peerThatKnowsOfGivenUpBlocksHaltsAtTheirReplacement`.
+**Tests.** `SynchronizerTest.blockThatContradictsAnEarlierHeadHaltsThePeerOnlyIfAQuorumSignedThatHead`.

@@ -22,6 +22,7 @@ correct and the other f orderers have crashed. The peer receives the same messag
 first. Any rule that survives f crashes accepts some such Q, so a quorum is the most that a rule can ask. Asking other members about each block
 only adds them to the set that is cut off, and stops the ledger while they are down. The case takes more faulty orderers than the
 larger set tolerates, if a leaked key and an orderer that has not yet received the update count as faults.
+The [read lease](cut-off-peer-serves-revoked-identity.md) does not help: the same quorum grants it. `SynchronizerTest.peerThatCannotLearnTheUpdateRefusesABlockOfAQuorumOfFormerOrderers` is expected to fail.
 
 **Cost.** With 7 orderers, a header has 5 signatures instead of 3: about 140 bytes and two verifications more per block, and finality
 waits for the fifth signer. [cost-of-the-fixes](../cost-of-the-fixes.md) has the latency with 4 orderers. Replaying `bft` blocks of 0.2.0 needs confirmations. A network grows from 4 to at

@@ -7,14 +7,16 @@
 
 **Cause.** A peer is not ready below a header that is proven final (`KnownHead`), and it does not learn of a vouch.
 
-**Open.** The peer does not resume by itself, and it [halts](earlier-head-is-not-compared.md) when the new chain contradicts that header. Two ways were considered, and neither was built:
+It also [halted](earlier-head-is-not-compared.md) when the new chain contradicted that header.
 
-- Dropping a final header because a quorum of orderers shows less would answer from a restored orderer's [second chain](restored-orderers-fork.md).
-- The orderers could report the vouch. But the header proves that the vouch gave up a final block, which its operator may not have known,
-  and the waiting peer is the only sign of that while the absent node can still be brought back. A peer must not be ready below a final block that it knows of.
+**Rejected.** Dropping a final header because a quorum of orderers shows less would answer from a restored orderer's [second chain](restored-orderers-fork.md).
+Reporting the vouch was first rejected too, since the waiting peer is the only sign that a final block was given up. But the operator has decided by then, and a logged error is as good a sign.
 
-**Mitigation.** The procedure in docs/reference/rejoin.md restarts such peers. Once no node has shown the header for 20 s, the peer's status has the
-`wait_reason` `absent_blocks`, with both remedies.
+**Fix.** An orderer reports the age of its vouch in `GetHead`. Once so many do that one is correct, a peer forgets the heads that no node has shown since, as its restart would, and logs the highest.
+An age needs no common clock. The first new block can arrive before the peer's next poll, so it asks all orderers before it halts on a pending head.
 
-**Tests.** `SynchronizerTest.peerReportsAnAbsentFinalHeadAndWaitsForIt`, and on real processes `OrdererFaultTest.peerThatKnowsOfGivenUpBlocks*`,
-of which `*ResumesByItself` is expected to fail.
+**Cost.** A field in `HeadResponse`. A halt on such a head comes one round of requests later, up to 5 s, in which the peer commits nothing.
+
+**Limit.** The orderers keep the vouch in memory. A peer that was cut off from the vouch until their restart still needs its own, as `absent_blocks` says.
+
+**Tests.** `SynchronizerTest.peerContinuesAfterAVouchHasGivenUpAKnownHead` and `headThatNoVouchHasGivenUpStillHaltsThePeer`, and on real processes `OrdererFaultTest.peerThatKnowsOf*`.

@@ -81,6 +81,8 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   /** The height from which the peer knows the identity. */
   long enrollmentHeight;
 
+  boolean hasReadLease = true;
+
   /** Executes on the initial state. */
   boolean hasInitialState;
 
@@ -154,6 +156,8 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
     SessionResponse.Builder response = createResponse().setRequestId(request.getRequestId());
     if (isRecovering) {
       response.setHeight(0).setFailure(createFailure(Failure.Code.UNAVAILABLE));
+    } else if (!hasReadLease && (request.hasQuery() || request.hasEndorse())) {
+      response.setFailure(createFailure(Failure.Code.UNAVAILABLE));
     } else if (request.getMinHeight() > getHeight()) {
       response.setFailure(createFailure(Failure.Code.BEHIND));
     } else if (request.hasEndorse() && requestFailure != null) {

@@ -39,6 +39,7 @@ import org.wuhollow.peer.contract.InstalledCodeRegistry;
 import org.wuhollow.peer.endorse.MemberSecrets;
 import org.wuhollow.peer.history.History;
 import org.wuhollow.peer.ledger.BlockSource;
+import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.peer.recovery.BlockHashBackfill;
 import org.wuhollow.peer.recovery.Recovery;
 import org.wuhollow.peer.reference.OrganizationReferences;
@@ -302,6 +303,7 @@ public final class PeerNode implements AutoCloseable {
     return isServing
         && isInConfiguration(ledger.getConfiguration())
         && ledger.isReady()
+        && ledger.hasReadLease()
         && EncryptionKeyStatus.of(context).hasNewestKey()
         && indexes.filter(OrganizationIndexes::hasGap).isEmpty();
   }
@@ -336,8 +338,12 @@ public final class PeerNode implements AutoCloseable {
       details.put(
           "wait_description",
           "The blocks up to known_height are final, but no node shows them any more. Start or"
-              + " reconnect the absent orderers and peers. Only if 'wuhollow vouch"
-              + " --continue-from-peers' has given those blocks up, restart this peer.");
+              + " reconnect the absent orderers and peers. The wait also ends once 'wuhollow vouch"
+              + " --continue-from-peers' gives those blocks up. If the orderers have restarted"
+              + " since that vouch, restart this peer.");
+    } else if (ledger.isReady() && !ledger.hasReadLease()) {
+      details.put("wait_reason", "read_lease");
+      details.put("wait_description", LedgerView.NO_READ_LEASE_MESSAGE);
     }
     ledger.findHalt().ifPresent(halt -> details.put("halt", halt.formatMessage(environment)));
     details.put(

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,6 +92,9 @@ public final class Orderer implements AutoCloseable {
 
   /** When the operator last vouched for the peers. */
   private long peersVouchTimeMs;
+
+  /** The time of the last vouch that has discarded the heads of absent nodes. */
+  private volatile OptionalLong discardTimeMs = OptionalLong.empty();
 
   private long lastTickHeight;
 
@@ -268,6 +272,11 @@ public final class Orderer implements AutoCloseable {
     return clock.readStampMs();
   }
 
+  /** Returns the time since a vouch gave up the blocks of absent nodes. Thread-safe. */
+  public OptionalLong findPeersVouchAgeMs() {
+    return discardTimeMs.stream().map(timeMs -> getTimeMs() - timeMs).findAny();
+  }
+
   /** Records what a peer found wasted in the blocks up to {@code height}. */
   public void reportPeerWaste(int organizationId, long height, List<PayloadWaste> waste) {
     admission.getLaneAllocator().recordReport(organizationId, height, waste);
@@ -313,6 +322,7 @@ public final class Orderer implements AutoCloseable {
     }
     if (request.getContinuesFromPeers() && !epoch.getGuard().isEstablished()) {
       survey.discardHeads();
+      discardTimeMs = OptionalLong.of(getTimeMs());
     } else if (!epoch.getGuard().isEstablished() && markers.isUnverifiedCopy()) {
       return new VouchOutcome.CopiedDisk();
     }

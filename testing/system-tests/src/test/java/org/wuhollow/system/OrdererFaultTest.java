@@ -23,7 +23,6 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.marker.MarkerService;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.storage.LocalFileSystem;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Orderers that fail for long, or return with an old or empty disk, as real processes. */
 final class OrdererFaultTest {
@@ -198,9 +197,8 @@ final class OrdererFaultTest {
   }
 
   @Test
-  void peerThatKnowsOfGivenUpBlocksNamesTheRestartThatEndsItsWait() throws Exception {
-    String peer = giveUpBlocksThatAPeerKnowsOf();
-
+  void peerThatKnowsOfAbsentBlocksNamesThemUntilAVouchGivesThemUp() throws Exception {
+    String peer = loseBlocksThatAPeerKnowsOf();
     waitForReport(
         peer,
         "a wait for absent blocks",
@@ -209,46 +207,41 @@ final class OrdererFaultTest {
                 && report.details().path("wait_reason").asText().equals("absent_blocks")
                 && report.details().path("wait_description").asText().contains("restart"));
 
-    cluster.getProcesses().killNodes(List.of(peer));
-    startAndWaitUntilReady(List.of(peer));
+    giveUpBlocks();
+
+    cluster.getProcesses().waitUntilReady(List.of(peer), TestCluster.TIMEOUT, _ -> {});
   }
 
   @Test
-  void peerThatKnowsOfGivenUpBlocksHaltsAtTheirReplacement() throws Exception {
-    String peer = giveUpBlocksThatAPeerKnowsOf();
-    List<String> otherPeers =
-        cluster.getDirectory().loadGenesisConfiguration().getPeers().stream()
-            .map(NodeDefinition::getName)
-            .filter(name -> !name.equals(peer))
-            .toList();
-    cluster.getProcesses().killNodes(otherPeers);
-    startAndWaitUntilReady(otherPeers);
+  void peerThatKnowsOfGivenUpBlocksCommitsTheirReplacement() throws Exception {
+    String peer = loseBlocksThatAPeerKnowsOf();
+    long knownHeight =
+        waitForReport(peer, "a known head", report -> report.details().has("known_height"))
+            .details()
+            .path("known_height")
+            .asLong();
 
-    // Resubmissions add blocks, and the peer compares its known head only near that height.
-    NodeReport waitingReport =
-        waitForReport(peer, "a known head", report -> report.details().has("known_height"));
-    long knownHeight = waitingReport.details().path("known_height").asLong();
+    giveUpBlocks();
     for (long height = 1; height <= knownHeight; height++) {
       cluster.invokeGrain("bank1", "open_account owner=bank1 account=a" + height).assertSuccess();
     }
 
-    waitForReport(
-        peer, "a halt", report -> report.details().path("halt").toString().contains("forked"));
+    NodeReport report =
+        waitForReport(
+            peer,
+            "the new blocks",
+            each -> each.state() == NodeReport.State.READY && each.height() >= knownHeight);
+    assertThat(report.details().path("forks")).isEmpty();
   }
 
-  @Test
-  @ExpectedFailure("a peer that saw the header of a block that a vouch gave up needs a restart")
-  void peerThatKnowsOfGivenUpBlocksResumesByItself() throws Exception {
-    String peer = giveUpBlocksThatAPeerKnowsOf();
-
-    Thread.sleep(25_000);
-
-    assertThat(cluster.getProcesses().fetchStatus(List.of(peer)).getFirst().state())
-        .isEqualTo(NodeReport.State.READY);
+  private void giveUpBlocks() throws Exception {
+    List<String> emptied = orderers.subList(0, 3);
+    emptied.forEach(name -> runVouch(name, "--continue-from-peers").assertSuccess());
+    cluster.getProcesses().waitUntilReady(emptied, TestCluster.TIMEOUT, _ -> {});
   }
 
   /** The only holder of the blocks shows its head, but cannot serve block 1. Returns the peer. */
-  private String giveUpBlocksThatAPeerKnowsOf() throws Exception {
+  private String loseBlocksThatAPeerKnowsOf() throws Exception {
     startCluster("bft", 4);
     List<String> holder = List.of(orderers.getLast());
     List<String> emptied = orderers.subList(0, 3);
@@ -277,8 +270,6 @@ final class OrdererFaultTest {
     for (String name : emptied) {
       waitForReport(name, "a wait", report -> report.details().has("wait_reason"));
     }
-    emptied.forEach(name -> runVouch(name, "--continue-from-peers").assertSuccess());
-    cluster.getProcesses().waitUntilReady(emptied, TestCluster.TIMEOUT, _ -> {});
     return peers.getFirst();
   }
 

@@ -31,6 +31,7 @@ import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.Statement;
 import org.wuhollow.protocol.Suspension;
 import org.wuhollow.testsupport.ByteMutator;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** The network has 6 organizations, so a proof needs 3. */
 class ProofVerifierTest {
@@ -45,6 +46,19 @@ class ProofVerifierTest {
     assertThat(proof.signers()).hasSize(3);
     assertThat(proof.configurationNumber()).isEqualTo(1);
     assertThat(proof.claim()).isEqualTo(new VerifiedProof.ReportAnswer("", "", Map.of(), "{}"));
+  }
+
+  /** The file omits the update that has removed peer 11, as one from before that update does. */
+  @Test
+  @ExpectedFailure("an offline verifier cannot know that a signer's key has been removed")
+  void refusesAStatementThatARemovedPeerSignedUnderItsLastConfiguration() {
+    ProofFile signed =
+        ProofFile.decode(createProof(GENESIS, SignatureDomain.ATTESTATION, 11, 21, 61));
+    byte[] withoutUpdates =
+        new ProofFile(signed.genesis(), List.of(), signed.statement(), signed.signatures())
+            .encode();
+
+    assertThatThrownBy(() -> verify(withoutUpdates)).isInstanceOf(LedgerException.class);
   }
 
   @Test

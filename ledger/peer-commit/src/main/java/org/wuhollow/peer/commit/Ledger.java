@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,10 @@ public final class Ledger implements LedgerView, AutoCloseable {
   private final ValidationPipeline pipeline;
   private volatile boolean isRecovered;
   private volatile boolean isCurrent;
+
+  /** A ledger without a synchronizer has no other peers. */
+  private volatile BooleanSupplier readLease = () -> true;
+
   private volatile @Nullable Halt halt;
 
   private Ledger(LedgerEnvironment environment, boolean shouldCreateState) throws IOException {
@@ -367,6 +372,15 @@ public final class Ledger implements LedgerView, AutoCloseable {
     isCurrent = isReady;
   }
 
+  public void setReadLease(BooleanSupplier isLeaseValid) {
+    readLease = isLeaseValid;
+  }
+
+  @Override
+  public boolean hasReadLease() {
+    return readLease.getAsBoolean();
+  }
+
   @Override
   public Optional<StoredBlock> findBlock(long height) {
     return storage.blockLog().findBlock(height);
@@ -395,6 +409,11 @@ public final class Ledger implements LedgerView, AutoCloseable {
   @Override
   public LedgerSnapshot acquireSnapshot() {
     return published.acquire();
+  }
+
+  /** Returns how many heights of the state are readable: the head's, and each pinned older one. */
+  public int countRetainedStates() {
+    return published.countOpenVersions();
   }
 
   @Override

@@ -43,6 +43,10 @@ final class PublishedState {
     previous.release();
   }
 
+  int countOpenVersions() {
+    return openVersionCount.get();
+  }
+
   Lease acquire() {
     // Retaining fails only if a newer version was published meanwhile.
     while (!isClosed) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.protocol.SignedHeader;
@@ -15,6 +16,11 @@ import org.wuhollow.protocol.TransactionStatus;
  * an {@link java.io.UncheckedIOException}, never an answer.
  */
 public interface LedgerView {
+  /** The cause of a refusal while {@link #hasReadLease} is false. */
+  String NO_READ_LEASE_MESSAGE =
+      "the peer may have missed a revocation: within 5 s, it has reached the heads neither of all"
+          + " other peers of its organization nor of enough orderers";
+
   /** Returns the highest published height. It never decreases. */
   long getHeight();
 
@@ -45,6 +51,15 @@ public interface LedgerView {
   /** Returns the header of the block that installed a configuration, if that block is readable. */
   Optional<SignedHeader> findConfigurationHeader(long number);
 
+  /** Returns the headers of the updates after {@code knownNumber}, up to an unreadable one. */
+  default List<SignedHeader> listConfigurationHeaders(long knownNumber, int maxCount) {
+    return LongStream.rangeClosed(knownNumber + 1, knownNumber + maxCount)
+        .mapToObj(this::findConfigurationHeader)
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow)
+        .toList();
+  }
+
   /** Returns the height of the update that made configuration {@code number}, if that is known. */
   default OptionalLong findConfigurationHeight(long number) {
     return OptionalLong.empty();
@@ -52,6 +67,12 @@ public interface LedgerView {
 
   /** Returns whether the peer has caught up with the network, and so may answer and endorse. */
   boolean isReady();
+
+  /**
+   * Returns whether the peer has every revocation that was confirmed to its organization 5 s ago.
+   * Without this lease, it must return no ledger content to an identity.
+   */
+  boolean hasReadLease();
 
   /** Returns how long the oldest unpublished block has been in the pipeline, or 0 if none is. */
   long getBacklogAgeNanos();

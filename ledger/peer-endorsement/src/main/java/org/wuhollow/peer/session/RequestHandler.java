@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -191,11 +190,8 @@ final class RequestHandler {
         byteCount += update.size();
       }
     }
-    LongStream.rangeClosed(knownNumber + 1, knownNumber + response.getUpdatesCount())
-        .mapToObj(ledger::findConfigurationHeader)
-        .takeWhile(Optional::isPresent)
-        .forEach(header -> response.addHeaders(header.orElseThrow()));
-    return response;
+    return response.addAllHeaders(
+        ledger.listConfigurationHeaders(knownNumber, response.getUpdatesCount()));
   }
 
   private void endorseProposals(

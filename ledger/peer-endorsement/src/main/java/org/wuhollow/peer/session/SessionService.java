@@ -356,6 +356,11 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
           request,
           Failure.Code.UNAUTHORIZED,
           "a peer answers queries and reports statuses to its own organization only");
+    } else if ((request.message().hasQuery() || request.message().hasEndorse())
+        && request.session().getOrganizationId() == organizationId
+        && !ledger.hasReadLease()) {
+      // An execution returns ledger content, as a query does.
+      handler.sendFailure(request, Failure.Code.UNAVAILABLE, LedgerView.NO_READ_LEASE_MESSAGE);
     } else if (request.message().hasCollect()) {
       forwardToCollector(request);
     } else {

@@ -26,6 +26,7 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
   final NavigableMap<ByteString, StateEntry> state =
       new ConcurrentSkipListMap<>(StateKeys::compare);
   volatile boolean isReady = true;
+  volatile boolean hasReadLease = true;
   volatile boolean isStatusUnreadable;
   private final NetworkConfiguration configuration;
   private volatile long height;
@@ -115,6 +116,11 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
   @Override
   public long getBacklogAgeNanos() {
     return 0;
+  }
+
+  @Override
+  public boolean hasReadLease() {
+    return hasReadLease;
   }
 
   @Override

@@ -556,6 +556,9 @@ class SessionServiceTest {
     assertThat(response.getHeight()).isEqualTo(1);
     assertThat(response.getQuery().getOutcomes(0).getValue().toStringUtf8())
         .contains("\"clerk\"", "\"former\"");
+    ledger.hasReadLease = false;
+    assertThat(sendRequest(request).getFailure().getCode()).isEqualTo(Failure.Code.UNAVAILABLE);
+    ledger.hasReadLease = true;
     ledger.isReady = false;
     assertThat(sendRequest(request).getFailure().getCode()).isEqualTo(Failure.Code.UNAVAILABLE);
   }
@@ -647,6 +650,21 @@ class SessionServiceTest {
         .isEqualTo(2);
     ledger.announceBlock(1);
     assertThat(responses.take().getHeight()).isEqualTo(2);
+  }
+
+  @Test
+  void peerWithoutAReadLeaseExecutesNothingForItsClientsButReportsStatuses() throws Exception {
+    ledger.hasReadLease = false;
+
+    assertThat(
+            sendRequest(SessionRequest.newBuilder().setEndorse(EndorseRequest.getDefaultInstance()))
+                .getFailure()
+                .getMessage())
+        .contains("may have missed a revocation");
+    assertThat(
+            sendRequest(SessionRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+                .hasFailure())
+        .isFalse();
   }
 
   @Test

@@ -295,6 +295,7 @@ final class ContractHistory {
         delay = takeSteps(lastHeight) ? Duration.ZERO : delay;
         failure = null;
       } catch (IOException | RocksDBException | RuntimeException | LinkageError e) {
+        builders.values().forEach(StoreBuilder::releasePastState);
         recordFailure(e);
         delay = RETRY_INTERVAL;
       }

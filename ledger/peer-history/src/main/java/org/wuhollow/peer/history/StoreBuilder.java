@@ -162,6 +162,11 @@ final class StoreBuilder implements AutoCloseable {
     }
   }
 
+  /** Lets the ledger delete the state's replaced files while no step is taken. */
+  void releasePastState() {
+    pastState.close();
+  }
+
   @Override
   public void close() {
     if (importer != null) {

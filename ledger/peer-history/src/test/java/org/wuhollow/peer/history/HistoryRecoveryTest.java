@@ -516,6 +516,21 @@ class HistoryRecoveryTest {
   }
 
   @Test
+  void historyWithoutItsIndexerRetainsNoEarlierState() throws Exception {
+    history.awaitHead();
+    indexerWrapper.set(
+        _ -> {
+          throw new IllegalStateException("the JAR is missing");
+        });
+    model.getChain().appendWindowUpdate(TestChain.WINDOW_BLOCKS + 1);
+    model.commitEmptyBlocks(1);
+
+    Conditions.waitUntil(
+        "only the head's state is retained",
+        () -> model.getLedger().get().countRetainedStates() == 1);
+  }
+
+  @Test
   void newIndexerVersionRebuildsItsStore() throws Exception {
     indexerWrapper.set(_ -> BatchIndexer.of(Indexer.NONE));
     history.awaitHead();

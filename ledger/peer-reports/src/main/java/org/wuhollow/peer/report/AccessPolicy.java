@@ -194,6 +194,9 @@ public final class AccessPolicy implements ServerInterceptor {
       if (!ledger.isReady()) {
         return Status.UNAVAILABLE.withDescription("the peer is catching up with the network");
       }
+      if (!ledger.hasReadLease()) {
+        return Status.UNAVAILABLE.withDescription(LedgerView.NO_READ_LEASE_MESSAGE);
+      }
       try (LedgerSnapshot snapshot = ledger.acquireSnapshot()) {
         Status versionStatus = checkVersion(clientVersion);
         if (!versionStatus.isOk()) {

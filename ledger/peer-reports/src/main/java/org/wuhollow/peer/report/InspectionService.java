@@ -199,6 +199,9 @@ public final class InspectionService extends InspectionServiceGrpc.InspectionSer
           ledger
               .findConfigurationHeight(request.getKnownNumber() + 1)
               .ifPresent(response::setFirstHeight);
+          response.addAllHeaders(
+              ledger.listConfigurationHeaders(
+                  request.getKnownNumber(), response.getUpdatesCount()));
           return response.build();
         });
   }

@@ -2,7 +2,11 @@ package org.wuhollow.peer.sync;
 
 import static org.wuhollow.peer.sync.SourceSelector.MAX_LIVE_GAP_BLOCKS;
 
+import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -21,6 +25,9 @@ import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.peer.validate.InvalidBlockException;
 import org.wuhollow.peer.validate.VerifiedBlock;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.HeadRequest;
+import org.wuhollow.protocol.HeadResponse;
+import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedHeader;
 
 /** Receives blocks from one source at a time, verifies them, relays them and submits them. */
@@ -69,6 +76,7 @@ final class BlockReceiver implements LocalPeer {
   private final Consumer<VerifiedBlock> onVerified;
   private final long maxBacklogBytes;
   private final KnownHead knownHead;
+  private final VouchTracker vouches = new VouchTracker();
   private final WaitClock waitClock;
   private final ForkDetector forkDetector;
   private final DiscardedChainFilter discardedChains;
@@ -129,6 +137,10 @@ final class BlockReceiver implements LocalPeer {
     return knownHead.isAbsent(getConfiguration(), verifier.getHeight());
   }
 
+  boolean needsKnownHeadConfirmation() {
+    return knownHead.needsConfirmation(getConfiguration(), verifier.getHeight());
+  }
+
   /** Returns 0 before the first stream. */
   int getSourceId() {
     return subscription.sourceId();
@@ -187,7 +199,7 @@ final class BlockReceiver implements LocalPeer {
       ChainVerifier.HeadVerdict verdict = verifier.verifyHead(head);
       return verdict instanceof ChainVerifier.FinalHead ? new ChainVerifier.InvalidHead() : verdict;
     }
-    forkDetector.checkHead(nodeId, head);
+    forkDetector.checkHead(nodeId, head, clockMs.getAsLong());
     NetworkConfiguration configuration = getConfiguration();
     ChainVerifier.HeadVerdict verdict = verifier.verifyHead(head);
     // The head of another configuration can be on another chain, whose blocks then show the fork.
@@ -209,6 +221,50 @@ final class BlockReceiver implements LocalPeer {
       }
     }
     return verdict;
+  }
+
+  @Override
+  public void recordVouch(int nodeId, long requestTimeMs, HeadResponse response) {
+    vouches
+        .recordResponse(
+            client.getReachableConfiguration(getConfiguration()), nodeId, requestTimeMs, response)
+        .ifPresent(this::discardHeads);
+  }
+
+  private void discardHeads(long vouchTimeMs) {
+    forkDetector.discardPendingHeads(vouchTimeMs);
+    knownHead
+        .discardHeader(verifier.getHeight(), vouchTimeMs)
+        .ifPresent(
+            signed ->
+                LOG.error(
+                    "'wuhollow vouch --continue-from-peers' has given up final blocks up to height"
+                        + " {}, whose transactions can have been confirmed. This peer no longer"
+                        + " waits for them. Their last SignedHeader in Base64: {}",
+                    BlockHeader.decode(signed.getHeader()).height(),
+                    Base64.getEncoder().encodeToString(signed.toByteArray())));
+  }
+
+  /** The first block after a vouch can arrive before the regular requests have learned of it. */
+  private void fetchVouches() throws InterruptedException {
+    long requestTimeMs = clockMs.getAsLong();
+    HeadRequest request = HeadRequest.newBuilder().setNeedsReceivedHead(true).build();
+    List<CompletableFuture<Void>> calls =
+        client.getReachableConfiguration(getConfiguration()).getOrderers().stream()
+            .map(NodeDefinition::getId)
+            .map(
+                id ->
+                    client
+                        .getHead(id, request)
+                        .thenAccept(response -> recordVouch(id, requestTimeMs, response)))
+            .toList();
+    for (CompletableFuture<Void> call : calls) {
+      try {
+        call.get();
+      } catch (ExecutionException _) {
+        // An orderer that does not answer reports no vouch.
+      }
+    }
   }
 
   @Override
@@ -334,6 +390,9 @@ final class BlockReceiver implements LocalPeer {
       return new Failed(Reason.INVALID_BLOCK, String.valueOf(e.getMessage()));
     }
     lastBlockTimeMs = clockMs.getAsLong();
+    if (forkDetector.contradictsPendingHead(verified.height(), verified.blockHash())) {
+      fetchVouches();
+    }
     forkDetector.recordBlock(verified.height(), verified.blockHash());
     if (ledger.findHalt().isPresent()) {
       return HALTED;

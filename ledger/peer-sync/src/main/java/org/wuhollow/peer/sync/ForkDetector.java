@@ -1,5 +1,6 @@
 package org.wuhollow.peer.sync;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -64,7 +65,11 @@ public final class ForkDetector {
   }
 
   /** {@code nodeId} has shown the header as its head, unless it is 0. */
-  private record Origin(int nodeId, boolean isConfirmed) {}
+  private record Origin(int nodeId, boolean isConfirmed, long shownTimeMs) {
+    Origin(int nodeId, boolean isConfirmed) {
+      this(nodeId, isConfirmed, Long.MAX_VALUE);
+    }
+  }
 
   private final Supplier<NetworkConfiguration> latestConfiguration;
   private final StoredHashes storedHashes;
@@ -102,8 +107,29 @@ public final class ForkDetector {
     blockHashByHeight.put(height, blockHash);
     blockHashByHeight.remove(height - RETAINED_BLOCK_COUNT);
     for (PendingHeads.Head head : pendingHeads.takeComparableHeads(height)) {
-      checkHead(head.nodeId(), head.signed());
+      checkHead(head.nodeId(), head.signed(), head.shownTimeMs());
     }
+  }
+
+  /** Returns whether a signed head contradicts the block that would be recorded next. */
+  boolean contradictsPendingHead(long height, Hash blockHash) {
+    for (PendingHeads.Head head : pendingHeads.listHeadsUpTo(height + 1)) {
+      ByteString header = head.signed().getHeader();
+      if (head.height() >= height
+          && !blockHash.equals(
+              head.height() == height
+                  ? BlockHeader.computeHash(header)
+                  : BlockHeader.decode(header).previousHash())
+          && FinalityVerifier.hasCorrectSigner(latestConfiguration.get(), head.signed())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Forgets the heads above the recorded blocks that were last shown before a vouch. */
+  void discardPendingHeads(long vouchTimeMs) {
+    pendingHeads.removeHeadsShownBefore(vouchTimeMs);
   }
 
   /**
@@ -173,6 +199,11 @@ public final class ForkDetector {
     checkHeader(new Origin(nodeId, false), signed);
   }
 
+  /** As {@link #checkHead(int, SignedHeader)}, for a head that a later vouch can give up. */
+  void checkHead(int nodeId, SignedHeader signed, long shownTimeMs) {
+    checkHeader(new Origin(nodeId, false, shownTimeMs), signed);
+  }
+
   private void checkHeader(Origin origin, SignedHeader signed) {
     BlockHeader header;
     try {
@@ -180,7 +211,9 @@ public final class ForkDetector {
     } catch (MalformedDataException _) {
       return;
     }
-    var head = new PendingHeads.Head(origin.nodeId(), header.height(), header.timeMs(), signed);
+    var head =
+        new PendingHeads.Head(
+            origin.nodeId(), header.height(), header.timeMs(), origin.shownTimeMs(), signed);
     // Before the comparison, so that a block that is recorded meanwhile is not missed.
     if (origin.nodeId() != 0 && blockHashByHeight.ceilingKey(header.height()) == null) {
       pendingHeads.addHead(head);

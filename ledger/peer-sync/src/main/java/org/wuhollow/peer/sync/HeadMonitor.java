@@ -33,6 +33,7 @@ final class HeadMonitor {
   private final ReadinessTracker readiness;
   private final HeadPoller startPoller;
   private final ContactTracker contact;
+  private final ReadLeaseMonitor readLease;
 
   private NetworkConfiguration configuration;
   private HeadCheckPlan plan;
@@ -68,6 +69,7 @@ final class HeadMonitor {
             configuration.getOrdererQuorum());
     startPoller = new HeadPoller(peer, client, scheduler, source::suspectSource);
     contact = new ContactTracker(peer, scheduler::getTimeMs, plan.listStartTargetIds().size());
+    readLease = new ReadLeaseMonitor(peerId, peer, client, scheduler);
     delegationEndMs = scheduler.getTimeMs();
     nextReadinessRequestMs = scheduler.getTimeMs();
   }
@@ -79,6 +81,11 @@ final class HeadMonitor {
     scheduler.schedule(0, this::checkDelegate);
     scheduler.schedule(SLOW_INTERVAL_MS, this::checkProbeTarget);
     scheduler.schedule(SLOW_INTERVAL_MS, this::searchForeignPeers);
+    readLease.start();
+  }
+
+  ReadLease getReadLease() {
+    return readLease.getLease();
   }
 
   /** Thread-safe. */
@@ -108,7 +115,7 @@ final class HeadMonitor {
     isCertificateAccepted = client.isOwnCertificateAccepted();
     boolean isDelegated = scheduler.getTimeMs() < delegationEndMs;
     if (contact.shouldSearchOrderers(isDelegated)) {
-      configuration.getOrderers().forEach(orderer -> checkOrderer(orderer.getId()));
+      checkOrderers();
     }
     if (contact.shouldSearchPeers(isDelegated)) {
       plan.takeNextForeignPeerIds(SEARCH_PEER_COUNT).forEach(this::checkPeer);
@@ -117,6 +124,10 @@ final class HeadMonitor {
           .forEach(this::checkPeer);
     }
     scheduler.schedule(SLOW_INTERVAL_MS, this::searchForeignPeers);
+  }
+
+  void checkOrderers() {
+    configuration.getOrderers().forEach(orderer -> checkOrderer(orderer.getId()));
   }
 
   private void checkPeer(int targetId) {
@@ -207,6 +218,7 @@ final class HeadMonitor {
       configuration = latest;
       plan = new HeadCheckPlan(peerId, latest.getOrderers(), latest.getPeers());
       readiness.setConfiguration(latest.getNumber(), latest.getOrdererQuorum());
+      readLease.setConfiguration(latest);
     }
     // A network of one organization has nobody else to hear from.
     if (configuration.getActiveOrganizationIds().size() < 2) {
@@ -221,6 +233,7 @@ final class HeadMonitor {
       return;
     }
     long round = readiness.getRound();
+    long requestTimeMs = scheduler.getTimeMs();
     boolean isAwaited = readiness.isWaitingFor(ordererId);
     poller.requestHead(
         ordererId,
@@ -230,6 +243,8 @@ final class HeadMonitor {
             .setNeedsSequences(isAwaited),
         head -> {
           source.recordHead(ordererId, head);
+          peer.recordVouch(ordererId, requestTimeMs, head.response());
+          readLease.recordOrdererHead(ordererId, requestTimeMs, head);
           if (provesContact(ordererId)) {
             recordAnswerAsContact();
           }

@@ -1,5 +1,6 @@
 package org.wuhollow.peer.sync;
 
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.wuhollow.core.block.FinalityVerifier;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -38,7 +39,7 @@ final class KnownHead {
       header = newHeader;
       configurationNumber = configuration.getNumber();
     }
-    if (newHeight == height) {
+    if (newHeader.getHeader().equals(header.getHeader())) {
       lastShownTimeMs = clockMs.getAsLong();
     }
   }
@@ -50,6 +51,24 @@ final class KnownHead {
   synchronized boolean isAbsent(NetworkConfiguration configuration, long receivedHeight) {
     return getHeight(configuration) > receivedHeight
         && clockMs.getAsLong() - lastShownTimeMs >= ABSENCE_TIMEOUT_MS;
+  }
+
+  /** Returns whether the header is above {@code receivedHeight} and not shown for a while. */
+  synchronized boolean needsConfirmation(NetworkConfiguration configuration, long receivedHeight) {
+    return getHeight(configuration) > receivedHeight
+        && clockMs.getAsLong() - lastShownTimeMs >= ABSENCE_TIMEOUT_MS / 2;
+  }
+
+  /**
+   * Forgets and returns the header if it is above {@code receivedHeight}, and no node has shown it
+   * since {@code vouchTimeMs}.
+   */
+  synchronized Optional<SignedHeader> discardHeader(long receivedHeight, long vouchTimeMs) {
+    if (height <= receivedHeight || lastShownTimeMs >= vouchTimeMs) {
+      return Optional.empty();
+    }
+    height = 0;
+    return Optional.of(header);
   }
 
   synchronized long getHeight(NetworkConfiguration configuration) {

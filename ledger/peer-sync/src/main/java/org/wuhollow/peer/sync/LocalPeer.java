@@ -5,6 +5,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.sync.SourceSelector.Reason;
 import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.SignedHeader;
 
 /** What the monitors observe and control of their own peer. No method blocks. */
@@ -35,6 +36,9 @@ interface LocalPeer {
 
   /** Raises the known height if the {@code head} of {@code nodeId} is final. */
   ChainVerifier.HeadVerdict verifyHead(int nodeId, SignedHeader head);
+
+  /** Forgets the heads that the vouches of enough orderers have given up. */
+  default void recordVouch(int nodeId, long requestTimeMs, HeadResponse response) {}
 
   void setReady(boolean isReady);
 

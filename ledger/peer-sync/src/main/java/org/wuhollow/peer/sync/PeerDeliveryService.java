@@ -25,6 +25,7 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
 
   private final Ledger ledger;
   private final IntSupplier sourceId;
+  private final LongSupplier readLeaseMs;
   private final BacklogMeter backlog;
   private final HistoryReader history;
   private final BlockPublisher<Block> verifiedBlocks;
@@ -32,9 +33,15 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
 
   /** {@code maxRecentBytes} is needed once: both publishers refer to the same payloads. */
   PeerDeliveryService(
-      int peerId, Ledger ledger, long maxRecentBytes, IntSupplier sourceId, LongSupplier clockMs) {
+      int peerId,
+      Ledger ledger,
+      long maxRecentBytes,
+      IntSupplier sourceId,
+      LongSupplier readLeaseMs,
+      LongSupplier clockMs) {
     this.ledger = ledger;
     this.sourceId = sourceId;
+    this.readLeaseMs = readLeaseMs;
     backlog = new BacklogMeter(clockMs.getAsLong());
     history = new HistoryReader(ledger, System::nanoTime, NANOSECONDS::sleep);
     verifiedBlocks =
@@ -78,10 +85,11 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
       responses.onError(Status.INVALID_ARGUMENT.withDescription(message).asRuntimeException());
       return;
     }
-    // Readiness is read first, so that the head is at least as high as it was when that began.
+    // Readiness and the lease are read first, so that the head is at least as high as they need.
     HeadResponse.Builder response =
         HeadResponse.newBuilder().setNonce(nonce).setIsCurrent(ledger.isReady());
     response
+        .setReadLeaseMs((int) readLeaseMs.getAsLong())
         .setFirstHeight(ledger.getFirstHeight())
         .setPeakBacklogAgeMs(backlog.getPeakMs())
         .setSourceId(sourceId.getAsInt());

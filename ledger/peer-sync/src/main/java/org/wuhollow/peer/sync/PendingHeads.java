@@ -20,7 +20,8 @@ final class PendingHeads {
           .thenComparing(
               head -> head.signed().getHeader(), ByteString.unsignedLexicographicalComparator());
 
-  record Head(int nodeId, long height, long timeMs, SignedHeader signed) {}
+  /** {@code timeMs} is the block's, and {@code shownTimeMs} is on this peer's monotonic clock. */
+  record Head(int nodeId, long height, long timeMs, long shownTimeMs, SignedHeader signed) {}
 
   private final Map<Integer, NavigableSet<Head>> headsByNodeId = new HashMap<>();
 
@@ -60,6 +61,18 @@ final class PendingHeads {
   synchronized void removeHead(Head head) {
     headsByNodeId.computeIfPresent(
         head.nodeId(), (_, heads) -> heads.remove(head) && heads.isEmpty() ? null : heads);
+  }
+
+  synchronized void removeHeadsShownBefore(long timeMs) {
+    headsByNodeId.values().forEach(heads -> heads.removeIf(head -> head.shownTimeMs() < timeMs));
+    headsByNodeId.values().removeIf(NavigableSet::isEmpty);
+  }
+
+  /** Returns the heads up to {@code maxHeight}. */
+  synchronized List<Head> listHeadsUpTo(long maxHeight) {
+    return headsByNodeId.values().stream()
+        .flatMap(heads -> heads.stream().takeWhile(head -> head.height() <= maxHeight))
+        .toList();
   }
 
   synchronized List<Head> listHeads() {

@@ -104,6 +104,11 @@ final class ReadinessTracker {
   /** Returns whether the peer is ready, given the highest height that is proven final. */
   synchronized boolean updateProgress(long committedHeight, long knownHeight) {
     long nowNanos = nanoClock.getAsLong();
+    if (phase != Phase.READY && knownHeight < targetHeight) {
+      // A vouch has given up the target, so the answers that named it are outdated too.
+      targetHeight = 0;
+      startRound();
+    }
     long ageNanos = nowNanos - targetNanos;
     boolean isTargetReached = committedHeight >= targetHeight;
     if (phase == Phase.CATCHING_UP && isTargetReached) {

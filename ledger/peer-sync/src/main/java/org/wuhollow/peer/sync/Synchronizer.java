@@ -137,15 +137,21 @@ public final class Synchronizer implements AutoCloseable {
                 ledger::correctResolutionTime),
             this::announceBlock,
             4 * maxRecentBytes);
-    service =
-        new PeerDeliveryService(
-            peerId, ledger, maxRecentBytes, receiver::getSourceId, scheduler::getTimeMs);
     sourceMonitor = new SourceMonitor(peerId, receiver, client, scheduler, this::recordChange);
     var recentWaste = new RecentWaste();
     ledger.addCommitListener(block -> recentWaste.recordBlock(block.height(), block.storedBlock()));
     monitor =
         new HeadMonitor(
             peerId, receiver, client, scheduler, sourceMonitor, comparator, recentWaste);
+    ledger.setReadLease(monitor.getReadLease()::isValid);
+    service =
+        new PeerDeliveryService(
+            peerId,
+            ledger,
+            maxRecentBytes,
+            receiver::getSourceId,
+            monitor.getReadLease()::getRemainingMs,
+            scheduler::getTimeMs);
     receiverThread = Threads.createLoop("block-receiver", receiver::receiveBlocks, onFatalError);
     comparator.recordLocalHash(head.height(), head.commitHash().toByteString());
     ledger.addCommitListener(
@@ -174,6 +180,19 @@ public final class Synchronizer implements AutoCloseable {
     sourceMonitor.start();
     monitor.start();
     retryOldHeads();
+    confirmKnownHead();
+  }
+
+  /** A peer with a delegate asks no orderer by itself, and the peers that it asks can lag too. */
+  private void confirmKnownHead() {
+    scheduler.schedule(
+        SourceMonitor.SLOW_INTERVAL_MS,
+        () -> {
+          if (receiver.needsKnownHeadConfirmation()) {
+            monitor.checkOrderers();
+          }
+          confirmKnownHead();
+        });
   }
 
   private void retryOldHeads() {

@@ -246,6 +246,39 @@ class DeliverySimulationTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "3, true", "0, false", "3, false"})
+  void readLeasesOutlastTheLossOfASiblingAndThreeOrderers(int peerIndex, boolean isIdle) {
+    DeliverySimulation network = startNetwork(14);
+    network.isIdle = isIdle;
+    network.events.runFor(10_000);
+
+    network.peers.get(peerIndex).stop(true);
+    network.orderers.subList(0, 3).forEach(orderer -> orderer.isDown = true);
+
+    assertThat(
+            network.events.runUntil(
+                () ->
+                    network.peers.stream()
+                        .limit(4)
+                        .anyMatch(peer -> !peer.node.isDown && !peer.node.readLease.isValid()),
+                15_000))
+        .isFalse();
+  }
+
+  /** The three remaining peers pass their leases on to each other. */
+  @Test
+  void siblingsDoNotProlongTheirReadLeases() {
+    DeliverySimulation network = startNetwork(14);
+    network.isIdle = true;
+
+    network.peers.getFirst().stop(true);
+    network.orderers.subList(0, 5).forEach(orderer -> orderer.isDown = true);
+    network.events.runFor(ReadLease.DURATION_MS);
+
+    assertThat(network.peers.subList(1, 4)).noneMatch(peer -> peer.node.readLease.isValid());
+  }
+
   @Test
   void nextPeerReportsWhenTheReporterDies() {
     DeliverySimulation network = startNetwork(64);

@@ -19,7 +19,8 @@ class PeerDeliveryServiceTest {
     try (TestLedger ledger = TestLedger.openInMemory(chain)) {
       chain.appendEmptyBlocks(1);
       ledger.catchUp();
-      try (var service = new PeerDeliveryService(1, ledger.get(), 1 << 20, () -> 0, () -> 0L)) {
+      try (var service =
+          new PeerDeliveryService(1, ledger.get(), 1 << 20, () -> 0, () -> 0, () -> 0L)) {
         HeadResponse committed = getHead(service, false);
         assertThat(committed.getHead()).isEqualTo(chain.getBlock(1).getSignedHeader());
         assertThat(committed.getCommitHash())

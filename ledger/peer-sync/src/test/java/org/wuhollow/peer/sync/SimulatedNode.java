@@ -32,6 +32,7 @@ final class SimulatedNode {
   boolean claimsLaterConfigurationToNeighbors;
   boolean isReady;
   BacklogMeter backlog = new BacklogMeter(0);
+  ReadLease readLease;
   int sourceId;
   long backlogAgeMs;
   long receivedHeight;
@@ -104,6 +105,7 @@ final class SimulatedNode {
         .setFirstHeight(1)
         .setPeakBacklogAgeMs(backlog.getPeakMs())
         .setSourceId(sourceId)
+        .setReadLeaseMs(readLease == null ? 0 : (int) readLease.getRemainingMs())
         .setHead(SignedHeader.newBuilder().setHeader(header))
         .build();
   }

@@ -53,15 +53,17 @@ final class SimulatedPeer implements LocalPeer, DeliveryClient, SyncScheduler {
     var source =
         new SourceMonitor(id, this, this, this, (_, reason, _) -> sourceChanges.add(reason));
     source.start();
-    new HeadMonitor(
+    var monitor =
+        new HeadMonitor(
             id,
             this,
             this,
             this,
             source,
             new CommitHashComparator((_, _) -> {}, _ -> {}),
-            new RecentWaste())
-        .start();
+            new RecentWaste());
+    node.readLease = monitor.getReadLease();
+    monitor.start();
   }
 
   void stop(boolean isSilent) {

@@ -32,8 +32,10 @@ import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
 import org.wuhollow.peer.validate.ChainVerifier;
 import org.wuhollow.protocol.Block;
+import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Runs peer 6, whose parent is orderer 11, against scripted nodes in simulated time. */
 class SynchronizerTest {
@@ -477,6 +479,84 @@ class SynchronizerTest {
     assertThat(synchronizer.getStatus().isKnownHeadAbsent()).isFalse();
   }
 
+  /** Orderer 14 shows block 5 of a chain that nobody can supply, and is lost. */
+  private void loseTheOnlyHolderOfAHead() throws InterruptedException {
+    chain.appendEmptyBlocks(3);
+    startCurrentPeer();
+    showHead(14, createOtherChain(5).getBlock(5));
+    waitUntil("the head is known", () -> synchronizer.getStatus().knownHeight() == 5);
+    network.getNode(14).isDown = true;
+    advanceTime(30_000);
+    assertThat(ledger.get().isReady()).isFalse();
+  }
+
+  private void reportVouch(List<Integer> ordererIds, long ageMs) {
+    long timeMs = scheduler.getTimeMs() - ageMs;
+    for (int ordererId : ordererIds) {
+      network.getNode(ordererId).headFilter =
+          head -> head.setPeersVouchAgeMs(scheduler.getTimeMs() - timeMs);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 10_000})
+  void peerContinuesAfterAVouchHasGivenUpAKnownHead(long idleMs) throws Exception {
+    loseTheOnlyHolderOfAHead();
+
+    reportVouch(List.of(11, 12, 13), 0);
+    if (idleMs > 0) {
+      advanceTime(idleMs);
+      assertThat(ledger.get().isReady()).isTrue();
+    }
+    appendBlocks(4);
+
+    waitUntilCurrent();
+    assertThat(synchronizer.getStatus().fork()).isNull();
+  }
+
+  /** The vouch is claimed by too few orderers, or the head was still shown after it. */
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 40000"})
+  void headThatNoVouchHasGivenUpStillHaltsThePeer(int ordererCount, long ageMs) throws Exception {
+    loseTheOnlyHolderOfAHead();
+
+    reportVouch(List.of(11, 12, 13).subList(0, ordererCount), ageMs);
+    advanceTime(10_000);
+    assertThat(ledger.get().isReady()).isFalse();
+    appendBlocks(4);
+
+    waitUntil("the peer halts", () -> ledger.get().findHalt().isPresent());
+  }
+
+  /** With 20 further own peers, this one has a delegate. All peers lag. */
+  @Test
+  void headThatTheOrderersStillShowIsNotAbsentAtAPeerWithADelegate() throws Exception {
+    closePeer();
+    Genesis.Builder genesis = TestChain.createGenesis();
+    IntStream.range(15, 35)
+        .forEach(id -> genesis.getConfigurationBuilder().addPeers(TestChain.createNode(id, 1)));
+    genesis.getConfigurationBuilder().setNextNodeId(35);
+    chain = new TestChain(genesis.build().toByteString(), TestChain::getKey);
+    scheduler = new SimulatedSyncScheduler(chain);
+    network = scheduler.getNetwork();
+    createPeer();
+    chain.appendEmptyBlocks(300);
+    for (int nodeId = 1; nodeId < 35; nodeId++) {
+      network.getNode(nodeId).maxDeliveredHeight = 3;
+      if (chain.getGenesis().findPeer(nodeId) != null) {
+        showHead(nodeId, chain.getBlock(3));
+      }
+    }
+    synchronizer.start(HistorySource.NONE);
+
+    waitUntil(
+        "60 s have passed",
+        () -> synchronizer.getStatus().isKnownHeadAbsent() || scheduler.getTimeMs() > 60_000);
+
+    assertThat(synchronizer.getStatus().knownHeight()).isEqualTo(300);
+    assertThat(synchronizer.getStatus().isKnownHeadAbsent()).isFalse();
+  }
+
   /** The parent shows block 5 of another chain, and later this chain's block 7. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -754,6 +834,15 @@ class SynchronizerTest {
   }
 
   @Test
+  @ExpectedFailure("a peer that cannot learn an update accepts a block of a former quorum")
+  void peerThatCannotLearnTheUpdateRefusesABlockOfAQuorumOfFormerOrderers() throws Exception {
+    replaceOrdererAfterFirstBlock();
+    history.areUpdatesServed = false;
+
+    assertOtherFirstBlockIsRefused(3);
+  }
+
+  @Test
   void peerAsksForUpdatesAfterAnIsolationButNotAfterIdleTime() throws Exception {
     appendBlocks(1);
     synchronizer.start(history);
@@ -995,6 +1084,80 @@ class SynchronizerTest {
 
     network.getNode(3).isDown = false;
     waitUntilCurrent();
+  }
+
+  private void setNodesDown(boolean isDown, List<Integer> nodeIds) {
+    nodeIds.forEach(nodeId -> network.getNode(nodeId).isDown = isDown);
+  }
+
+  private void assertReadLeaseLasts(long durationMs) throws InterruptedException {
+    long endMs = scheduler.getTimeMs() + durationMs;
+    waitUntil(
+        "the lease ends or the time has passed",
+        () -> !ledger.get().hasReadLease() || scheduler.getTimeMs() > endMs);
+    assertThat(ledger.get().hasReadLease()).isTrue();
+  }
+
+  /** Peers 1 and 5 are its siblings. Other members and one orderer are cut off with it. */
+  @Test
+  void readLeaseEndsWithinFiveSecondsWithoutASiblingAndMostOrderers() throws Exception {
+    appendBlocks(2);
+    startCurrentPeer();
+    assertThat(ledger.get().hasReadLease()).isTrue();
+    advanceTime(10_000);
+
+    setNodesDown(true, List.of(5, 12, 13, 14));
+    advanceTime(ReadLease.DURATION_MS);
+    assertThat(ledger.get().hasReadLease()).isFalse();
+    advanceTime(60_000);
+    assertThat(ledger.get().hasReadLease()).isFalse();
+
+    setNodesDown(false, List.of(5));
+    advanceTime(1_500);
+    assertThat(ledger.get().hasReadLease()).isTrue();
+  }
+
+  /** Two of the four orderers are no quorum. */
+  @Test
+  void readLeaseLastsWithoutBlocksWhileAllSiblingsOrTwoOrderersAnswer() throws Exception {
+    appendBlocks(2);
+    startCurrentPeer();
+
+    setNodesDown(true, List.of(11, 12, 13, 14));
+    assertReadLeaseLasts(30_000);
+    setNodesDown(false, List.of(11, 14));
+    setNodesDown(true, List.of(1, 5));
+    assertReadLeaseLasts(30_000);
+    setNodesDown(false, List.of(12));
+    setNodesDown(true, List.of(14));
+    assertReadLeaseLasts(30_000);
+  }
+
+  @Test
+  void peerTakesOverTheReadLeaseOfASibling() throws Exception {
+    appendBlocks(2);
+    startCurrentPeer();
+
+    setNodesDown(true, List.of(5, 11, 12, 13, 14));
+    network.getNode(1).headFilter = head -> head.setReadLeaseMs(3_000);
+    assertReadLeaseLasts(15_000);
+
+    setNodesDown(true, List.of(1));
+    advanceTime(3_000);
+    assertThat(ledger.get().hasReadLease()).isFalse();
+  }
+
+  @Test
+  void readLeaseEndsWithinFiveSecondsOfABlockThatThePeerDoesNotGet() throws Exception {
+    appendBlocks(2);
+    startCurrentPeer();
+    IntStream.rangeClosed(1, 14).forEach(nodeId -> network.getNode(nodeId).maxDeliveredHeight = 2);
+
+    advanceTime(1);
+    appendBlocks(1);
+    advanceTime(ReadLease.DURATION_MS);
+
+    assertThat(ledger.get().hasReadLease()).isFalse();
   }
 
   /** Its open connections to peers that missed the same update still work. */

@@ -182,6 +182,7 @@ public final class DeliveryEndpoint extends DeliveryServiceGrpc.DeliveryServiceI
   /** Reads the head last, so that the other fields of {@code response} also hold for it. */
   private void sendHead(HeadResponse.Builder response, StreamObserver<HeadResponse> responses) {
     response.setFirstHeight(source.getFirstHeight()).setClockStampMs(orderer.readClockStampMs());
+    orderer.findPeersVouchAgeMs().ifPresent(response::setPeersVouchAgeMs);
     SignedHeader head = source.getHeadHeader();
     responses.onNext((head == null ? response : response.setHead(head)).build());
     responses.onCompleted();
