@@ -1,5 +1,6 @@
 package org.wuhollow.peer.sync;
 
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.Block;
@@ -39,6 +40,11 @@ public interface DeliveryClient {
 
     @Override
     void close();
+  }
+
+  /** Returns the shortest of the last round trips to {@code nodeId}, if it has answered. */
+  default OptionalLong findRoundTripMs(int nodeId) {
+    return OptionalLong.empty();
   }
 
   BlockStream openStream(int nodeId, long startHeight, BlockObserver observer);

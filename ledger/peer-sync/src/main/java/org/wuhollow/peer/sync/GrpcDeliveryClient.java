@@ -3,17 +3,24 @@ package org.wuhollow.peer.sync;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.DeliverRequest;
@@ -28,6 +35,10 @@ public final class GrpcDeliveryClient implements DeliveryClient {
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(250);
 
+  /** Their minimum excludes a handshake and a brief queue. */
+  private static final int ROUND_TRIP_SAMPLE_COUNT = 4;
+
+  private final Map<Integer, Queue<Long>> roundTripsMsByNodeId = new HashMap<>();
   private final Transport transport;
   private final ChannelCache headChannels;
 
@@ -89,8 +100,13 @@ public final class GrpcDeliveryClient implements DeliveryClient {
         () -> {
           if (hasFailed.get()) {
             channel.shutdownNow();
+            return;
+          }
+          call.cancel("the peer has changed its source", null);
+          if (channel.getState(false) == ConnectivityState.CONNECTING) {
+            // The request was never sent, and the next stream needs this handshake.
+            streamChannels.releaseChannel(node, channel);
           } else {
-            call.cancel("the peer has changed its source", null);
             releaseOnceDrained(node, channel);
           }
         },
@@ -102,9 +118,9 @@ public final class GrpcDeliveryClient implements DeliveryClient {
    * slow link and delay a later stream. A prompt answer shows that the connection has none of that.
    */
   private void releaseOnceDrained(NodeDefinition node, ManagedChannel channel) {
+    Duration timeout = DRAIN_TIMEOUT.plusMillis(findRoundTripMs(node.getId()).orElse(0));
     var _ =
-        requestHead(
-                channel, HeadRequest.newBuilder().setNeedsReceivedHead(true).build(), DRAIN_TIMEOUT)
+        requestHead(channel, HeadRequest.newBuilder().setNeedsReceivedHead(true).build(), timeout)
             .whenComplete(
                 (_, error) -> {
                   if (error == null) {
@@ -136,9 +152,14 @@ public final class GrpcDeliveryClient implements DeliveryClient {
     } catch (IllegalArgumentException nodeWasRemoved) {
       return CompletableFuture.failedFuture(nodeWasRemoved);
     }
+    long startNanos = System.nanoTime();
     return requestHead(channel, request, HEAD_TIMEOUT)
         .whenComplete(
             (_, error) -> {
+              if (error == null) {
+                recordRoundTrip(
+                    nodeId, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+              }
               // Only a new channel presents a renewed certificate.
               if (error != null
                   && Status.fromThrowable(error).getCode() == Status.Code.UNAUTHENTICATED) {
@@ -147,6 +168,22 @@ public final class GrpcDeliveryClient implements DeliveryClient {
                 headChannels.releaseChannel(node, channel);
               }
             });
+  }
+
+  private synchronized void recordRoundTrip(int nodeId, long durationMs) {
+    Queue<Long> samples = roundTripsMsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayDeque<>());
+    samples.add(durationMs);
+    if (samples.size() > ROUND_TRIP_SAMPLE_COUNT) {
+      samples.remove();
+    }
+  }
+
+  @Override
+  public synchronized OptionalLong findRoundTripMs(int nodeId) {
+    return Stream.ofNullable(roundTripsMsByNodeId.get(nodeId))
+        .flatMap(Queue::stream)
+        .mapToLong(Long::longValue)
+        .min();
   }
 
   @Override

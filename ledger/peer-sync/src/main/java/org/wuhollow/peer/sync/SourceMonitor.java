@@ -148,7 +148,11 @@ final class SourceMonitor implements AutoCloseable {
     sources = Sources.forPeer(peerId, configuration.getOrderers(), configuration.getPeers());
     selector =
         new SourceSelector(
-            sources, scheduler::getTimeMs, peer::getReceivedHeight, peer::getWaitedMs);
+            sources,
+            scheduler::getTimeMs,
+            peer::getReceivedHeight,
+            peer::getWaitedMs,
+            client::findRoundTripMs);
   }
 
   private void updateConfiguration() {

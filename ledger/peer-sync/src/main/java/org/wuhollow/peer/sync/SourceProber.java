@@ -101,7 +101,20 @@ final class SourceProber implements AutoCloseable {
       this.nodeId = nodeId;
       stream = client.openStream(nodeId, peer.getReceivedHeight() + 1, this);
       stream.requestBlocks(1);
-      scheduleStep(COMPARISON_INTERVAL_MS, this::compareRates);
+      long connectMs =
+          SourceSelector.CONNECT_ROUND_TRIP_COUNT * client.findRoundTripMs(nodeId).orElse(0);
+      scheduleStep(
+          COMPARISON_INTERVAL_MS, () -> awaitFirstBytes(Math.min(connectMs, MAX_DELAY_MS)));
+    }
+
+    /** On a long link, the first bytes can take longer than one interval. */
+    private void awaitFirstBytes(long connectMs) {
+      long remainingMs = connectMs - COMPARISON_INTERVAL_MS;
+      if (remainingMs > 0 && stream.getReceivedBytes() == 0) {
+        scheduleStep(COMPARISON_INTERVAL_MS, () -> awaitFirstBytes(remainingMs));
+      } else {
+        compareRates();
+      }
     }
 
     @Override

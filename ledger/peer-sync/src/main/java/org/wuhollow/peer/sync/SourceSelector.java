@@ -5,6 +5,8 @@ import static java.util.Comparator.comparingLong;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -33,6 +35,10 @@ final class SourceSelector {
   private static final long MAX_BACKLOG_PENALTY_MS = 500;
 
   private static final long CONNECT_ALLOWANCE_MS = 300;
+
+  /** Those of TCP, TLS and the request, and one for a block that exceeds the first window. */
+  static final int CONNECT_ROUND_TRIP_COUNT = 4;
+
   private static final long CATCH_UP_MS = 1_000;
   private static final long MIN_BACKOFF_MS = 2_000;
   static final long MAX_BACKOFF_MS = 32_000;
@@ -67,6 +73,7 @@ final class SourceSelector {
   private final LongSupplier clockMs;
   private final LongSupplier receivedHeight;
   private final LongSupplier waitedMs;
+  private final IntFunction<OptionalLong> roundTripMs;
   private final Map<Integer, Lead> leadByNodeId = new HashMap<>();
   private final Map<Integer, Backoff> backoffByNodeId = new HashMap<>();
   private final Map<Integer, Long> backlogMsByNodeId = new HashMap<>();
@@ -76,19 +83,28 @@ final class SourceSelector {
   /** The connect allowance applies until the source has delivered a block above this height. */
   private long connectHeight;
 
+  /** The received height at the last change, also at one without the connect allowance. */
+  private long changeHeight;
+
   private long failureHeight = -1;
   private int previousSourceId;
   private long changeTimeMs;
   private long catchUpEndMs = Long.MIN_VALUE;
 
   SourceSelector(
-      Sources sources, LongSupplier clockMs, LongSupplier receivedHeight, LongSupplier waitedMs) {
+      Sources sources,
+      LongSupplier clockMs,
+      LongSupplier receivedHeight,
+      LongSupplier waitedMs,
+      IntFunction<OptionalLong> roundTripMs) {
+    this.roundTripMs = roundTripMs;
     this.sources = sources;
     this.clockMs = clockMs;
     this.receivedHeight = receivedHeight;
     this.waitedMs = waitedMs;
     sourceId = sources.getParentId();
     connectHeight = receivedHeight.getAsLong();
+    changeHeight = connectHeight;
   }
 
   int getSourceId() {
@@ -124,7 +140,11 @@ final class SourceSelector {
                 : lead);
     long nowWaitedMs = waitedMs.getAsLong() - (height == connectHeight ? CONNECT_ALLOWANCE_MS : 0);
     return leadByNodeId.entrySet().stream()
-        .filter(entry -> nowWaitedMs - entry.getValue().startWaitedMs() >= getThresholdMs(entry))
+        .filter(
+            entry ->
+                nowWaitedMs - entry.getValue().startWaitedMs()
+                    >= getThresholdMs(entry)
+                        + (height == changeHeight ? getLinkAllowanceMs(entry.getKey()) : 0))
         .filter(entry -> sources.rankedIds().contains(entry.getKey()))
         .sorted(comparingLong(this::getThresholdMs))
         .map(Map.Entry::getKey)
@@ -179,6 +199,17 @@ final class SourceSelector {
 
   int countNodesInBackoff() {
     return (int) backoffByNodeId.keySet().stream().filter(this::isInBackoff).count();
+  }
+
+  /**
+   * Returns the further time that a new source needs on a long link, in which a change would only
+   * start another connection. It is at most that of {@code leaderId}, so that a source gains
+   * nothing by delaying its answers.
+   */
+  private long getLinkAllowanceMs(int leaderId) {
+    long leaderMs = roundTripMs.apply(leaderId).orElse(0);
+    long minMs = Math.min(leaderMs, roundTripMs.apply(sourceId).orElse(leaderMs));
+    return Math.max(0, CONNECT_ROUND_TRIP_COUNT * minMs - CONNECT_ALLOWANCE_MS);
   }
 
   private Lead startLead(long height) {
@@ -236,6 +267,7 @@ final class SourceSelector {
     if (durationMs > 0) {
       backoffByNodeId.put(sourceId, new Backoff(nowMs, durationMs, reason));
     }
+    changeHeight = receivedHeight.getAsLong();
     // A return is voluntary, and must not give a withholding parent extra time.
     connectHeight = reason == Reason.PREFERRED ? -1 : receivedHeight.getAsLong();
   }
