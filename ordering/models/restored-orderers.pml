@@ -7,10 +7,13 @@
  * every peer, also of one that never answers. With RESTORED_MARKERS the markers return to earlier
  * values too, and with FORCED_VOUCH operators override them. A second block must then be above the
  * blocks of every reachable peer. Holders can always have lost an orderer's markers.
+ * With UPDATE_HEIGHT, that block changes the orderers' keys, and no peer serves the update apart from
+ * its block. An orderer below it cannot verify a head above it.
  *
- * Parameters: N, QUORUM, ANSWERS, PEERS, MAX_HEIGHT; optionally RESTORED_MARKERS, FORCED_VOUCH.
+ * Parameters: N, QUORUM, ANSWERS, PEERS, MAX_HEIGHT; optionally RESTORED_MARKERS, FORCED_VOUCH,
+ * UPDATE_HEIGHT.
  * Mutations: NO_PEER_HEADS, NO_MARKER_WAIT, VOUCH_IGNORES_MARKERS, LOST_MARKERS_COUNT,
- * MAJORITY_REPLACES_MARKERS.
+ * MAJORITY_REPLACES_MARKERS, UNVERIFIED_HEAD_IS_SILENCE.
  * PROTECT_SILENT_PEERS demands the stronger property although the markers are wrong, which no rule
  * can provide. Neither can one if no reachable node has a block or a marker, as in a new network.
  */
@@ -26,6 +29,11 @@
 #define HAS_PEER_BLOCKS(i) true
 #else
 #define HAS_PEER_BLOCKS(i) (logHeight[i] >= highestHead[i])
+#endif
+#ifdef UNVERIFIED_HEAD_IS_SILENCE
+#define COUNTS_HEAD(i, j) (peerHeight[j] <= UPDATE_HEIGHT || logHeight[i] >= UPDATE_HEIGHT)
+#else
+#define COUNTS_HEAD(i, j) true
 #endif
 #define COVERS_MARKER(i) (logHeight[i] >= marker[i])
 #ifdef NO_MARKER_WAIT
@@ -104,7 +112,7 @@ end:
           if
           :: HAS(reachablePeers, j) ->
              answeredPeers[i] = answeredPeers[i] | BIT(j);
-             highestHead[i] = MAX(highestHead[i], peerHeight[j])
+             highestHead[i] = (COUNTS_HEAD(i, j) -> MAX(highestHead[i], peerHeight[j]) : highestHead[i])
           :: else
           fi
        :: logHeight[i] < highestHead[i] -> logHeight[i]++ /* Fetch a block from a peer. */

@@ -180,9 +180,19 @@ final class RejoinGuard {
     boolean isSurveyComplete =
         (haveAllAnswered(verdict, silentIds) || hasSurveyTimedOut(verdict))
             && survey.getRunTimeMs() >= getAnnouncementTimeoutMs(verdict);
-    if (isSurveyComplete && (hasPeerBlocks() || (verdict.isCurrent() && areBlocksOverdue()))) {
+    if (isSurveyComplete && (hasPeerBlocks() || mayOmitWithheldBlocks(verdict))) {
       permitVoting(verdict);
     }
+  }
+
+  /**
+   * An intact disk has the decisions of any withheld block. A head that no signature proves may be
+   * invented, so it cannot outweigh a vouch for the disk. It does outweigh one for the peers, whose
+   * operator has stated that the decisions are lost.
+   */
+  private boolean mayOmitWithheldBlocks(DiskVerdict verdict) {
+    return areBlocksOverdue()
+        && (verdict.isCurrent() || (vouch == Vouch.FOR_DISK && hasHighestHead()));
   }
 
   /**
@@ -260,6 +270,10 @@ final class RejoinGuard {
   }
 
   private boolean hasPeerBlocks() {
+    return hasHighestHead() && survey.listPeerIdsAhead().isEmpty();
+  }
+
+  private boolean hasHighestHead() {
     return durableHeight >= survey.getHighestHead().height();
   }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererWait.Reason;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
@@ -54,6 +55,80 @@ class RestartScenarioTest extends ScriptedScenario {
     assertWaiting(Reason.OLD_DISK, List.of());
     continueFromPeers();
     orderBlocks(3);
+  }
+
+  @Test
+  void restoredOrderersTakeUnknownUpdatesFromThePeersBlocks() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    restoreAllAfterUpdatesThatThePeersWithhold();
+
+    machines.forEach(Machine::start);
+    continueFromPeers();
+
+    orderBlocks(3);
+  }
+
+  /** A single signature of the head is by a key that the restored orderers know. */
+  @Test
+  void continuationWaitsForARunningPeerWhoseHeadCannotBeVerified() {
+    startNetwork(Topology.createWithTwoReplacedOrderers());
+    restoreAllAfterUpdatesThatThePeersWithhold();
+    SignedHeader head = peers.getBlock(workload.getFinalHeight()).getSignedHeader();
+    SignedHeader unverifiable =
+        head.toBuilder().clearSignatures().addSignatures(head.getSignatures(0)).build();
+    listPeerIds().forEach(id -> peers.setFalseHead(id, unverifiable));
+    peers.setWithholdsBlocks(true);
+
+    machines.forEach(Machine::start);
+    continueFromPeers();
+
+    assertWaiting(Reason.PEER_BLOCKS, listPeerIds());
+    peers.setWithholdsBlocks(false);
+    waitUntil(() -> machines.getFirst().getHeight() == workload.getFinalHeight());
+  }
+
+  @Test
+  void snapshotsSignNoBlockBelowAHeadOfAnUnknownConfiguration() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    restoreAllAfterUpdatesThatThePeersWithhold();
+    listPeerIds().forEach(id -> peers.setFalseMarker(id, createMarker(0)));
+    peers.setWithholdsBlocks(true);
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.PEER_BLOCKS, listPeerIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inventedHeadOfALaterConfigurationDoesNotKeepIntactDisksWaiting(boolean isVouched) {
+    ScriptedScenario other = new ScriptedScenario() {};
+    other.startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    other.orderUpdate();
+    other.orderBlocks(9);
+    startNetwork(4, Topology.Change.NONE);
+    stopOrderers(machines);
+    SignedHeader head = other.peers.getBlock(11).getSignedHeader();
+    peers.setFalseHead(listPeerIds().getLast(), head.toBuilder().clearSignatures().build());
+    if (isVouched) {
+      listPeerIds().forEach(peers::eraseMarker);
+    }
+
+    startOrderers(1, 2, 3);
+    if (isVouched) {
+      machines.forEach(machine -> machine.call(Orderer::vouchForDisk));
+    }
+
+    orderBlocks(3);
+  }
+
+  private void restoreAllAfterUpdatesThatThePeersWithhold() {
+    machines.forEach(Machine::takeBackup);
+    topology.updates().forEach(_ -> orderUpdate());
+    orderBlocks(5);
+    stopOrderers(machines);
+    machines.forEach(Machine::restoreBackup);
+    peers.setWithholdsUpdates(true);
   }
 
   @ParameterizedTest

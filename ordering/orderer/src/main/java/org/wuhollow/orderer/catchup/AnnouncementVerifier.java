@@ -61,7 +61,7 @@ public final class AnnouncementVerifier {
         return known;
       }
       NetworkConfiguration announced = verifyUpdates(announcement, header, known);
-      survey.raiseHighestHead(announcement.getHeader());
+      survey.raiseHighestHead(announcement.getHeader(), header.configurationNumber());
       return announced;
     } catch (MalformedDataException | ConfigurationException | UnsupportedVersionException e) {
       LOG.warn(

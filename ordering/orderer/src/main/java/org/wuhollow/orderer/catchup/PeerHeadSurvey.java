@@ -19,6 +19,7 @@ import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
+import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
@@ -29,7 +30,8 @@ import org.wuhollow.protocol.SignedHeader;
 
 /**
  * Asks every peer for its highest final header, until it has answered once. It trusts signatures,
- * so a peer can withhold a block but cannot invent one.
+ * so a peer can withhold a block but cannot invent one. A peer whose head is of a configuration that
+ * it does not supply has not answered, but counts as ahead, since its blocks contain the updates.
  */
 public final class PeerHeadSurvey {
   private static final Logger LOG = LoggerFactory.getLogger(PeerHeadSurvey.class);
@@ -110,6 +112,8 @@ public final class PeerHeadSurvey {
   /** Gives up the blocks of the peers that do not answer again. */
   public void discardHeads() {
     heightsByPeer.clear();
+    // A penalty or a pending call could outlast the time that the peers get to answer again.
+    askedIds.clear();
     highestHead = store.getTip();
   }
 
@@ -171,7 +175,7 @@ public final class PeerHeadSurvey {
         .allMatch(answeredShare -> answeredShare >= 0.5);
   }
 
-  /** Returns the peers that have shown a block above the store's head, in ascending order. */
+  /** Returns the peers whose heads, verified or not, are above the store's, in ascending order. */
   public List<Integer> listPeerIdsAhead() {
     return heightsByPeer.entrySet().stream()
         .filter(entry -> entry.getValue() > store.getHeight())
@@ -189,6 +193,7 @@ public final class PeerHeadSurvey {
       return;
     }
     configurationNumbersByPeer.put(peerId, response.getKnownConfigurationNumber());
+    heightsByPeer.remove(peerId);
     if (response.hasHead()) {
       verifyHead(peerId, response.getHead(), store.getConfigurations().getCurrent(), List.of());
     } else {
@@ -210,10 +215,12 @@ public final class PeerHeadSurvey {
       if (header.height() <= store.getHeight()) {
         recordAnswer(peerId, header.height());
       } else if (configuration.getNumber() < header.configurationNumber()) {
+        heightsByPeer.put(peerId, header.height());
+        acceptLaterHead(head, configuration);
         fetchUpdates(peerId, head, configuration);
       } else {
         environment.signer().verifyFinalHeader(configuration, head);
-        raiseHighestHead(head);
+        raiseHighestHead(head, configuration.getNumber());
         // Also for a lower head: the highest can be a forged one of an earlier configuration.
         onConfiguration.accept(configuration);
         if (header.kind() == BlockHeader.Kind.CONFIGURATION) {
@@ -227,12 +234,45 @@ public final class PeerHeadSurvey {
     }
   }
 
-  /** {@code head} must be final. */
-  void raiseHighestHead(SignedHeader head) {
+  /**
+   * Takes a head of {@code known} or of a later configuration, if more orderers of {@code known}
+   * have signed it than can lie. A correct orderer has then decided that block.
+   */
+  private void acceptLaterHead(SignedHeader head, NetworkConfiguration known) {
     BlockHeader header = BlockHeader.decode(head.getHeader());
-    if (header.height() > highestHead.height()) {
+    if (header.height() > highestHead.height()
+        && header.configurationNumber() >= known.getNumber()
+        && countSigners(head, known) >= known.getHeaderSignatureThreshold()) {
+      raiseHighestHead(head, known.getNumber());
+    }
+  }
+
+  /** Verifies at most one signature for each orderer of {@code configuration}. */
+  private long countSigners(SignedHeader head, NetworkConfiguration configuration) {
+    ByteString blockHash = BlockHeader.computeHash(head.getHeader()).toByteString();
+    Set<Integer> signerIds = new HashSet<>();
+    return head.getSignaturesList().stream()
+        .filter(
+            signature ->
+                signerIds.add(signature.getNodeId())
+                    && environment
+                        .signer()
+                        .verify(
+                            configuration,
+                            signature.getNodeId(),
+                            SignatureDomain.BLOCK_HEADER,
+                            blockHash,
+                            signature.getSignature()))
+        .count();
+  }
+
+  /** The orderers of {@code signerEpoch} must have signed {@code head}. */
+  void raiseHighestHead(SignedHeader head, long signerEpoch) {
+    long height = BlockHeader.decode(head.getHeader()).height();
+    if (height > highestHead.height()
+        || (height == highestHead.height() && signerEpoch > highestHeadEpoch)) {
       highestHead = ChainTip.ofHeader(head.getHeader());
-      highestHeadEpoch = header.configurationNumber();
+      highestHeadEpoch = signerEpoch;
     }
   }
 
