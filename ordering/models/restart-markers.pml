@@ -13,15 +13,18 @@
  * which are orderers. In each of the last two groups, LIARS further holders acknowledge every marker
  * and then deny it. With RESTORED_PEERS, its own peers return to any earlier marker. With
  * REQUIRE_FOREIGN, as under raft, their markers alone release no vote. With ENTRY_STATE, its own
- * peers were replaced when that state began.
+ * peers were replaced when that state began. With MEMBER_WRITES, as under bft from rules version 5,
+ * a vote also waits for that many foreign members, and MEMBER_READS of them replace its own peers at a
+ * start. A member's two peers are one holder here, since a write needs one and a read needs both.
  *
  * Two reductions omit no behavior. Each request is sent to all holders as soon as it may be, since
  * it need never arrive. And the holders of a group are interchangeable, so they are kept sorted.
  *
  * Parameters: PEERS, OTHERS, LIARS, RECORDERS, READERS, MAX_STATE (at most 3); optionally
- * FOREIGN_PEERS, FOREIGN_WRITES and FOREIGN_READS; and ENTRY_STATE, ENTRY_WRITES and ENTRY_READS.
+ * FOREIGN_PEERS, FOREIGN_WRITES and FOREIGN_READS; ENTRY_STATE, ENTRY_WRITES and ENTRY_READS; and
+ * MEMBER_WRITES and MEMBER_READS.
  * Mutations: NO_GATE, EMPTY_PEER_ANSWERS, EARLY_WRITE, NO_INITIAL_MARKER, MARK_LEARNED_STATE,
- * NO_TOKEN, NO_ENTRY_WAIT.
+ * NO_TOKEN, NO_ENTRY_WAIT, NO_MEMBER_WAIT.
  */
 #include "common.pml"
 #define WRITE_QUORUM ((PEERS + 1) / 2)
@@ -44,11 +47,17 @@
 #else
 #define IS_ENTRY_RECORDED true
 #endif
+#if defined(MEMBER_WRITES) && !defined(NO_MEMBER_WAIT)
+#define HAS_MEMBER_MARKERS (FOREIGN_COUNT(markedAt) >= MEMBER_WRITES)
+#else
+#define HAS_MEMBER_MARKERS true
+#endif
 #ifdef REQUIRE_FOREIGN
 #define IS_MARKED HAS_FALLBACK_MARKERS
 #else
 #define IS_MARKED \
-    ((PEER_COUNT(markedAt) >= WRITE_QUORUM && IS_ENTRY_RECORDED) || HAS_FALLBACK_MARKERS)
+    ((PEER_COUNT(markedAt) >= WRITE_QUORUM && IS_ENTRY_RECORDED && HAS_MEMBER_MARKERS) || \
+     HAS_FALLBACK_MARKERS)
 #endif
 /* A request has a marker, and an initial marker for a holder that has none. */
 #define REQUEST(state, initial) (((state) - 1) * MAX_STATE + (initial) - 1)
@@ -141,6 +150,12 @@ end:
           FOREIGN_COUNT(coveringHolders) >= FOREIGN_READS &&
           ORDERER_COUNT(coveringHolders) >= READERS ->
           assert(disk >= sent); start_voting()
+#ifdef MEMBER_READS
+       :: /* Vouch while its own peers are down. */
+          !isVoting && FOREIGN_COUNT(coveringHolders) >= MEMBER_READS &&
+          ORDERER_COUNT(coveringHolders) >= READERS ->
+          assert(disk >= sent); start_voting()
+#endif
 #ifdef ENTRY_STATE
        :: /* Vouch without its own peers. The blocks replace every vote of an earlier epoch. */
           !isVoting && FOREIGN_COUNT(earlierHolders) >= ENTRY_READS &&

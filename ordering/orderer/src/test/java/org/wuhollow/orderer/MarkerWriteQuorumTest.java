@@ -16,10 +16,15 @@ import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VoteMarker;
 
-/** Orderer 1 has two near and two far peers, of which a vote needs any two. In simulated time. */
+/**
+ * Orderer 1 has two near and two far peers, of which a vote needs any two. It also needs two of
+ * five other members, and two of those have near peers. In simulated time.
+ */
 class MarkerWriteQuorumTest {
   private static final List<Integer> NEAR_IDS = List.of(151, 153);
   private static final List<Integer> FAR_IDS = List.of(101, 152);
+  private static final List<Integer> NEAR_FOREIGN_IDS = List.of(102, 104);
+  private static final int NEAR_SIBLING_ID = 154;
   private static final long NEAR_RESPONSE_MS = 3;
   private static final long FAR_RESPONSE_MS = 30;
   private static final long VOTE_INTERVAL_MS = 25;
@@ -33,6 +38,8 @@ class MarkerWriteQuorumTest {
   @BeforeEach
   void startVoting() {
     NEAR_IDS.forEach(id -> responseTimesMs.put(id, NEAR_RESPONSE_MS));
+    NEAR_FOREIGN_IDS.forEach(id -> responseTimesMs.put(id, NEAR_RESPONSE_MS - 1));
+    responseTimesMs.put(NEAR_SIBLING_ID, NEAR_RESPONSE_MS);
     cluster.markerClient =
         (peerId, request, callback) -> {
           callCounts.merge(peerId, 1, Integer::sum);
@@ -51,6 +58,21 @@ class MarkerWriteQuorumTest {
     assertThat(castVotes(40)).isEqualTo(NEAR_RESPONSE_MS);
     assertThat(NEAR_IDS).allSatisfy(id -> assertThat(callCounts.get(id)).isEqualTo(40));
     assertThat(FAR_IDS).allSatisfy(id -> assertThat(callCounts.get(id)).isBetween(9, 11));
+  }
+
+  @Test
+  void onlyOnePeerOfEachOfTheNearestMembersGetsEveryMarker() {
+    castVotes(40);
+    assertThat(NEAR_FOREIGN_IDS).allSatisfy(id -> assertThat(callCounts.get(id)).isEqualTo(40));
+    assertThat(List.of(NEAR_SIBLING_ID, 103, 105, 106))
+        .allSatisfy(id -> assertThat(callCounts.getOrDefault(id, 0)).isLessThanOrEqualTo(1));
+  }
+
+  @Test
+  void siblingReplacesAStalledForeignPeer() {
+    responseTimesMs.put(NEAR_FOREIGN_IDS.getFirst(), 1_000L);
+    assertThat(castVotes(1)).isLessThan(FAR_RESPONSE_MS);
+    assertThat(castVotes(10)).isEqualTo(NEAR_RESPONSE_MS);
   }
 
   @Test
@@ -107,6 +129,7 @@ class MarkerWriteQuorumTest {
             .getMessage()
             .toBuilder();
     List.of(151, 152, 153).forEach(id -> configuration.addPeers(TestNetworks.createNode(id, 1)));
+    configuration.addPeers(TestNetworks.createNode(NEAR_SIBLING_ID, 2));
     return NetworkConfiguration.fromGenesis(
         Genesis.newBuilder()
             .setFormatVersion(1)

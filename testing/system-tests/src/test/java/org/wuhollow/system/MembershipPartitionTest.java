@@ -156,7 +156,7 @@ class MembershipPartitionTest {
   /**
    * The first orderer misses the update, so it rejoins together with the replacement. The others
    * are too few to confirm either, and both need the peers. One stopped peer delays nothing, unless
-   * it is the only holder of the first orderer's latest marker.
+   * it is a raft orderer's only own peer.
    */
   @ParameterizedTest
   @CsvSource({"bft, 4, 0", "bft, 4, 1", "bft, 4, 4", "raft, 3, 0", "raft, 3, 1", "raft, 3, 4"})
@@ -186,7 +186,7 @@ class MembershipPartitionTest {
             .submitConfigurationUpdate(next.listUpdates().getFirst());
     startNode(cluster.getNode(founder.getName()), Set.of());
 
-    if (stoppedPeer.getOrganizationId() == founder.getOrganizationId()) {
+    if (!genesis.isByzantine() && stoppedPeer.getOrganizationId() == founder.getOrganizationId()) {
       OrdererNode node = Objects.requireNonNull(nodes.get(founder.getId()));
       var expectedWait =
           new OrdererWait(OrdererWait.Reason.MARKER_PEERS, List.of(stoppedPeer.getId()));

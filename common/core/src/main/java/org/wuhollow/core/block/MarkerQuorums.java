@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ import org.wuhollow.protocol.NodeDefinition;
  * @param foreignPeers peers of other organizations, which are not restored together with it
  * @param requiresForeignMarkers whether a vote waits for {@code foreignPeers} while {@code
  *     ownPeers} answer
+ * @param foreignMembers the members of {@code foreignPeers}, if a bft vote waits for them
  * @param recorderCount other orderers whose markers release a vote during a suspension
  * @param readerCount other orderers whose markers the disk covers before it vouches for itself
  */
@@ -26,11 +28,13 @@ public record MarkerQuorums(
     HolderGroup ownPeers,
     HolderGroup foreignPeers,
     boolean requiresForeignMarkers,
+    MemberGroup foreignMembers,
     List<Integer> otherOrdererIds,
     int recorderCount,
     int readerCount) {
   public static final MarkerQuorums NONE =
-      new MarkerQuorums(HolderGroup.EMPTY, HolderGroup.EMPTY, false, List.of(), 0, 0);
+      new MarkerQuorums(
+          HolderGroup.EMPTY, HolderGroup.EMPTY, false, MemberGroup.NONE, List.of(), 0, 0);
 
   private static final int MAX_PEERS_PER_ORGANIZATION = 4;
   private static final int MAX_SINGLE_ORDERER_HOLDERS = 8;
@@ -50,7 +54,13 @@ public record MarkerQuorums(
             .toList();
     if (otherIds.isEmpty()) {
       return new MarkerQuorums(
-          selectSingleOrdererHolders(configuration), HolderGroup.EMPTY, false, otherIds, 0, 0);
+          selectSingleOrdererHolders(configuration),
+          HolderGroup.EMPTY,
+          false,
+          MemberGroup.NONE,
+          otherIds,
+          0,
+          0);
     }
     if (self == null || configuration.getPeers().isEmpty()) {
       return NONE;
@@ -72,6 +82,7 @@ public record MarkerQuorums(
               ? foreignPeers.minimizeWriteCount()
               : selectSingleOrdererHolders(configuration),
           true,
+          MemberGroup.NONE,
           otherIds,
           intersectingCount,
           restOfQuorum);
@@ -79,11 +90,41 @@ public record MarkerQuorums(
     return new MarkerQuorums(
         HolderGroup.create(ownPeerIds, (ownPeerIds.size() - 1) / 2, 0),
         foreignPeers,
-        // Under bft, an orderer that is restored together with its peers is one of the f liars.
         !configuration.isByzantine() && hasForeignPeers,
+        selectForeignMembers(configuration, foreignPeers),
         otherIds,
         intersectingCount,
         restOfQuorum);
+  }
+
+  /**
+   * Adds a second peer to each of {@code foreignPeers}. A write needs no more members than the rest
+   * of a quorum has, and succeeds without any f of them.
+   */
+  private static MemberGroup selectForeignMembers(
+      NetworkConfiguration configuration, HolderGroup foreignPeers) {
+    int liarCount = configuration.getHeaderSignatureThreshold() - 1;
+    if (liarCount == 0
+        || foreignPeers.peerIds().isEmpty()
+        || !configuration.hasFeature(RulesFeature.FOREIGN_BFT_MARKERS)) {
+      return MemberGroup.NONE;
+    }
+    int memberCount = foreignPeers.peerIds().size();
+    int writeCount = Math.min(2 * liarCount, memberCount - liarCount);
+    return new MemberGroup(
+        foreignPeers.peerIds().stream().map(id -> listWithSiblingId(configuration, id)).toList(),
+        writeCount,
+        /* readCount= */ memberCount - writeCount + liarCount + 1);
+  }
+
+  private static List<Integer> listWithSiblingId(NetworkConfiguration configuration, int peerId) {
+    int organizationId = Objects.requireNonNull(configuration.findPeer(peerId)).getOrganizationId();
+    return Stream.concat(
+            Stream.of(peerId),
+            listEligiblePeers(configuration, organizationId).stream().map(NodeDefinition::getId))
+        .distinct()
+        .limit(2)
+        .toList();
   }
 
   /** Takes up to two peers of each organization, so that no member's outage stops the orderer. */
@@ -240,7 +281,10 @@ public record MarkerQuorums(
   }
 
   public List<Integer> listPeerIds() {
-    return Stream.concat(ownPeers.peerIds().stream(), foreignPeers.peerIds().stream()).toList();
+    return Stream.of(ownPeers.peerIds(), foreignPeers.peerIds(), foreignMembers.listPeerIds())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   public List<Integer> listHolderIds() {
@@ -254,7 +298,8 @@ public record MarkerQuorums(
   }
 
   public boolean hasPeerReadQuorum(Predicate<Integer> containsPeerId) {
-    return ownPeers.hasReadQuorum(containsPeerId) && foreignPeers.hasReadQuorum(containsPeerId);
+    return (ownPeers.hasReadQuorum(containsPeerId) && foreignPeers.hasReadQuorum(containsPeerId))
+        || foreignMembers.hasReadQuorum(containsPeerId);
   }
 
   /**
@@ -280,6 +325,7 @@ public record MarkerQuorums(
   /** Returns whether the given peers release a vote while no suspension is requested. */
   public boolean hasWriteQuorum(Predicate<Integer> containsPeerId) {
     return ownPeers.hasWriteQuorum(containsPeerId)
-        && (!requiresForeignMarkers || foreignPeers.hasWriteQuorum(containsPeerId));
+        && (!requiresForeignMarkers || foreignPeers.hasWriteQuorum(containsPeerId))
+        && foreignMembers.hasWriteQuorum(containsPeerId);
   }
 }

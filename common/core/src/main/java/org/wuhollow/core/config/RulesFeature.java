@@ -12,6 +12,9 @@ public enum RulesFeature {
   /** An added peer does not replace a peer that holds another member's vote markers. */
   STABLE_MARKER_PEERS(5),
 
+  /** A bft vote waits for markers at other members, so that a start needs no own peer. */
+  FOREIGN_BFT_MARKERS(5),
+
   CERTIFICATE_REVOCATION(3),
 
   /** A configuration block has the time of its proposal, instead of the previous block's. */

@@ -112,13 +112,11 @@ public final class MarkerService extends MarkerServiceGrpc.MarkerServiceImplBase
       this.orderer = orderer;
     }
 
-    /** The own orderer's votes wait for this thread, so the history must not delay it. */
+    /** The orderer's votes wait for this thread, so the history must not delay it. */
     private Thread createThread(Runnable loop) {
       Runnable task =
           () -> {
-            if (orderer.getOrganizationId() == organizationId) {
-              var _ = ThreadPriorities.raiseCurrentThread();
-            }
+            var _ = ThreadPriorities.raiseCurrentThread();
             loop.run();
           };
       return Thread.ofPlatform().name("markers").daemon().unstarted(task);

@@ -3,7 +3,9 @@ package org.wuhollow.consensus.liveness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.consensus.liveness.ScriptedCluster.CORRECT_IDS;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,10 +94,8 @@ class RestartTest {
 
     stopPeers(6);
     assertThat(isOrdering()).isFalse();
-    assertThat(CORRECT_IDS)
-        .filteredOn(id -> getStatus(id).markerState() == MarkerState.BLOCKED)
-        .containsExactly(1, 3);
-    cluster.orderers.get(1).vouchForDisk();
+    assertThat(CORRECT_IDS).allMatch(id -> getStatus(id).markerState() == MarkerState.BLOCKED);
+    List.of(1, 2, 4, 5).forEach(id -> cluster.orderers.get(id).vouchForDisk());
     assertThat(isOrdering()).isFalse();
     assertThat(getStatus(1).markerState()).isNotEqualTo(MarkerState.BLOCKED);
     cluster.orderers.get(3).vouchForDisk();

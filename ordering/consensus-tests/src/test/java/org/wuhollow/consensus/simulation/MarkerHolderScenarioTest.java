@@ -149,16 +149,55 @@ class MarkerHolderScenarioTest extends ScriptedScenario {
     orderBlocks(1);
   }
 
-  @Test
-  @ExpectedFailure("a bare bft quorum waits while all peers of one of its orderers are down")
-  void quorumResumesWithoutTwoOrderersAndThePeersOfAThirdMember() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+  void quorumResumesWithoutTwoOrderersAndThePeersOfAnyMember(int organizationId) {
     startNetwork(7, Topology.Change.NONE);
     stopOrderers(machines);
-    stopOwnPeers(5);
+    stopOwnPeers(organizationId);
 
     startOrderers(1, 2, 3, 4, 5);
 
     orderBlocks(1);
+  }
+
+  /** Members 2 and 1 lie, and 3 and 4 miss the vote. No periodic write follows it. */
+  @Test
+  void snapshotWithoutItsOwnPeersIsExposedDespiteTwoLiars() {
+    startNetwork(7, Topology.Change.NONE);
+    List.of(1, 2).forEach(member -> reportFalseMarkers(member, 0));
+    List.of(3, 4).forEach(this::stopMember);
+    Machine restored = machines.get(4);
+    orderBlocks(1);
+    restored.takeBackup();
+    restored.runAfterNextCommitVote(() -> stopOrderers(machines));
+    workload.submitBundle(machines.getFirst(), () -> {});
+    waitUntil(() -> !restored.isCurrent());
+    events.runFor(1_000);
+    restored.restoreBackup();
+    peers.startAllPeers();
+    stopOwnPeers(5);
+
+    startOrderers(1, 2, 3, 4, 5);
+
+    events.runFor(TIMEOUT_MS);
+    assertThat(restored.getStatus().currentWait())
+        .isEqualTo(new OrdererWait(Reason.OLD_DISK, listOwnPeerIds(5)));
+  }
+
+  @Test
+  void bareQuorumOrdersWithoutAnyFurtherPeerOfAMemberWithSeveral() {
+    startNetwork(4, Topology.Change.NONE);
+    stopMember(3);
+
+    for (int organizationId : List.of(1, 2, 4)) {
+      for (int peerId : listOwnPeerIds(organizationId)) {
+        peers.stopPeer(peerId, FOREVER_MS);
+        orderBlocks(1);
+        assertThat(selectMachines(1, 2, 4)).allMatch(Machine::hasActiveMarkers);
+        peers.stopPeer(peerId, 0);
+      }
+    }
   }
 
   /** Its only marker of the new epoch would be at the new peer, which then loses it. */
@@ -213,13 +252,13 @@ class MarkerHolderScenarioTest extends ScriptedScenario {
     assertThat(wait.reason()).isEqualTo(Reason.MARKER_WRITES);
     assertThat(wait.peerIds())
         .containsAll(listOwnPeerIds(2))
-        .containsAnyElementsOf(listOwnPeerIds(4))
-        .hasSize(listOwnPeerIds(2).size() + 1);
+        .containsAll(listOwnPeerIds(4))
+        .hasSize(listOwnPeerIds(2).size() + listOwnPeerIds(4).size());
     assertThat(machines.get(1).getStatus().isReady()).isFalse();
     switch (remedy) {
       case "peers" -> peers.startAllPeers();
       case "orderer" -> startOrderers(4);
-      default -> machines.get(1).call(Orderer::vouchForDisk);
+      default -> machines.forEach(machine -> machine.call(Orderer::vouchForDisk));
     }
     orderBlocks(3);
   }

@@ -508,7 +508,6 @@ class RestartScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedFailure("a bare quorum waits if one of its orderers missed the removal of an own peer")
   void restartedQuorumResumesAlthoughOneOrdererMissedTheReplacementOfItsPeers() {
     startNetwork(4, Topology.Change.REPLACE_PEERS);
     stopOrderers(selectMachines(1));
@@ -527,7 +526,6 @@ class RestartScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedFailure("a bare quorum waits if one of its orderers missed the addition of an own peer")
   void restartedQuorumResumesAlthoughTwoOrderersMissedTheAdditionOfAPeer() {
     restartQuorumAfterTwoOrderersMissedAddedPeers(List.of(3));
 
@@ -535,7 +533,6 @@ class RestartScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  @ExpectedFailure("a bare quorum waits if two of its orderers missed a change of their own peers")
   void restartedQuorumResumesAlthoughTwoOrderersEachMissedTheAdditionOfAnOwnPeer() {
     restartQuorumAfterTwoOrderersMissedAddedPeers(List.of(3, 6));
 

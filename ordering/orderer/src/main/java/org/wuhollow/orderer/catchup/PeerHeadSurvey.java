@@ -30,8 +30,9 @@ import org.wuhollow.protocol.SignedHeader;
 
 /**
  * Asks every peer for its highest final header, until it has answered once. It trusts signatures,
- * so a peer can withhold a block but cannot invent one. A peer whose head is of a configuration that
- * it does not supply has not answered, but counts as ahead, since its blocks contain the updates.
+ * so a peer can withhold a block but cannot invent one. A peer whose head is of a configuration
+ * that it does not supply has not answered, but counts as ahead, since its blocks contain the
+ * updates.
  */
 public final class PeerHeadSurvey {
   private static final Logger LOG = LoggerFactory.getLogger(PeerHeadSurvey.class);

@@ -66,6 +66,7 @@ final class MarkerWriter {
   private final MarkerClient client;
   private final OrdererMetrics metrics;
   private final MarkerQuorums quorums;
+  private final Set<Integer> foreignMemberPeerIds;
   private final Runnable onAcknowledged;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private @Nullable VoteMarker state;
@@ -80,6 +81,7 @@ final class MarkerWriter {
     this.metrics = context.getMetrics();
     this.client = client;
     this.quorums = quorums;
+    foreignMemberPeerIds = Set.copyOf(quorums.foreignMembers().listPeerIds());
     this.onAcknowledged = onAcknowledged;
     quorums.listHolderIds().forEach(id -> peers.put(id, new Peer()));
   }
@@ -131,7 +133,7 @@ final class MarkerWriter {
           boolean isDue =
               peer.healthySinceMs == NEVER
                   || !hasConfirmedMarker(id)
-                  || (isAwaited(id) && !Objects.equals(peer.sent, state))
+                  || (isWrittenAtEachTick(id) && !Objects.equals(peer.sent, state))
                   || scheduler.getMonotonicTimeMs() - peer.lastCallTimeMs >= REFRESH_INTERVAL_MS;
           if (isDue && peer.pendingCallTimesMs.isEmpty()) {
             writeState(id, peer);
@@ -146,6 +148,11 @@ final class MarkerWriter {
   }
 
   private boolean isAwaited(int peerId) {
+    return isWrittenAtEachTick(peerId) || foreignMemberPeerIds.contains(peerId);
+  }
+
+  /** The foreign members have too many peers for that, so the slower ones get only the refresh. */
+  private boolean isWrittenAtEachTick(int peerId) {
     return needsFallbackMarkers
         || (quorums.requiresForeignMarkers() && quorums.foreignPeers().peerIds().contains(peerId))
         || quorums.ownPeers().peerIds().contains(peerId);
@@ -160,24 +167,34 @@ final class MarkerWriter {
       return;
     }
     long nowMs = scheduler.getMonotonicTimeMs();
-    List<Map.Entry<Integer, Peer>> ranking =
+    List<Integer> ranking =
         peers.entrySet().stream()
             .filter(entry -> isAwaited(entry.getKey()) && !entry.getValue().hasFailed)
             .sorted(Comparator.comparingDouble(entry -> entry.getValue().estimateResponseMs(nowMs)))
+            .map(Map.Entry::getKey)
             .toList();
-    Set<Integer> selectedIds = new HashSet<>();
-    for (Map.Entry<Integer, Peer> entry : ranking) {
-      if (!needsFallbackMarkers && quorums.hasWriteQuorum(selectedIds::contains)) {
-        if (rankingTimer == null) {
-          rankingTimer = scheduler.schedule(RANKING_INTERVAL_MS, this::repeatRanking);
-        }
-        return;
-      }
-      selectedIds.add(entry.getKey());
-      if (!latest.equals(entry.getValue().sent)) {
-        writeState(entry.getKey(), entry.getValue());
+    List<Integer> selectedIds = needsFallbackMarkers ? ranking : selectWriteQuorum(ranking);
+    for (int peerId : selectedIds) {
+      Peer peer = Objects.requireNonNull(peers.get(peerId));
+      if (!latest.equals(peer.sent)) {
+        writeState(peerId, peer);
       }
     }
+    if (selectedIds.size() < ranking.size() && rankingTimer == null) {
+      rankingTimer = scheduler.schedule(RANKING_INTERVAL_MS, this::repeatRanking);
+    }
+  }
+
+  /** Omits each holder of {@code ranking} that a write quorum can spare, the slowest first. */
+  private List<Integer> selectWriteQuorum(List<Integer> ranking) {
+    Set<Integer> selectedIds = new HashSet<>(ranking);
+    for (int peerId : ranking.reversed()) {
+      selectedIds.remove(peerId);
+      if (!quorums.hasWriteQuorum(selectedIds::contains)) {
+        selectedIds.add(peerId);
+      }
+    }
+    return ranking.stream().filter(selectedIds::contains).toList();
   }
 
   private void repeatRanking() {

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.block.HolderGroup;
 import org.wuhollow.core.block.MarkerQuorums;
+import org.wuhollow.core.block.MemberGroup;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.node.generator.OrganizationSpecification;
 import org.wuhollow.orderer.TestNetworks;
@@ -92,8 +93,49 @@ class MarkerQuorumsTest {
         .doesNotContainAnyElementsOf(quorums.ownPeers().peerIds());
     assertThat(List.of(group.writeCount(), group.readCount()))
         .containsExactly(writeCount, readCount);
-    assertThat(quorums.hasWriteQuorum(quorums.ownPeers().peerIds()::contains))
-        .isEqualTo(plugin.equals("bft"));
+    assertThat(quorums.hasWriteQuorum(quorums.ownPeers().peerIds()::contains)).isFalse();
+  }
+
+  /** An orderer of 0.4.0 can have cast the last vote. */
+  @Test
+  void ownPeersAloneReleaseABftVoteAndAreNeededAtAStartBeforeRulesVersion5() {
+    MarkerQuorums quorums =
+        MarkerQuorums.of(TestNetworks.createGenesis("bft", 7, 4, limits -> limits), 1);
+    List<Integer> ownPeerIds = quorums.ownPeers().peerIds();
+
+    assertThat(quorums.hasWriteQuorum(ownPeerIds::contains)).isTrue();
+    assertThat(quorums.hasReadQuorum(id -> !ownPeerIds.contains(id))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 4, 2, 3", "4, 6, 2, 5", "7, 6, 3, 5", "7, 7, 4, 5", "7, 14, 4, 7"})
+  void everyBftStartSharesACorrectMemberWithEveryVote(
+      int ordererCount, int memberCount, int writeCount, int readCount) {
+    Configuration.Builder builder =
+        TestNetworks.createGenesis("bft", Math.max(ordererCount, memberCount), limits -> limits)
+            .getMessage()
+            .toBuilder();
+    List<NodeDefinition> orderers = List.copyOf(builder.getOrderersList().subList(0, ordererCount));
+    List<NodeDefinition> peers = List.copyOf(builder.getPeersList().subList(0, memberCount));
+    MarkerQuorums quorums =
+        createQuorums(
+            builder.clearOrderers().addAllOrderers(orderers).clearPeers().addAllPeers(peers));
+
+    MemberGroup group = quorums.foreignMembers();
+    assertThat(List.of(group.writeCount(), group.readCount()))
+        .containsExactly(writeCount, readCount);
+    assertThat(Math.min(writeCount, quorums.foreignPeers().writeCount()) + readCount)
+        .isGreaterThan(group.peerIdsByMember().size() + (ordererCount - 1) / 3);
+  }
+
+  @Test
+  void memberCountsInAWriteWithOneOfTwoPeersAndInAReadWithBoth() {
+    var group = new MemberGroup(List.of(List.of(1, 2), List.of(3)), 2, 2);
+
+    assertThat(group.hasWriteQuorum(List.of(2, 3)::contains)).isTrue();
+    assertThat(group.hasWriteQuorum(List.of(1, 2)::contains)).isFalse();
+    assertThat(group.hasReadQuorum(List.of(1, 3)::contains)).isFalse();
+    assertThat(group.hasReadQuorum(List.of(1, 2, 3)::contains)).isTrue();
   }
 
   @Test
