@@ -48,11 +48,10 @@ Each applies only to an orderer that too few established orderers can confirm. `
 | A running node's `updates.bin` has an update whose block nobody supplies | None | As for a peer that is down |
 | All orderers run, a peer is down, and too few other orderers have confirmed markers | 5 s | Until that peer runs |
 | The orderer's disk is a copy, and a peer is down | 1 to 5 s | Until that peer runs |
-| Its marker nodes are copies | None | Until all orderers and peers run |
+| Its marker nodes are copies | None | Until all orderers and peers run; until a vouch if it is a copy too |
 | It and its marker nodes were down for over 10 minutes, and a peer is down | 1 to 5 s | As long as the outage |
 
-A quorum of intact disks still resumes without two of seven orderers and their members' peers. Under `bft` it waits, as it did in 0.4.0, if instead the peers of one of the five
-*running* orderers stay away: only they hold that orderer's last marker. Making every vote wait for foreign peers would end that wait, at a wide-area round trip per decision. Trusting the stamp would too,
-but a snapshot would then count against f although no holder was restored. I built neither; `quorumResumesWithoutTwoOrderersAndThePeersOfAThirdMember` is expected to fail.
+A quorum of intact disks still resumes without two of seven orderers and their members' peers. If instead the peers of one of the five *running* orderers stay away, `bft` needs
+[markers at other members](bugs/bare-quorum-waits-for-own-peers.md).
 
 Each node also writes a file of under 100 bytes every 5 s, with two fsyncs, outside the path of a vote. I did not measure an effect on latency.

@@ -5,11 +5,7 @@ Testers, which are models, found these in 0.4.0 unless stated. "By reading" mean
 
 ## Ordering and peers
 
-- In 0.5.0, with peers of 0.4.0: back up the orderers, order an update, kill all nodes with transactions in flight, restore the orderers with their earlier `updates.bin`, start all, and run `vouch --continue-from-peers`.
-  By reading, the chain [forks](bugs/vouch-ignores-restarted-peers.md), since a restarted peer of 0.4.0 refuses `ListConfigurationUpdates`. The orderer could take the updates from that peer's blocks.
-- Restored orderers cannot hear from a peer of a member that joined after their backup, since they refuse its certificate.
-- A false `vouch` for an empty disk forks the chain. With an outdated `updates.bin` too, f + 1 liars can [forge blocks of 0.2.0](bugs/orderer-trusts-too-few-signers.md).
-- An orderer reports `marker_peers` where only a vouch helps. `config show` prints default loan periods as 0.
+- `config show` prints default loan periods as 0.
 
 ## Load
 

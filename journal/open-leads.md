@@ -4,22 +4,17 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
-- No direct test covers the leader's wait for its batches' sync in `Voter.propose`, and `FakeAgreement` decides without that wait. A backlogged `Voter.castVote` returns without requesting the sync.
 - Each stream of replies to another orderer can charge 36 MiB to the server's memory budget, so several stalled orderers could evict connections on a small heap.
 - Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
   [likely cause](bugs/raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
-- After a false `vouch --continue-from-peers`, f + 1 witnesses [suffice for blocks of 0.2.0](bugs/orderer-trusts-too-few-signers.md).
-  A forgery also needs an outdated `updates.bin`, more liars than that configuration tolerates, and no correct peer that answers. Without this exception, such a ledger could not be continued at all.
 - The fixes against forged headers ran with lying orderers only in simulations.
 - A restarted bare quorum may [also wait](bugs/holder-missed-own-peer-change.md) if only an intermediate
   missed epoch had other foreign peers, or if a marker's owner is down throughout its holder's catch-up.
 - A provisional write confirms a marker only in memory, and an answer with `confirmed_epoch_count` 0 is not renewed after the first write to that holder.
   Both only make a holder abstain, so they can cost a wait, but accept no old disk.
-- Seen: an orderer that is stopped with [provisional markers](changed-tests-0.4.md#a-founders-provisional-markers) and misses an update reports `marker_peers`, although by reading only a vouch helps.
 - Seen: a bare quorum with one slow orderer [refuses operations at peak](reference-runs-0.4.md#the-releases-figures). The recovery from a power loss got longer, perhaps through the wait for cold peers.
 - On a file system without creation times, a restore in place with `cp -a` could pass for the original. On one whose inodes change at a mount, every start looks like a copy.
 - A restart during the wait after a long outage begins that wait again. Holders of 0.4.0 report no continuous run, so they cause that wait too.
-- `config submit` passes an update that stops the votes with all nodes running, such as replacing two of a single orderer's three marker peers.
 - A peer that was added by an update that a vouch gave up can announce that update, and raise the orderers' highest head.
 - Seen once: after a step of 30 minutes on all clocks, commits returned after 20 s.
 

@@ -6,13 +6,19 @@
 
 **Cause.** The discarded headers keep their signatures, and an orderer signs nothing below a final header that a peer shows.
 
-**Open. A failed attempt** let `vouch --continue-from-peers` drop a head that only one peer showed, if its blocks had not arrived after 12 s.
+**A failed attempt** let `vouch --continue-from-peers` drop a head that only one peer showed, if its blocks had not arrived after 12 s.
 The bug's test then passed. But restored orderers also stopped waiting for the only peer with their own final blocks, which could not serve them yet,
 and were ready to sign a second chain. In both cases an orderer sees a valid header above its own head, from one running peer, and no block. So no rule
 on these inputs passes both tests, and the attempt was reverted.
 
-**Not tried.** A further input: the operators name the kept block, or enough members report their `halt-resolution`. That changes the protocol, and must
-still protect a kept block that only one slow peer holds. A header that is higher but older than the orderer's head proves a fork, but not which chain the members keep.
+**Fix.** A further input: the operators write the kept height and a time into `discarded-chain`. A head or an announcement above that height and from before that time is ignored.
+The time keeps the later blocks of the kept chain protected, also at one slow peer.
 
-**Tests.** `RestartScenarioTest.orderersContinueTheKeptChainAlthoughAPeerShowsTheDiscardedOne` is expected to fail.
-`continuationKeepsTheBlocksOfARunningPeerThatCannotServeThemYet` fails under the attempt.
+A height that is too low would hide every peer's head from an emptied orderer. So an orderer votes only once it holds that height, which it then cannot fetch, and one with a higher block from before that time does not start.
+
+**Rejected.** Taking the time at the first start, as a peer's `halt-resolution` does: an orderer that returns a day later would ignore a day of the kept chain.
+
+**Cost.** A step in the procedure. Without it, the orderers wait as before.
+
+**Tests.** `DiscardedChainScenarioTest`, whose first case was expected to fail without the record; `DiscardedChainTest`; `discarded-chain.pml`.
+`continuationKeepsTheBlocksOfARunningPeerThatCannotServeThemYet` fails under the first attempt.

@@ -28,4 +28,7 @@ loses confirmed blocks. By the tester's argument, the reachable disks are the sa
 **Rejected, by reading.** Raising `confirmed_epoch_count` would also confirm the earlier epoch, whose last `bft` marker only the removed peer may hold.
 
 **Tests.** `RestoreAcrossUpdateTest.holderThatWasRestoredToBeforeAMissedAdditionOfItsPeerAbstains` fails with the undone fix.
-Three tests `RestartScenarioTest.restartedQuorumResumesAlthough*` show the wait, and are expected to fail.
+
+**Outcome.** Under `bft` the wait is gone, since [other members can confirm a disk](bare-quorum-waits-for-own-peers.md): `RestartScenarioTest.restartedQuorumResumesAlthough*` were expected to fail, and pass.
+Under `raft` it stays. `intactHolderThatMissedTheAdditionOfItsPeerAbstainsUntilAFurtherOrdererRuns` gives the running nodes the inputs of the fork above, and shows the way out;
+`marker-limits.pml` with `VOTE_MEMBERS=0` has that pair.

@@ -34,7 +34,7 @@ Every running node has the same state in both, if member 1 lies under `bft`; `ra
 
 The argument shows that some wait must remain, and it assumes that a start cannot tell whether its own peers missed a vote. A reviewer (a model) found
 one case that it therefore leaves open: in the third row, only the orderer restarts, and its own peers run throughout. They could prove that they were
-not restored, if a vote that bypasses them needed both other members. That was [built and undone](three-member-restart.md), and `ThreeMemberRestartTest` has it as an expected failure.
+not restored, if a vote that bypasses them needed both other members. That was [built and undone](three-member-restart.md), and `ThreeMemberRestartTest` has the wait.
 It would not help after a power loss.
 
 **Tests.** `MarkerQuorumsTest` (`smallRaftNetwork*`, `bareRaftQuorum*`). The waits and their remedies:

@@ -25,7 +25,10 @@ orderer did not know had no way to speak.
 **Cost.** An orderer that the others cannot confirm votes no earlier than 2 s after its start. That includes a new network and a single orderer; a restart
 of a quorum took 1.5 s before. With blocks and without confirming markers it is 5 s. An added peer keeps a connection to each orderer, with one request per second.
 
-**What stays.** The added peer must be reachable, or some running node's `updates.bin` must list it. A member that joined after the backup is unknown to the restored
-nodes, which refuse its TLS handshake. Nothing authenticates it, so trusting it would let anyone stop the orderers.
+**Narrowed.** With the added peer down and every `updates.bin` restored, the orderers still forked. Copies of all nodes are the likely way to get there, and the stamp shows them. So an orderer that is a copy or was emptied,
+and of which no node has a marker, now waits for `vouch --continue-from-peers` (`copied_network`). That costs a vouch after every move of a whole network to other disks, which the tests of stored formats now give too.
+
+**What stays.** `restored-nodes.pml` has the cases: a running node is a snapshot or has missed the update, or all look like a new network. Waiting there would make every restart of all orderers need an operator.
+A [later member's peer](restored-orderers-refuse-later-member.md) has its own entry.
 
 **Tests.** `AddedPeerRestoreScenarioTest`, `RestoredNetworkTest`, and `restored-nodes.pml` with `ADDED_PEER`. `orderersWaitAlthoughNoRunningNodeKnowsTheUpdate` is expected to fail.

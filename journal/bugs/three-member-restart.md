@@ -1,6 +1,6 @@
 # With one of three `raft` members down, a restarted orderer needs a vouch
 
-**Open.** One fix was built (8d617eaf) and undone (bd33af3b), because it caused a fork. No release has it.
+**A necessary wait,** unless a vote waits instead. One fix was built (8d617eaf) and undone (bd33af3b), because it caused a fork. No release has it.
 
 **Found by** the project's records (entry 13). A reviewer (a model) saw that the [argument for the wait](marker-peers-down.md) omits own peers that keep running.
 
@@ -51,5 +51,5 @@ or the start must wait.
 
 ## Tests
 
-`ThreeMemberRestartTest` has the wait as an expected failure. `RestoredMarkerHoldersTest` has the conditions of the fork and of the halt; both cases fail on 8d617eaf.
+`ThreeMemberRestartTest` has the wait, and its end at the answer of one peer. `RestoredMarkerHoldersTest` has the conditions of the fork and of the halt; both cases fail on 8d617eaf.
 After the undo, the tester's two scripts ran once each: the restored orderers waited with `marker_peers` and then continued the chain, and the second network committed.

@@ -10,6 +10,13 @@ Our tests had kept the peers running, or had no update.
 
 **Fix.** A peer serves its updates to orderers also while it is not ready, as it does its head and its blocks. Clients still get them only from a ready peer.
 
-A second tester forked the chain with peers of 0.4.0, which still refuse. The orderer now uses its own `updates.bin` when the peer gives no updates. Only the simulator has repeated that case since.
+A second tester forked the chain with peers of 0.4.0, which still refuse. The orderer now uses its own `updates.bin` when the peer gives no updates.
+
+That left a restored `updates.bin`: the orderer could not verify the head, and so took the running peer for a silent one. Now such a peer counts as ahead. The orderer fetches
+its blocks, which contain the updates, and a vouch for the peers waits for them. The head also binds the orderer at once if more than f of the known orderers have signed it.
+
+An unsigned head can be invented. So intact disks wait for it only until its blocks have been overdue for 15 s. After `--continue-from-peers` the wait has no limit,
+because a correct peer can have those blocks offline; the operator must disconnect a peer that lies.
 
 **Test.** `PeerNodeTest.peerThatWaitsForTheOrderersGivesThemTheUpdatesBehindItsHead`, `RestartScenarioTest.restoredOrderersVerifyThePeersHeadsWithTheirOwnUpdates`.
+Seen failing before the last fix: `restoredOrderersTakeUnknownUpdatesFromThePeersBlocks`, with a second decision, and the two tests after it. `restored-orderers.pml` fails under `UNVERIFIED_HEAD_IS_SILENCE`.

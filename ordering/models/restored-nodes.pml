@@ -16,13 +16,18 @@
  *
  * SNAPSHOT_CASE: an orderer and a holder of its marker return from snapshots, and the peer with the
  * block stays down for the orderer's whole wait. After a long outage that is as long as the outage.
- * UNKNOWN_PEER_CASE: the peer with the block is down, and no running node knows its update.
+ * UNKNOWN_PEER_CASE: the peer with the block is down, and no running node knows its update. Moreover,
+ * one of them is a snapshot or has missed the update on an intact disk, or all peers and two orderers
+ * are empty. Otherwise the orderers wait for their operators.
  *
- * Parameters: PEERS, WRITES; optionally ADDED_PEER or FIRST_BLOCK.
+ * With FALSE_VOUCH, every operator vouches for the disk. VOUCH_CASE is then a third case: the peer with
+ * the block is down, and a voter returns from a snapshot.
+ *
+ * Parameters: PEERS, WRITES; optionally ADDED_PEER, FIRST_BLOCK or FALSE_VOUCH.
  * Mutations: IGNORE_KNOWN_UPDATE, IGNORE_REPORTED_UPDATE, NO_ANNOUNCEMENT, NO_ANNOUNCEMENT_WAIT,
  * NEW_NETWORK_SKIPS_PEERS, ORDERERS_WITHOUT_MARKERS_COUNT, COPIED_PEER_CONFIRMS,
- * COPIED_ORDERER_CONFIRMS, COPY_SKIPS_PEERS, NO_OUTAGE_WAIT.
- * NO_SNAPSHOT_CASE and NO_UNKNOWN_PEER_CASE show that each case occurs. UNBOUNDED_OUTAGE_WAIT removes
+ * COPIED_ORDERER_CONFIRMS, COPY_SKIPS_PEERS, NO_OUTAGE_WAIT, COPIES_NEED_NO_VOUCH, VOUCH_ACCEPTS_EMPTY.
+ * NO_SNAPSHOT_CASE, NO_UNKNOWN_PEER_CASE and NO_VOUCH_CASE show that each case occurs. UNBOUNDED_OUTAGE_WAIT removes
  * the first for old snapshots, and then intact disks do not resume.
  */
 #include "common.pml"
@@ -167,6 +172,23 @@ inline apply_rule() {
 #endif
   knowsBlock = knowsBlock || (i < VOTERS && disk[i] == INTACT);
 
+#if !defined(FIRST_BLOCK) && !defined(COPIES_NEED_NO_VOUCH)
+  count_peers((disk[j] != DOWN && disk[j] != EMPTY));
+  isNetworkCopied = disk[i] == COPY || (disk[i] == EMPTY && count > 0);
+  for (j : 0 .. N + FOUNDERS - 1) { isNetworkCopied = isNetworkCopied && !HAS_MARKER(j, i) }
+  haveAllPeersAnswered = haveAllPeersAnswered && !isNetworkCopied;
+#endif
+#ifdef FALSE_VOUCH
+#ifdef VOUCH_ACCEPTS_EMPTY
+  isVouched = disk[i] != COPY;
+#else
+  isVouched = disk[i] == INTACT || disk[i] == SNAPSHOT;
+#endif
+  for (j : 0 .. NODES - 1) { isVouched = isVouched && !REFUTES(j, i) }
+  isAccepted = isAccepted || isVouched;
+  isCurrent = isCurrent || isVouched;
+#endif
+
   if
   :: (haveAllPeersAnswered || isAccepted) && isCurrent -> /* It vouches for itself. */
      resumingOrderers = resumingOrderers | BIT(i);
@@ -182,6 +204,7 @@ inline apply_rule() {
 active proctype system() {
   byte i, j, count;
   bool isCurrent, isAccepted, waitsForOutage, haveAllPeersAnswered, knowsBlock;
+  bool isNetworkCopied, isVouched, isVouchCase;
   bool isSnapshotCase, isUnknownPeerCase, areDisksIntact;
   atomic {
     choose_scenario();
@@ -201,14 +224,22 @@ active proctype system() {
     }
     isSnapshotCase = isSnapshotCase && disk[BLOCK_HOLDER] == DOWN && !doesHolderReturn;
 #ifdef ADDED_PEER
-    isUnknownPeerCase = disk[BLOCK_HOLDER] == DOWN && informedNodes == 0;
+    count_peers((disk[j] != EMPTY));
+    isUnknownPeerCase = count == 0 && (disk[0] == EMPTY) + (disk[1] == EMPTY) + (disk[2] == EMPTY) >= 2;
+    for (j : 0 .. BLOCK_HOLDER - 1) {
+      isUnknownPeerCase = isUnknownPeerCase || disk[j] == INTACT || disk[j] == SNAPSHOT
+    }
+    isUnknownPeerCase = isUnknownPeerCase && disk[BLOCK_HOLDER] == DOWN && informedNodes == 0;
+#endif
+#if defined(FALSE_VOUCH) && !defined(NO_VOUCH_CASE)
+    isVouchCase = disk[BLOCK_HOLDER] == DOWN && (disk[0] == SNAPSHOT || disk[1] == SNAPSHOT);
 #endif
 #ifdef NO_SNAPSHOT_CASE
     isSnapshotCase = false;
 #elif defined(NO_UNKNOWN_PEER_CASE)
     isUnknownPeerCase = false;
 #endif
-    assert(SIZE(forkingOrderers) < 2 || isSnapshotCase || isUnknownPeerCase);
+    assert(SIZE(forkingOrderers) < 2 || isSnapshotCase || isUnknownPeerCase || isVouchCase);
 
 #ifndef FIRST_BLOCK
     areDisksIntact = disk[0] == INTACT && disk[1] == INTACT && disk[2] == DOWN;

@@ -1,5 +1,6 @@
 package org.wuhollow.governance;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -36,6 +37,10 @@ record MarkerHolderCheck(NetworkConfiguration current, NetworkConfiguration next
     try (Transport transport = member.organization().openTransport(() -> current)) {
       Set<Integer> runningIds = findRunningIds(transport);
       while (losesQuorum(runningIds)) {
+        if (!canVoteWithAllNodes()) {
+          throw new IOException(
+              "the update would stop the votes: too few of the peers that then store the orderers' vote markers run before it; add, move or remove one peer at a time");
+        }
         if (System.nanoTime() - deadlineNanos > 0) {
           throw createRefusal(runningIds);
         }
@@ -46,15 +51,32 @@ record MarkerHolderCheck(NetworkConfiguration current, NetworkConfiguration next
   }
 
   /**
-   * Returns false if the update would stop the votes even with all nodes running, since it can be
-   * the only way to replace a network's single peer.
+   * Returns false if the update would stop the votes even with all nodes running, unless smaller
+   * updates can avoid that. It can be the only way to move a single peer, or to replace lost keys.
    */
   boolean losesQuorum(Set<Integer> runningIds) {
-    Set<Integer> allIds =
-        listNodes().stream().map(NodeDefinition::getId).collect(Collectors.toSet());
     return canVote(current, runningIds)
-        && canVote(next, removeMovedIds(allIds))
-        && !canVote(next, removeMovedIds(runningIds));
+        && !canVote(next, removeMovedIds(runningIds))
+        && (canVoteWithAllNodes() || changesOnlySeveralPeers());
+  }
+
+  private boolean canVoteWithAllNodes() {
+    return canVote(
+        next,
+        removeMovedIds(
+            listNodes().stream().map(NodeDefinition::getId).collect(Collectors.toSet())));
+  }
+
+  private boolean changesOnlySeveralPeers() {
+    long changedPeerCount =
+        Sets.symmetricDifference(Set.copyOf(current.getPeers()), Set.copyOf(next.getPeers()))
+            .stream()
+            .map(NodeDefinition::getId)
+            .distinct()
+            .count();
+    return changedPeerCount > 1
+        && current.getOrderers().equals(next.getOrderers())
+        && current.getOrganizations().equals(next.getOrganizations());
   }
 
   /** A moved node is unreachable from the update until its restart at the new address. */

@@ -16,6 +16,7 @@ import org.wuhollow.protocol.Organization;
 class MarkerHolderCheckTest {
   private static final Set<Integer> ALL_IDS = Set.of(1, 2, 3, 4, 11, 12, 13, 14);
   private static final Set<Integer> IDS_WITHOUT_MEMBER_4 = Set.of(1, 2, 3, 11, 12, 13);
+  private static final Genesis FOUNDING_GENESIS = createConfiguration(0).getGenesis();
 
   @Test
   void twoAddedPeersLoseTheQuorumOnlyWhileAMemberIsDown() {
@@ -46,6 +47,47 @@ class MarkerHolderCheckTest {
 
     assertThat(check.losesQuorum(IDS_WITHOUT_MEMBER_4)).isTrue();
     assertThat(check.losesQuorum(ALL_IDS)).isFalse();
+  }
+
+  @Test
+  void singleOrdererLosesItsMarkerPeersOnlyIfSeveralAreReplacedAtOnce() {
+    NetworkConfiguration current = createSingleOrdererConfiguration(11, 12, 13);
+    Set<Integer> runningIds = Set.of(1, 11, 12, 13);
+
+    assertThat(
+            new MarkerHolderCheck(current, createSingleOrdererConfiguration(11, 22, 23))
+                .losesQuorum(runningIds))
+        .isTrue();
+    assertThat(
+            new MarkerHolderCheck(current, createSingleOrdererConfiguration(11, 12, 23))
+                .losesQuorum(runningIds))
+        .isFalse();
+  }
+
+  @Test
+  void onlyMarkerPeerCanMove() {
+    NetworkConfiguration current = createSingleOrdererConfiguration(11);
+    Genesis.Builder moved = current.getGenesis().toBuilder();
+    moved.getConfigurationBuilder().getPeersBuilder(0).setHost("moved.example").setPort(7000);
+    var check =
+        new MarkerHolderCheck(
+            current, NetworkConfiguration.fromGenesis(moved.build().toByteString()));
+
+    assertThat(check.losesQuorum(Set.of(1, 11))).isFalse();
+  }
+
+  /** The last digit of a peer's ID is its organization's. */
+  private static NetworkConfiguration createSingleOrdererConfiguration(int... peerIds) {
+    Genesis.Builder genesis = FOUNDING_GENESIS.toBuilder();
+    Configuration.Builder builder = genesis.getConfigurationBuilder();
+    builder.removeOrderers(3).removeOrderers(2).removeOrderers(1).clearPeers();
+    for (int id : peerIds) {
+      builder.addPeers(
+          id < 20
+              ? FOUNDING_GENESIS.getConfiguration().getPeers(id - 11)
+              : createNode(id, id % 10));
+    }
+    return NetworkConfiguration.fromGenesis(genesis.build().toByteString());
   }
 
   private static NetworkConfiguration createConfiguration(int addedPeerCount) {

@@ -94,9 +94,19 @@ public record CertificateAuthority(TlsCredential root) {
     return new CertificateSubject(root.getOrganizationName(), unit, commonName, signingKey);
   }
 
-  /** Issues a self-signed root if {@code issuer} is null. */
+  /** Issues a credential of no organization. */
+  static TlsCredential issueSelfSignedCredential(Extension extension, Instant now) {
+    var subject = new CertificateSubject("-", CertificateSubject.CLIENT_UNIT, "client", "");
+    return issueCredential(null, subject, now, BACKDATING, extension);
+  }
+
+  /** Issues a self-signed certificate if {@code issuer} is null. */
   private static TlsCredential issueCredential(
-      @Nullable TlsCredential issuer, CertificateSubject subject, Instant now, Duration validity) {
+      @Nullable TlsCredential issuer,
+      CertificateSubject subject,
+      Instant now,
+      Duration validity,
+      Extension... extensions) {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
@@ -109,14 +119,16 @@ public record CertificateAuthority(TlsCredential root) {
                   subject,
                   keyPair.getPublic(),
                   now,
-                  validity)
+                  validity,
+                  extensions)
               : signCertificate(
                   getSubjectName(issuer),
                   issuer.privateKey(),
                   subject,
                   keyPair.getPublic(),
                   now,
-                  validity);
+                  validity,
+                  extensions);
       return new TlsCredential(
           keyPair.getPrivate(),
           certificate,
@@ -136,7 +148,8 @@ public record CertificateAuthority(TlsCredential root) {
       CertificateSubject subject,
       PublicKey publicKey,
       Instant now,
-      Duration validity) {
+      Duration validity,
+      Extension... extensions) {
     boolean isAuthority = subject.unit().equals(CertificateSubject.AUTHORITY_UNIT);
     var builder =
         new JcaX509v3CertificateBuilder(
@@ -150,6 +163,9 @@ public record CertificateAuthority(TlsCredential root) {
       builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority));
       int usage = isAuthority ? KeyUsage.keyCertSign : KeyUsage.digitalSignature;
       builder.addExtension(Extension.keyUsage, true, new KeyUsage(usage));
+      for (Extension extension : extensions) {
+        builder.addExtension(extension);
+      }
       var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey);
       return TlsCredential.parseCertificate(builder.build(signer).getEncoded());
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {

@@ -3,9 +3,13 @@ package org.wuhollow.transport;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.wuhollow.protocol.SignedHeader;
 
 /**
  * Accepts any member as a client, and one node as the server. The node's name replaces the host
@@ -14,9 +18,14 @@ import javax.net.ssl.X509ExtendedTrustManager;
 final class MemberTrustManager extends X509ExtendedTrustManager {
   private final CertificateVerifier verifier;
   private final int expectedServerId;
+  private final Supplier<Consumer<List<SignedHeader>>> headerListener;
 
   /** An {@code expectedServerId} of 0 accepts no server. */
-  MemberTrustManager(CertificateVerifier verifier, int expectedServerId) {
+  MemberTrustManager(
+      CertificateVerifier verifier,
+      int expectedServerId,
+      Supplier<Consumer<List<SignedHeader>>> headerListener) {
+    this.headerListener = headerListener;
     this.verifier = verifier;
     this.expectedServerId = expectedServerId;
   }
@@ -24,7 +33,15 @@ final class MemberTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    verifier.verifyCertificate(chain);
+    try {
+      verifier.verifyCertificate(chain);
+    } catch (CertificateException refusal) {
+      List<SignedHeader> headers = HeaderCertificate.readHeaders(chain[0]);
+      if (!headers.isEmpty()) {
+        headerListener.get().accept(headers);
+      }
+      throw refusal;
+    }
   }
 
   @Override

@@ -24,10 +24,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.SignedHeader;
 
 /**
  * The servers and channels of one node or client, all with mutual TLS 1.3. Thread-safe.
@@ -61,6 +64,11 @@ public final class Transport implements AutoCloseable {
   private final Map<Integer, NodeChannel> sharedChannels = new HashMap<>();
   private final Set<NodeChannel> openChannels = ConcurrentHashMap.newKeySet();
   private final List<RpcServer> servers = new ArrayList<>();
+
+  /** Native TLS callbacks retain this reference for good, so {@link #close} resets it. */
+  private final AtomicReference<Consumer<List<SignedHeader>>> headerListener =
+      new AtomicReference<>(ignored -> {});
+
   private volatile boolean isClosed;
 
   /**
@@ -167,11 +175,22 @@ public final class Transport implements AutoCloseable {
     return openChannel(getNode(nodeId), windowBytes);
   }
 
-  /** Returns the configuration that decides whom this transport trusts and can reach. */
+  /** Shows {@code headers} to a node that refuses the own certificate. Blocks until it has them. */
+  public void presentHeaders(int nodeId, List<SignedHeader> headers) throws IOException {
+    HeaderCertificate.presentHeaders(
+        resolveAddress(getNode(nodeId)), createTrustManager(nodeId), headers, clock.instant());
+  }
+
+  /** {@code listener} gets what any caller of {@link #presentHeaders} sends, on an event loop. */
+  public void setHeaderListener(Consumer<List<SignedHeader>> listener) {
+    headerListener.set(listener);
+  }
+
   HostAndPort resolveAddress(NodeDefinition node) {
     return addressOverrides.resolveAddress(node.getHost(), node.getPort());
   }
 
+  /** Returns the configuration that decides whom this transport trusts and can reach. */
   public NetworkConfiguration getConfiguration() {
     return verifier.getConfiguration();
   }
@@ -212,6 +231,7 @@ public final class Transport implements AutoCloseable {
       isClosed = true;
       startedServers = List.copyOf(servers);
     }
+    headerListener.set(ignored -> {});
     openChannels.forEach(NodeChannel::shutdownNow);
     startedServers.forEach(RpcServer::close);
   }
@@ -249,11 +269,15 @@ public final class Transport implements AutoCloseable {
     return channel;
   }
 
+  private MemberTrustManager createTrustManager(int expectedServerId) {
+    return new MemberTrustManager(verifier, expectedServerId, headerListener::get);
+  }
+
   private SslContext buildSslContext(SslContextBuilder builder, int expectedServerId) {
     try {
       return GrpcSslContexts.configure(builder)
           .protocols("TLSv1.3")
-          .trustManager(new MemberTrustManager(verifier, expectedServerId))
+          .trustManager(createTrustManager(expectedServerId))
           .build();
     } catch (SSLException e) {
       throw new UncheckedIOException("cannot initialize TLS", e);

@@ -37,11 +37,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,7 @@ import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.NodeSignature;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SignedHeader;
 
 /** Organization 1 (north) runs orderer 1 and peer 2; organization 2 (south) runs peer 3. */
 class TransportTest {
@@ -245,6 +248,37 @@ class TransportTest {
       assertThatThrownBy(() -> callAs(credential)).hasMessageStartingWith("UNAVAILABLE");
     }
     assertThat(callAs(issueNode(south, "south-peer1")).nodeId()).isEqualTo(3);
+  }
+
+  @Test
+  void serverGetsTheHeadersOfANonMemberThatFitAndAdmitsNoConnection() throws Exception {
+    startServer(issueNode(north, "orderer1"));
+    Transport server = transports.getLast();
+    var received = new CompletableFuture<List<SignedHeader>>();
+    server.setHeaderListener(received::complete);
+    List<SignedHeader> headers =
+        IntStream.range(0, 6)
+            .mapToObj(
+                index ->
+                    SignedHeader.newBuilder()
+                        .setHeader(ByteString.copyFrom(new byte[5_000 + index]))
+                        .build())
+            .toList();
+
+    openTransport(CertificateAuthority.generate("east", now).issueClientCredential(now, VALIDITY))
+        .presentHeaders(1, headers);
+
+    assertThat(received.get(1, TimeUnit.MINUTES)).isEqualTo(headers.subList(0, 4));
+    assertThat(server.getCounters().openedConnections().sum()).isZero();
+  }
+
+  @Test
+  void headersArePresentedOnlyToTheExpectedNode() throws IOException {
+    startServer(issueNode(north, "north-peer1"));
+    Transport client = openTransport(issueNode(south, "south-peer1"));
+
+    assertThatThrownBy(() -> client.presentHeaders(1, List.of(SignedHeader.getDefaultInstance())))
+        .hasStackTraceContaining("expected node 1");
   }
 
   @Test

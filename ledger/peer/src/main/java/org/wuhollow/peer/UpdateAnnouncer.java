@@ -3,10 +3,17 @@ package org.wuhollow.peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.slf4j.Logger;
@@ -17,14 +24,18 @@ import org.wuhollow.peer.commit.ChainHead;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.AnnouncementResponse;
 import org.wuhollow.protocol.replication.AnnouncementServiceGrpc;
 import org.wuhollow.protocol.replication.UpdateAnnouncement;
+import org.wuhollow.transport.HeaderCertificate;
 
 /**
  * Sends configuration updates to the orderers that lack them. An orderer that is restored from
- * before this peer was added or moved cannot ask it for its head, and would replace its blocks.
+ * before this peer was added or moved cannot ask it for its head, and would replace its blocks. One
+ * from before this peer's organization joined even refuses its certificate, and gets final headers
+ * in a {@link HeaderCertificate} instead.
  */
 final class UpdateAnnouncer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UpdateAnnouncer.class);
@@ -46,6 +57,14 @@ final class UpdateAnnouncer implements AutoCloseable {
   /** Belongs to the executor. */
   private final Set<Integer> calledOrdererIds = new HashSet<>();
 
+  /** The orderers whose last call is pending or has failed. */
+  private final Set<Integer> silentOrdererIds = ConcurrentHashMap.newKeySet();
+
+  private final Set<Integer> handshakeOrdererIds = ConcurrentHashMap.newKeySet();
+
+  /** By configuration number. Belongs to the executor. */
+  private final Map<Long, Optional<SignedHeader>> updateHeaders = new HashMap<>();
+
   UpdateAnnouncer(NodeContext context, Ledger ledger) {
     this.context = context;
     this.ledger = ledger;
@@ -62,7 +81,11 @@ final class UpdateAnnouncer implements AutoCloseable {
     // Every orderer can ask a peer that is as the genesis defines it.
     if (self != null && !self.equals(context.getGenesisConfiguration().findPeer(self.getId()))) {
       for (NodeDefinition orderer : configuration.getOrderers()) {
+        if (silentOrdererIds.contains(orderer.getId()) && mayBeRefused(configuration, self)) {
+          presentHeaders(orderer.getId());
+        }
         if (calledOrdererIds.add(orderer.getId())) {
+          silentOrdererIds.add(orderer.getId());
           runStep(
               orderer.getId(),
               () -> callOrderer(orderer.getId(), UpdateAnnouncement.getDefaultInstance()));
@@ -72,6 +95,58 @@ final class UpdateAnnouncer implements AutoCloseable {
     long intervalMs =
         Math.max(MIN_INTERVAL_MS, INTERVAL_PER_PEER_MS * configuration.getPeers().size());
     var _ = executor.schedule(this::askOrderers, intervalMs, MILLISECONDS);
+  }
+
+  private boolean mayBeRefused(NetworkConfiguration configuration, NodeDefinition self) {
+    int organizationId = self.getOrganizationId();
+    Organization founder = context.getGenesisConfiguration().findOrganization(organizationId);
+    return founder == null
+        || !founder
+            .getTlsRootsList()
+            .equals(
+                Objects.requireNonNull(configuration.findOrganization(organizationId))
+                    .getTlsRootsList());
+  }
+
+  private void presentHeaders(int ordererId) {
+    List<SignedHeader> headers = listProofHeaders();
+    if (!handshakeOrdererIds.add(ordererId)) {
+      return;
+    }
+    Thread.ofVirtual()
+        .name("announcer-handshake")
+        .start(
+            () -> {
+              try {
+                context.getTransport().presentHeaders(ordererId, headers);
+              } catch (IOException | RuntimeException e) {
+                LOG.debug("Cannot present the headers to orderer {}", ordererId, e);
+              } finally {
+                handshakeOrdererIds.remove(ordererId);
+              }
+            });
+  }
+
+  /** An orderer may know none of the head's signers, but knows those of the next update's block. */
+  private List<SignedHeader> listProofHeaders() {
+    ChainHead head = ledger.getHead();
+    List<SignedHeader> headers = new ArrayList<>(List.of(head.signedHeader()));
+    long lastNumber = head.configuration().getNumber();
+    long firstNumber = Math.max(1, lastNumber - (HeaderCertificate.MAX_HEADER_COUNT - 2));
+    updateHeaders.keySet().removeIf(number -> number < firstNumber);
+    for (long number = lastNumber; number >= firstNumber; number--) {
+      updateHeaders.computeIfAbsent(number, this::findUpdateHeader).ifPresent(headers::add);
+    }
+    return headers;
+  }
+
+  private Optional<SignedHeader> findUpdateHeader(long number) {
+    try {
+      return ledger.findConfigurationHeader(number);
+    } catch (RuntimeException e) {
+      LOG.debug("Cannot read the header of update {}", number, e);
+      return Optional.empty();
+    }
   }
 
   /** A removed orderer or an unreadable update must not end the later calls. */
@@ -91,6 +166,7 @@ final class UpdateAnnouncer implements AutoCloseable {
 
           @Override
           public void onNext(AnnouncementResponse response) {
+            silentOrdererIds.remove(ordererId);
             knownNumber = response.getKnownConfigurationNumber();
           }
 

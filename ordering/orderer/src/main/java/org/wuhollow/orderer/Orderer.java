@@ -1,6 +1,7 @@
 package org.wuhollow.orderer;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.wuhollow.orderer.admission.Admission;
 import org.wuhollow.orderer.catchup.AnnouncementVerifier;
 import org.wuhollow.orderer.catchup.BlockFetcher;
 import org.wuhollow.orderer.catchup.BlockServer;
+import org.wuhollow.orderer.catchup.DiscardedChain;
 import org.wuhollow.orderer.catchup.PeerBlockFetcher;
 import org.wuhollow.orderer.catchup.PeerBlockRepairer;
 import org.wuhollow.orderer.catchup.PeerHeadSurvey;
@@ -40,6 +42,7 @@ import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.PayloadWaste;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.SubmitResponse;
 import org.wuhollow.protocol.replication.OrdererMessage;
 import org.wuhollow.protocol.replication.UpdateAnnouncement;
@@ -188,6 +191,21 @@ public final class Orderer implements AutoCloseable {
     latestKnownConfiguration = configuration;
   }
 
+  /** Must precede {@link #start}. Throws if this disk holds a block of {@code chain}. */
+  public void setDiscardedChain(DiscardedChain chain) throws IOException {
+    ChainTip tip = store.getTip();
+    if (chain.containsBlock(tip.height(), tip.timeMs())) {
+      throw new IOException(
+          "the file %s discards the stored block %s, since it keeps height %s; correct the file, or move %s away"
+              .formatted(
+                  DiscardedChain.FILE_NAME,
+                  tip.height(),
+                  chain.keptHeight(),
+                  environment.dataDirectory()));
+    }
+    survey.setDiscardedChain(chain);
+  }
+
   /** The TLS roots and addresses of a later configuration may be needed to fetch its blocks. */
   private void learnConfiguration(NetworkConfiguration configuration) {
     if (configuration.getNumber() > getLatestConfiguration().getNumber()) {
@@ -209,6 +227,13 @@ public final class Orderer implements AutoCloseable {
             getLatestConfiguration(),
             /* needsUpdateHeader= */ status.isCurrent()));
     return getLatestConfiguration().getNumber();
+  }
+
+  /** Takes headers from anyone, since a member that joined after a backup cannot connect. */
+  public void acceptUnauthenticatedHeaders(List<SignedHeader> headers) {
+    if (!status.isCurrent()) {
+      announcements.applyHeaders(headers, getLatestConfiguration());
+    }
   }
 
   public OrdererStatus getStatus() {

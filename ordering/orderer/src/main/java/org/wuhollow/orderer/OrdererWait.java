@@ -22,6 +22,15 @@ public record OrdererWait(Reason reason, List<Integer> peerIds) {
         "The other orderers cannot confirm this disk, and too few nodes with its vote markers have"
             + " answered. Start the nodes in waiting_for and waiting_for_peers. If that is"
             + " impossible and the disk was neither restored nor replaced, run 'wuhollow vouch'."),
+    LOST_STATE(
+        "All orderers run, but those in waiting_for have no state of this configuration, and the"
+            + " vote markers cannot confirm this disk. If it was neither restored nor replaced, run"
+            + " 'wuhollow vouch'. Otherwise start all peers, and see 'wuhollow vouch"
+            + " --continue-from-peers' in docs/reference/rejoin.md."),
+    COPIED_NETWORK(
+        "This disk is a copy or was emptied, and no node has kept its vote markers, so none may know"
+            + " of a peer that was added since. Start every peer, also such a one. Then run"
+            + " 'wuhollow vouch --continue-from-peers'."),
     SILENT_PEERS(
         "This disk is a copy, or it and the nodes with its vote markers were down for over 10"
             + " minutes, as restored snapshots appear to be. Start the peers in waiting_for_peers,"
@@ -34,7 +43,9 @@ public record OrdererWait(Reason reason, List<Integer> peerIds) {
     PEER_BLOCKS(
         "The peers in waiting_for_peers hold final blocks that this orderer lacks. Keep one of them"
             + " running. The orderer fetches the blocks once a quorum of orderers can vote."
-            + " If they are lost, see 'wuhollow vouch --continue-from-peers' in docs/reference/rejoin.md."),
+            + " If no peer is listed, give it a current updates.bin, or correct its file"
+            + " discarded-chain. If the blocks are lost, see 'wuhollow vouch --continue-from-peers'"
+            + " in docs/reference/rejoin.md."),
     UPDATE_BLOCK(
         "The updates.bin of an orderer, or of the peers in waiting_for_peers, has a configuration"
             + " update whose block no running node supplies. Start the nodes that have the block. If"

@@ -250,7 +250,24 @@ final class RejoinGuard {
   private boolean haveAllAnswered(DiskVerdict verdict, List<Integer> silentIds) {
     return silentIds.isEmpty()
         && !isUpdateBlockMissing()
-        && (isDiskConfirmed(verdict) || statusExchange.haveAllReported());
+        && (isDiskConfirmed(verdict)
+            || (statusExchange.haveAllReported() && !isNetworkCopied(verdict)));
+  }
+
+  /**
+   * If this disk and all its holders are copies, their updates.bin can be as old. "All peers" then
+   * omits those that were added later, and only the operator knows of them.
+   */
+  private boolean isNetworkCopied(DiskVerdict verdict) {
+    return verdict.isCopiedWithAllHolders() && survey.getHighestHead().height() > 0;
+  }
+
+  /** All orderers have answered the plugin, too many without state, and no marker can help. */
+  private boolean needsVouch(DiskVerdict verdict) {
+    return !verdict.isConfirmable()
+        && !isNetworkCopied(verdict)
+        && statusExchange.haveAllReported()
+        && !consensus.get().getStatus().awaitedOrdererIds().isEmpty();
   }
 
   private void permitVoting(DiskVerdict verdict) {
@@ -274,7 +291,7 @@ final class RejoinGuard {
   }
 
   private boolean hasHighestHead() {
-    return durableHeight >= survey.getHighestHead().height();
+    return durableHeight >= survey.getRequiredHeight();
   }
 
   private boolean areBlocksOverdue() {
@@ -284,6 +301,9 @@ final class RejoinGuard {
   private OrdererWait describeWait(DiskVerdict verdict, List<Integer> silentIds) {
     if (!isDiskAccepted() && !verdict.refutingHolderIds().isEmpty()) {
       return new OrdererWait(Reason.OLD_DISK, silentIds);
+    }
+    if (!isDiskConfirmed(verdict) && needsVouch(verdict)) {
+      return new OrdererWait(Reason.LOST_STATE, silentIds);
     }
     if (!isDiskConfirmed(verdict) && !silentIds.isEmpty()) {
       return new OrdererWait(Reason.MARKER_PEERS, silentIds);
@@ -298,6 +318,9 @@ final class RejoinGuard {
     }
     if (hasPeerBlocks() && isUpdateBlockMissing() && !hasSurveyTimedOut(verdict)) {
       return new OrdererWait(Reason.UPDATE_BLOCK, survey.listPeerIdsWithLaterUpdate());
+    }
+    if (!isDiskConfirmed(verdict) && isNetworkCopied(verdict) && statusExchange.haveAllReported()) {
+      return new OrdererWait(Reason.COPIED_NETWORK, List.of());
     }
     return isDiskConfirmed(verdict)
         ? new OrdererWait(Reason.QUORUM, List.of())

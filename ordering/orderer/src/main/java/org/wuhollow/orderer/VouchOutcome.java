@@ -13,7 +13,7 @@ public sealed interface VouchOutcome {
   /** The orderer has ended one epoch, and not yet started the next. */
   record BetweenEpochs() implements VouchOutcome {}
 
-  /** The disk's files are a copy, on which the orderer has not caught up yet. */
+  /** The disk's files are a copy or a replacement, on which the orderer has not caught up yet. */
   record CopiedDisk() implements VouchOutcome {}
 
   /** The markers at the nodes {@code holderNames} show a vote that the disk has forgotten. */

@@ -123,6 +123,22 @@ class RestoreAcrossUpdateTest {
     assertThat(isVoterDiskCurrent()).isFalse();
   }
 
+  /** The running nodes see the same as in the previous test, so intact disks must wait too. */
+  @Test
+  void intactHolderThatMissedTheAdditionOfItsPeerAbstainsUntilAFurtherOrdererRuns() {
+    addHolderPeerDuringItsOutage(SECOND_EPOCH_START);
+    waitForSecondEpoch(2);
+    castVote(2, SECOND_EPOCH_START);
+    restoreBackups();
+
+    startOrderer(HOLDER_ID, FIRST_EPOCH_VOTE);
+    startOrderer(VOTER_ID, SECOND_EPOCH_START);
+
+    assertThat(isVoterDiskCurrent()).isFalse();
+    startOrderer(2, SECOND_EPOCH_START);
+    assertThat(isVoterDiskCurrent()).isTrue();
+  }
+
   @Test
   void holderThatMissedTheAdditionOfItsPeerAbstainsIfItsDiskIsOlderThanItsLastVote() {
     addHolderPeerDuringItsOutage(SECOND_EPOCH_VOTE);

@@ -143,7 +143,7 @@ final class Rejoiner {
   }
 
   List<Integer> listAwaitedOrdererIds() {
-    return isCollectingAnswers() ? round.getWaitingForOrdererIds() : List.of();
+    return isCollectingAnswers() ? round.getWaitingForOrdererIds(createLocalAnswer()) : List.of();
   }
 
   boolean isExpected(RejoinResponse response) {
@@ -260,12 +260,16 @@ final class Rejoiner {
   }
 
   private boolean isRoundComplete() {
+    return (arePeersChecked || round.isConfirmedByOthers())
+        && round.isComplete(createLocalAnswer());
+  }
+
+  private RejoinAnswer<Certificate> createLocalAnswer() {
     boolean provesDecision =
         store.getLock().getSequence() > 0
             || environment.chain().getHighestCommit().getSequence() > 0
             || environment.chain().getDecidedSequence() > 0;
-    return (arePeersChecked || round.isConfirmedByOthers())
-        && round.isComplete(new RejoinAnswer<>(getRejoinStatus(), provesDecision, store.getLock()));
+    return new RejoinAnswer<>(getRejoinStatus(), provesDecision, store.getLock());
   }
 
   /** A decision in a later view supersedes the lock, whose entries may then be gone everywhere. */

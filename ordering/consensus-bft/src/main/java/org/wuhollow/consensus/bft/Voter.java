@@ -181,6 +181,10 @@ final class Voter {
       bufferedProposals.pollFirstEntry();
       if (verdict == ProposalVerdict.ACCEPTED) {
         appendEntry(proposal.entry());
+        if (environment.durability().attestor().isBacklogged()) {
+          // This vote is dropped, but a later one stands for it, and so must follow its batches.
+          environment.application().runWhenBatchesDurable(proposal.entry().value(), () -> {});
+        }
         castVote(
             Phase.PREPARE,
             tipId,

@@ -35,6 +35,20 @@ class ClusterScenarioTest {
   }
 
   @Test
+  void proposalWaitsUntilTheLeadersBatchesAreDurable() {
+    TestCluster cluster = TestCluster.startAll(4);
+    long batchSyncMs = 10 * FSYNC_MS;
+    cluster.get(cluster.getLeaderId(0)).batchSyncMs = batchSyncMs;
+    cluster.sentMessages.clear();
+
+    cluster.submit("a");
+    cluster.events.runFor(batchSyncMs - 1);
+
+    assertThat(cluster.sentMessages).noneMatch(e -> e.message() instanceof Message.PrePrepare);
+    cluster.waitUntil(() -> cluster.isDecided("a"), NORMAL_LATENCY_MS);
+  }
+
+  @Test
   void pipelinedValuesDoNotWaitForEachOther() {
     TestCluster cluster = TestCluster.startAll(7);
     submitValues(cluster, "v", 100, 10);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,7 @@ import org.wuhollow.consensus.bft.message.Statement;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.orderer.consensus.DecisionPosition;
 import org.wuhollow.orderer.consensus.DecisionProgress;
+import org.wuhollow.orderer.consensus.DiskAttestor;
 import org.wuhollow.orderer.consensus.ProposalVerdict;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
@@ -74,6 +76,29 @@ class ScriptedPeerTest extends ScriptedPeers {
     cluster.events.runFor(Timeouts.TICK_MS);
     assertThat(replica.getStatus().view()).isEqualTo(2);
     assertThat(listOwnVotes()).doesNotContain(PREPARE_A);
+  }
+
+  @Test
+  void batchesOfADroppedPrepareVoteAreSyncedBeforeThoseOfTheNext() {
+    var isBacklogged = new AtomicBoolean(true);
+    cluster.attestor =
+        new DiskAttestor() {
+          @Override
+          public boolean isBacklogged() {
+            return isBacklogged.get();
+          }
+        };
+    cluster.crash(7);
+    openFirstView();
+    propose(ENTRY_A);
+    assertThat(listOwnVotes()).isEmpty();
+
+    isBacklogged.set(false);
+    Entry child = createEntry(ENTRY_A.id(), "c");
+    propose(child);
+
+    assertThat(listOwnVotes()).containsExactly(new Statement(Phase.PREPARE, 1, child.id()));
+    assertThat(replica.syncedValues).containsExactly("a", "c");
   }
 
   @Test

@@ -32,6 +32,7 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
   final InMemoryFileSystem disk;
   final Consensus consensus;
   final Set<String> decidedValues = new LinkedHashSet<>();
+  final Set<String> syncedValues = new LinkedHashSet<>();
   Predicate<String> proposalFilter = _ -> true;
   DecisionPosition lastPosition = DecisionPosition.START;
   ProposalVerdict verdict = ProposalVerdict.ACCEPTED;
@@ -100,6 +101,7 @@ final class TestReplica implements ConsensusApplication, Scheduler, MessageSigne
 
   @Override
   public void runWhenBatchesDurable(ByteString value, Runnable action) {
+    syncedValues.add(value.toStringUtf8());
     schedule(batchSyncMs, action);
   }
 

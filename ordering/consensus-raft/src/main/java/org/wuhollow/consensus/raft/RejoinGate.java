@@ -207,7 +207,9 @@ final class RejoinGate {
   }
 
   List<Integer> getAwaitedOrdererIds() {
-    return attempt == null ? List.of() : attempt.round().getWaitingForOrdererIds();
+    return attempt == null
+        ? List.of()
+        : attempt.round().getWaitingForOrdererIds(toAnswer(createReply(attempt.question())));
   }
 
   void onLeaderContact() {
@@ -319,6 +321,10 @@ final class RejoinGate {
         state.yieldToTerm(fencedTerm);
       }
     }
+    return createReply(question);
+  }
+
+  private RejoinReply createReply(RejoinQuestion question) {
     RejoinStatus rejoinStatus =
         isEstablished ? RejoinStatus.ESTABLISHED : marker.getInitialRejoinStatus();
     return new RejoinReply(

@@ -5,7 +5,6 @@ import static org.wuhollow.consensus.liveness.ScriptedCluster.CORRECT_IDS;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

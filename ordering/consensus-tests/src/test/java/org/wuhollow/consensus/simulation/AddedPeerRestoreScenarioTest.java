@@ -2,6 +2,8 @@ package org.wuhollow.consensus.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,9 +87,76 @@ class AddedPeerRestoreScenarioTest extends ScriptedScenario {
     assertChainIsContinued();
   }
 
-  /** A peer of a member that joined later is unreachable too, since TLS refuses it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesWaitForTheirOperatorsAlthoughAllKnownPeersAnswer(boolean isEmptied)
+      throws IOException {
+    for (Machine machine : machines) {
+      machine.restoreBackupFiles();
+      if (isEmptied) {
+        machine.getDisk().deleteRecursively(Path.of("/data"));
+      }
+    }
+    peers.stopPeer(addedPeerId, FOREVER_MS);
+
+    machines.forEach(Machine::start);
+    events.runFor(TIMEOUT_MS);
+
+    assertThat(machines).noneMatch(Machine::isCurrent);
+    assertThat(machines.getFirst().getStatus().currentWait().reason())
+        .isEqualTo(Reason.COPIED_NETWORK);
+    peers.startAllPeers();
+    announceUpdate(ADDING_ORGANIZATION_ID, getHeader(UPDATE_HEIGHT));
+    assertChainIsContinued();
+  }
+
+  /** As from a peer of a member that joined later, whose certificate the orderers refuse. */
+  @ParameterizedTest
+  @ValueSource(longs = {UPDATE_HEIGHT, UPDATE_HEIGHT + 3})
+  void orderersWaitForTheBlocksOfAHeaderFromANonMember(long headerHeight) {
+    machines.forEach(Machine::start);
+    for (int count = 0; count < 10; count++) {
+      events.runFor(1_000);
+      if (count == 4) {
+        continueFromPeers();
+      }
+      presentHeader(getHeader(headerHeight));
+    }
+
+    assertWaiting(Reason.PEER_BLOCKS, List.of());
+    stopOrderers(machines);
+    machines.forEach(machine -> machine.recordConfiguration(updatedConfiguration));
+    machines.forEach(Machine::start);
+    assertChainIsContinued();
+  }
+
   @Test
-  @ExpectedFailure("restored orderers replace the blocks of a stopped peer that no node knows of")
+  void headerFromANonMemberWithOnlyTheLiarsSignaturesStopsNoOrderer() {
+    SignedHeader header = getHeader(UPDATE_HEIGHT + 3);
+    machines.forEach(Machine::start);
+
+    for (List<Integer> indexes : List.of(List.of(0, 1), List.of(0, 1, 1))) {
+      presentHeader(
+          header.toBuilder()
+              .clearSignatures()
+              .addAllSignatures(indexes.stream().map(header::getSignatures).toList())
+              .build());
+      events.runFor(100);
+    }
+    presentHeader(SignedHeader.getDefaultInstance());
+
+    waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
+  }
+
+  private void presentHeader(SignedHeader header) {
+    machines.forEach(
+        machine -> machine.call(orderer -> orderer.acceptUnauthenticatedHeaders(List.of(header))));
+  }
+
+  /** The orderers see what intact ones see after the peers have lost their markers. */
+  @Test
+  @ExpectedFailure(
+      "orderers from snapshots replace the blocks of a stopped peer that no node knows of")
   void orderersWaitAlthoughNoRunningNodeKnowsTheUpdate() {
     peers.stopPeer(addedPeerId, FOREVER_MS);
 

@@ -2,6 +2,7 @@ package org.wuhollow.consensus.simulation;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererListener;
 import org.wuhollow.orderer.OrdererStatus;
+import org.wuhollow.orderer.catchup.DiscardedChain;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.marker.MarkerProtocol;
 import org.wuhollow.orderer.marker.MarkerState;
@@ -60,6 +62,7 @@ final class Machine implements OrdererListener {
   private Runnable commitVoteAction;
   private OptionalMarker falseMarker;
   private NetworkConfiguration recordedConfiguration;
+  private DiscardedChain discardedChain = DiscardedChain.NONE;
   private boolean isDiskFailing;
   private boolean isDiskReplaced;
   private long slowDiskDelayMs;
@@ -146,6 +149,11 @@ final class Machine implements OrdererListener {
           if (recordedConfiguration != null) {
             orderer.setLatestKnownConfiguration(recordedConfiguration);
           }
+          try {
+            orderer.setDiscardedChain(discardedChain);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+          }
           orderer.start();
           if (isByzantine() && world.random().nextBoolean()) {
             orderer.vouchForDisk();
@@ -225,6 +233,10 @@ final class Machine implements OrdererListener {
   /** Gives the later processes an {@code updates.bin} that leads to {@code configuration}. */
   void recordConfiguration(NetworkConfiguration configuration) {
     recordedConfiguration = configuration;
+  }
+
+  void recordDiscardedChain(DiscardedChain chain) {
+    discardedChain = chain;
   }
 
   void takeBackup() {

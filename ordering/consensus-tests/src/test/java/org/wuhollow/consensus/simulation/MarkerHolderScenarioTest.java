@@ -14,7 +14,6 @@ import org.wuhollow.orderer.VouchOutcome;
 import org.wuhollow.orderer.marker.MarkerProtocol;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VouchRequest;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Orderers whose marker holders are absent, replaced or lying. */
 class MarkerHolderScenarioTest extends ScriptedScenario {
@@ -134,19 +133,54 @@ class MarkerHolderScenarioTest extends ScriptedScenario {
   }
 
   /** rejoin-epochs.pml forks if a provisional marker counts in a later epoch. */
-  @Test
-  @ExpectedFailure("an orderer that missed an update with provisional markers needs a vouch")
-  void bareQuorumResumesWithAnOrdererWhoseMarkersWereProvisionalAtAMissedUpdate() {
-    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
-    orderUpdateWithoutOrderer1();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ordererWithProvisionalMarkersAtAMissedUpdateNeedsAFurtherOrdererOrAVouch(boolean isVouched) {
+    missUpdateWithProvisionalMarkers();
     stopOrderers(selectMachines(4));
-    OptionalMarker.Builder provisional = createMarker(0).toBuilder();
-    provisional.getMarkerBuilder().setIsProvisional(true);
-    listPeerIds().forEach(id -> peers.setFalseMarker(id, provisional.build()));
 
     startOrderers(1);
 
+    events.runFor(TIMEOUT_MS);
+    assertThat(machines.getFirst().getStatus().currentWait().reason()).isEqualTo(Reason.ORDERERS);
+    assertThat(machines.getFirst().getStatus().awaitedOrdererIds()).containsExactly(4);
+    if (isVouched) {
+      assertThat(vouchForOrderer1()).isEqualTo(new VouchOutcome.Accepted());
+    } else {
+      startOrderers(4);
+    }
     orderBlocks(1);
+  }
+
+  @Test
+  void ordererThatNoStoppedPeerCanConfirmAsksForAVouch() {
+    missUpdateWithProvisionalMarkers();
+    workload.submitBundle(machines.getLast(), () -> {});
+    events.runFor(3_000);
+    stopOrderers(selectMachines(4));
+    machines.getLast().eraseDisk();
+    int stoppedPeerId = listOwnPeerIds(4).getFirst();
+    peers.stopPeer(stoppedPeerId, FOREVER_MS);
+
+    startOrderers(1, 4);
+
+    events.runFor(TIMEOUT_MS);
+    assertThat(machines.getFirst().getStatus().currentWait())
+        .isEqualTo(new OrdererWait(Reason.LOST_STATE, List.of(stoppedPeerId)));
+    peers.startAllPeers();
+    events.runFor(TIMEOUT_MS);
+    assertThat(machines.getFirst().getStatus().currentWait())
+        .isEqualTo(new OrdererWait(Reason.LOST_STATE, List.of()));
+    assertThat(vouchForOrderer1()).isEqualTo(new VouchOutcome.Accepted());
+    orderBlocks(1);
+  }
+
+  private void missUpdateWithProvisionalMarkers() {
+    startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    orderUpdateWithoutOrderer1();
+    OptionalMarker.Builder provisional = createMarker(0).toBuilder();
+    provisional.getMarkerBuilder().setIsProvisional(true);
+    listPeerIds().forEach(id -> peers.setFalseMarker(id, provisional.build()));
   }
 
   @ParameterizedTest

@@ -13,7 +13,6 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererWait.Reason;
 import org.wuhollow.protocol.SignedHeader;
-import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 /** Scripted restarts and restores. */
@@ -573,26 +572,6 @@ class RestartScenarioTest extends ScriptedScenario {
     machines.getFirst().eraseDisk();
 
     startOrderers(1);
-
-    orderBlocks(1);
-  }
-
-  @Test
-  @ExpectedFailure("after a fork, a peer that shows the longer, discarded chain stops the orderers")
-  void orderersContinueTheKeptChainAlthoughAPeerShowsTheDiscardedOne() {
-    ScriptedScenario discarded = new ScriptedScenario() {};
-    discarded.startNetwork(4, Topology.Change.NONE);
-    discarded.orderBlocks(9);
-    startNetwork(4, Topology.Change.NONE);
-    stopOrderers(machines);
-    int peerId = listPeerIds().getLast();
-    discarded
-        .machines
-        .getFirst()
-        .call(orderer -> peers.setFalseHead(peerId, orderer.getBlockSource().getHeadHeader()));
-
-    machines.forEach(Machine::start);
-    continueFromPeers();
 
     orderBlocks(1);
   }

@@ -87,6 +87,25 @@ class RestoredMarkersScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void emptiedDiskRefusesAVouchAlthoughNoRunningNodeHasABlockOrAMarker() throws IOException {
+    startNetwork(4, Topology.Change.NONE);
+    stopOrderers(machines);
+    listPeerIds().forEach(id -> peers.stopPeer(id, FOREVER_MS));
+    for (Machine machine : machines) {
+      machine.getDisk().deleteRecursively(Path.of("/data"));
+    }
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      stopOrderers(machines);
+      machines.forEach(Machine::start);
+      events.runFor(6_000);
+      machines.forEach(
+          machine -> machine.call(orderer -> assertThat(orderer.vouchForDisk()).isFalse()));
+    }
+    assertWaiting(Reason.MARKER_PEERS, listPeerIds());
+  }
+
+  @Test
   @ExpectedFailure("a false vouch for a snapshot is accepted if no running node has a later marker")
   void snapshotRefusesAVouch() {
     voteWithoutPeersAfterBackups();

@@ -13,6 +13,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockSource;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.UpdateAnnouncement;
 
 /**
@@ -23,10 +24,14 @@ import org.wuhollow.protocol.replication.UpdateAnnouncement;
 public final class AnnouncementVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(AnnouncementVerifier.class);
 
+  /** Bounds the verification that all non-members together can cause. */
+  private static final long HEADER_INTERVAL_MS = 50;
+
   private final OrdererEnvironment environment;
   private final BlockSource store;
   private final PeerHeadSurvey survey;
   private final Map<Integer, Long> penaltyEndTimesMs = new HashMap<>();
+  private long nextHeaderTimeMs = Long.MIN_VALUE;
 
   public AnnouncementVerifier(
       OrdererEnvironment environment, BlockSource store, PeerHeadSurvey survey) {
@@ -57,6 +62,7 @@ public final class AnnouncementVerifier {
       BlockHeader header = BlockHeader.decode(announcement.getHeader().getHeader());
       // The store has another block at that height, so the update is of a discarded chain.
       if (header.height() <= store.getHeight()
+          || survey.isDiscarded(header)
           || (needsUpdateHeader && header.configurationNumber() != known.getNumber())) {
         return known;
       }
@@ -70,6 +76,32 @@ public final class AnnouncementVerifier {
           e.getMessage());
       penaltyEndTimesMs.put(organizationId, nowMs + PeerHeadSurvey.PENALTY_MS);
       return known;
+    }
+  }
+
+  /** Counts each of {@code headers} like a peer's head, if orderers of {@code known} signed it. */
+  public void applyHeaders(List<SignedHeader> headers, NetworkConfiguration known) {
+    long nowMs = environment.scheduler().getMonotonicTimeMs();
+    if (nowMs < nextHeaderTimeMs) {
+      return;
+    }
+    long previousHeight = Math.max(store.getHeight(), survey.getHighestHead().height());
+    try {
+      for (SignedHeader header : headers) {
+        if (BlockHeader.decode(header.getHeader()).height() > previousHeight) {
+          nextHeaderTimeMs = nowMs + HEADER_INTERVAL_MS;
+          survey.acceptLaterHead(header, known);
+        }
+      }
+    } catch (MalformedDataException | UnsupportedVersionException e) {
+      LOG.debug("Ignoring the headers of a non-member", e);
+    }
+    if (survey.getHighestHead().height() > previousHeight) {
+      LOG.warn(
+          "A peer that cannot connect has the final block {}. If its organization joined after"
+              + " configuration {}, copy a current updates.bin to this orderer and restart it",
+          survey.getHighestHead().height(),
+          known.getNumber());
     }
   }
 

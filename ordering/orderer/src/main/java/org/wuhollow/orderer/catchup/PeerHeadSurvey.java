@@ -52,6 +52,7 @@ public final class PeerHeadSurvey {
   private final NavigableMap<Integer, Long> configurationNumbersByPeer = new TreeMap<>();
   private final Set<Integer> answeredIds = new HashSet<>();
   private final Set<Integer> askedIds = new HashSet<>();
+  private DiscardedChain discardedChain = DiscardedChain.NONE;
   private ChainTip highestHead;
   private long highestHeadEpoch;
   private long lastUpdateHeight;
@@ -74,6 +75,22 @@ public final class PeerHeadSurvey {
     this.store = store;
     this.client = client;
     highestHead = store.getTip();
+  }
+
+  public void setDiscardedChain(DiscardedChain chain) {
+    discardedChain = chain;
+  }
+
+  boolean isDiscarded(BlockHeader header) {
+    return discardedChain.containsBlock(header.height(), header.timeMs());
+  }
+
+  /**
+   * Returns the height that the orderer must hold before it votes. A kept height that is too low
+   * hides every peer's head, and then ends in a wait instead of a second chain.
+   */
+  public long getRequiredHeight() {
+    return Math.max(highestHead.height(), discardedChain.keptHeight());
   }
 
   /** Must be called once the orderer accepts announcements. */
@@ -208,6 +225,12 @@ public final class PeerHeadSurvey {
     try {
       NetworkConfiguration configuration = known;
       BlockHeader header = BlockHeader.decode(head.getHeader());
+      if (isDiscarded(header)) {
+        LOG.warn("Ignoring block {} of peer {}: its chain is discarded", header.height(), peerId);
+        configurationNumbersByPeer.remove(peerId);
+        recordAnswer(peerId, 0);
+        return;
+      }
       for (ByteString update : updates) {
         if (configuration.getNumber() < header.configurationNumber()) {
           configuration = configuration.applyUpdate(update);
@@ -239,10 +262,11 @@ public final class PeerHeadSurvey {
    * Takes a head of {@code known} or of a later configuration, if more orderers of {@code known}
    * have signed it than can lie. A correct orderer has then decided that block.
    */
-  private void acceptLaterHead(SignedHeader head, NetworkConfiguration known) {
+  void acceptLaterHead(SignedHeader head, NetworkConfiguration known) {
     BlockHeader header = BlockHeader.decode(head.getHeader());
     if (header.height() > highestHead.height()
         && header.configurationNumber() >= known.getNumber()
+        && !isDiscarded(header)
         && countSigners(head, known) >= known.getHeaderSignatureThreshold()) {
       raiseHighestHead(head, known.getNumber());
     }

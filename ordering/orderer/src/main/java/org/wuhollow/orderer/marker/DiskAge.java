@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.orderer.consensus.Scheduler;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
+import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.DirectoryStamp;
 import org.wuhollow.storage.FileMetadata;
 import org.wuhollow.storage.FileSystem;
@@ -25,12 +26,16 @@ final class DiskAge {
   /** This release writes the probe and the stamp at the same interval. */
   private static final long MAX_PROBE_LEAD_MS = 12 * DirectoryStamp.WRITE_INTERVAL_MS;
 
-  /** The verified time of a copy. A new disk has 0. */
+  /** Lies beside the data directory, and so tells a replaced disk from the orderer's first one. */
+  private static final String RUN_FILE_NAME = "has-run";
+
+  /** The verified time of a copy or a replaced disk. The orderer's first disk has 0. */
   private static final long COPY_TIME_MS = -1;
 
   private final FileSystem fileSystem;
   private final Scheduler scheduler;
   private final DirectoryStamp stamp;
+  private final Path runFile;
   private final long startTimeMs;
   private final boolean isNewCopy;
 
@@ -44,6 +49,7 @@ final class DiskAge {
     scheduler = environment.scheduler();
     startTimeMs = scheduler.getMonotonicTimeMs();
     Path directory = environment.dataDirectory();
+    runFile = directory.resolveSibling(RUN_FILE_NAME);
     try {
       stamp = DirectoryStamp.open(fileSystem, directory, scheduler.getWallTimeMs());
       FileMetadata probe = findUnstampedProbe(directory);
@@ -53,7 +59,8 @@ final class DiskAge {
               || (probe != null && !probe.isWrittenAfterCreation());
       long lastTimeMs =
           probe == null ? stamp.getVerifiedTimeMs() : probe.modificationTime().toEpochMilli();
-      verifiedTimeMs = isNewCopy ? COPY_TIME_MS : lastTimeMs;
+      boolean isReplaced = lastTimeMs == 0 && fileSystem.exists(runFile);
+      verifiedTimeMs = isNewCopy || isReplaced ? COPY_TIME_MS : lastTimeMs;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read " + directory + ": " + e.getMessage(), e);
     }
@@ -107,9 +114,22 @@ final class DiskAge {
    */
   void recordCatchUp() {
     boolean isStampOutdated = getOutageMs() > DirectoryStamp.LONG_OUTAGE_MS;
+    boolean isFirstCatchUp = !hasCaughtUp;
     hasCaughtUp = true;
     if (isStampOutdated) {
       writeStamp();
+    }
+    if (isFirstCatchUp && !fileSystem.exists(runFile)) {
+      writeRunFile();
+    }
+  }
+
+  /** The node's directory can be read-only. */
+  private void writeRunFile() {
+    try {
+      new AtomicFile(fileSystem, runFile).write(new byte[0]);
+    } catch (UncheckedIOException e) {
+      LOG.warn("{}", e.getMessage());
     }
   }
 

@@ -32,6 +32,25 @@ record DiskCheck(MarkerQuorums quorums, VoteMarker state, Map<Integer, OptionalM
         Maps.filterValues(answers, answer -> answer.getContinuousMs() >= durationMs));
   }
 
+  /** Returns the most favorable check that later answers could yield. */
+  DiskCheck assumeMissingAnswersConfirm() {
+    OptionalMarker lowest =
+        OptionalMarker.newBuilder().setMarker(VoteMarker.getDefaultInstance()).build();
+    return new DiskCheck(
+        quorums,
+        state,
+        Maps.toMap(
+            quorums.listHolderIds(),
+            id ->
+                answers.containsKey(id) && !getAnswer(id).getIsUnconfirmed()
+                    ? getAnswer(id)
+                    : lowest));
+  }
+
+  boolean haveAllHoldersLostMarkers() {
+    return quorums.hasHolders() && answers.values().stream().noneMatch(OptionalMarker::hasMarker);
+  }
+
   boolean coversPeerMarkers() {
     return quorums.hasHolders()
         && !isRefutedByOwnPeer()

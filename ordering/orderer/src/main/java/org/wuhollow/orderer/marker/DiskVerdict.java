@@ -8,6 +8,9 @@ import java.util.List;
  * @param isCurrent whether it covers every vote that this orderer has sent
  * @param isUnrefuted whether the peers confirm it, and enough other orderers have answered without
  *     a later marker. That is no proof, since they may have lost theirs
+ * @param isConfirmable whether the holders that have not answered or abstain could confirm it
+ * @param isCopiedWithAllHolders whether the disk is a copy or a replacement, and no holder has
+ *     shown a marker
  * @param snapshotAgeMs how old the disk could be if it and the holders that confirm it were
  *     restored together; 0 after a short outage, and {@link Long#MAX_VALUE} for a copy or a new
  *     disk
@@ -17,6 +20,8 @@ import java.util.List;
 public record DiskVerdict(
     boolean isCurrent,
     boolean isUnrefuted,
+    boolean isConfirmable,
+    boolean isCopiedWithAllHolders,
     long snapshotAgeMs,
     List<Integer> refutingHolderIds,
     List<Integer> silentPeerIds) {}

@@ -64,7 +64,9 @@ public final class MarkerExchange {
     diskAge.recordCatchUp();
   }
 
-  /** Returns whether the disk is a copy, on which this orderer has never caught up. */
+  /**
+   * Returns whether the disk is a copy or a replacement, on which this orderer has never caught up.
+   */
   public boolean isUnverifiedCopy() {
     return diskAge.isUnverifiedCopy();
   }

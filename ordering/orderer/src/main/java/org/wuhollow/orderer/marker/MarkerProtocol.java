@@ -73,6 +73,8 @@ public final class MarkerProtocol implements DiskAttestor {
     return new DiskVerdict(
         isDiskCurrent(check),
         isDiskCurrent(check) || check.isUnrefuted(),
+        isDiskCurrent(check.assumeMissingAnswersConfirm()),
+        exchange.isUnverifiedCopy() && check.haveAllHoldersLostMarkers(),
         computeSnapshotAgeMs(check),
         exchange.listRefutingHolderIds(check),
         check.listSilentPeerIds());

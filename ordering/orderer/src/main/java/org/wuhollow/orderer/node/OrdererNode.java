@@ -23,6 +23,7 @@ import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererListener;
 import org.wuhollow.orderer.OrdererStatus;
 import org.wuhollow.orderer.OrdererWait;
+import org.wuhollow.orderer.catchup.DiscardedChain;
 import org.wuhollow.orderer.consensus.ConsensusFactory;
 import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.rpc.AnnouncementEndpoint;
@@ -197,7 +198,11 @@ public final class OrdererNode implements AutoCloseable {
   private void startServing() {
     context.setConfiguration(orderer.getConfiguration());
     orderer.setLatestKnownConfiguration(context.getConfiguration());
+    var announcements = new AnnouncementEndpoint(orderer, loop);
+    context.getTransport().setHeaderListener(announcements::acceptHeaders);
     try {
+      orderer.setDiscardedChain(
+          DiscardedChain.readFile(context.getDirectory().path(), context.getClock().instant()));
       server =
           context.startServer(
               List.of(
@@ -205,7 +210,7 @@ public final class OrdererNode implements AutoCloseable {
                   new ReplicationEndpoint(
                       context.getNodeId(), orderer, inboundLinks, loop, context::getConfiguration),
                   new UpdateEndpoint(orderer.getBlockSource()),
-                  new AnnouncementEndpoint(orderer, loop),
+                  announcements,
                   delivery));
       orderer.start();
       diskProbe = new DiskProbe(context.getFileSystem(), context.getDataDirectory(), loop);

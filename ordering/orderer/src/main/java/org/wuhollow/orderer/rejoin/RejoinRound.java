@@ -116,12 +116,12 @@ public final class RejoinRound<T> {
 
   /**
    * Returns the orderers that status reports as the cause of the wait: those that have not
-   * answered, or if all have, those that lost their disks.
+   * answered, or if all have and that does not suffice, those that lost their disks.
    */
-  public List<Integer> getWaitingForOrdererIds() {
+  public List<Integer> getWaitingForOrdererIds(RejoinAnswer<T> localAnswer) {
     List<Integer> silentIds =
         otherOrdererIds.stream().filter(id -> !answers.containsKey(id)).toList();
-    if (!silentIds.isEmpty()) {
+    if (!silentIds.isEmpty() || isComplete(localAnswer)) {
       return silentIds;
     }
     return answers.entrySet().stream()

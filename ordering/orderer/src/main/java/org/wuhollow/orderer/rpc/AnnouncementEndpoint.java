@@ -2,8 +2,10 @@ package org.wuhollow.orderer.rpc;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.consensus.Scheduler;
+import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.AnnouncementResponse;
 import org.wuhollow.protocol.replication.AnnouncementServiceGrpc;
 import org.wuhollow.protocol.replication.UpdateAnnouncement;
@@ -14,6 +16,7 @@ import org.wuhollow.transport.StreamWriter;
 public final class AnnouncementEndpoint
     extends AnnouncementServiceGrpc.AnnouncementServiceImplBase {
   private static final long MAX_WAITING_BYTES = 64 << 10;
+  private static final int NO_ORGANIZATION_ID = 0;
 
   private final Orderer orderer;
   private final LoopInbox inbox;
@@ -21,6 +24,15 @@ public final class AnnouncementEndpoint
   public AnnouncementEndpoint(Orderer orderer, Scheduler scheduler) {
     this.orderer = orderer;
     inbox = new LoopInbox(scheduler, MAX_WAITING_BYTES);
+  }
+
+  /** Takes the headers of a caller that the transport has refused. Such callers share one bound. */
+  public void acceptHeaders(List<SignedHeader> headers) {
+    var _ =
+        inbox.offer(
+            NO_ORGANIZATION_ID,
+            headers.stream().mapToInt(SignedHeader::getSerializedSize).sum(),
+            () -> orderer.acceptUnauthenticatedHeaders(headers));
   }
 
   @Override

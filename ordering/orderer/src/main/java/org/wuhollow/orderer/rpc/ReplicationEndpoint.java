@@ -116,7 +116,7 @@ public final class ReplicationEndpoint extends ReplicationServiceGrpc.Replicatio
             case VouchOutcome.CopiedDisk _ ->
                 writer.fail(
                     Status.FAILED_PRECONDITION.withDescription(
-                        "This orderer's data/ is a copy, which can be older than the orderer's last"
+                        "This orderer's data/ is a copy or was emptied, so it can be older than its last"
                             + " run. Start the nodes in waiting_for and waiting_for_peers. If their"
                             + " data is lost, see 'wuhollow vouch --continue-from-peers' in"
                             + " docs/reference/rejoin.md."));

@@ -2,6 +2,7 @@ package org.wuhollow.orderer.marker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,6 @@ import org.wuhollow.orderer.TestNetworks;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.replication.OptionalMarker;
 import org.wuhollow.protocol.replication.VoteMarker;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class ThreeMemberRestartTest {
   /** marker-limits.pml shows that no rule allows both after a power loss. */
@@ -29,15 +29,25 @@ class ThreeMemberRestartTest {
     assertThat(quorums.hasReadQuorum(id -> id != 3)).isTrue();
   }
 
+  /**
+   * The own peers can have missed a vote that only member 3 has recorded, also if they ran
+   * throughout. marker-limits.pml shows that either that vote or this start must wait.
+   */
   @Test
-  @ExpectedFailure("with one of three raft members down, a restarted orderer needs a vouch")
-  void ownPeersThatRanThroughoutConfirmTheDiskWithoutOneMember() {
+  void diskIsConfirmedOnlyOnceAPeerOfTheAbsentMemberAnswers() {
     VoteMarker state = VoteMarkers.create(0, 1, 1, 1);
     OptionalMarker answer = OptionalMarker.newBuilder().setMarker(state).build();
+    MarkerQuorums quorums = createQuorums();
     Map<Integer, OptionalMarker> answers =
-        Map.of(2, answer, 102, answer, 103, answer, 104, answer, 105, answer);
+        new HashMap<>(Map.of(2, answer, 102, answer, 103, answer, 104, answer, 105, answer));
+    var check = new DiskCheck(quorums, state, answers);
 
-    assertThat(new DiskCheck(createQuorums(), state, answers).isDiskCurrent()).isTrue();
+    assertThat(quorums.hasFallbackWriteQuorum(List.of(106, 107)::contains)).isTrue();
+    assertThat(check.isDiskCurrent()).isFalse();
+    assertThat(check.listSilentPeerIds()).hasSize(1).isSubsetOf(106, 107);
+
+    answers.put(check.listSilentPeerIds().getFirst(), answer);
+    assertThat(check.isDiskCurrent()).isTrue();
   }
 
   private static MarkerQuorums createQuorums() {

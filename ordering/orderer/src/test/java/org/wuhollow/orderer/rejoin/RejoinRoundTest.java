@@ -49,7 +49,7 @@ final class RejoinRoundTest {
     addAnswers(ESTABLISHED, true, 2, 3, 4);
     addAnswers(REJOINING, true, 5, 6);
     assertThat(round.isComplete(createAnswer(REJOINING, true))).isFalse();
-    assertThat(round.getWaitingForOrdererIds()).containsExactly(7);
+    assertThat(round.getWaitingForOrdererIds(createAnswer(REJOINING, true))).containsExactly(7);
     addAnswers(REJOINING, true, 7);
     assertThat(round.isComplete(createAnswer(REJOINING, true))).isTrue();
   }
@@ -59,7 +59,9 @@ final class RejoinRoundTest {
     addAnswers(ESTABLISHED, true, 2, 3, 4);
     addAnswers(DISK_LOST, false, 5, 6, 7);
     assertThat(round.isComplete(createAnswer(DISK_LOST, false))).isFalse();
-    assertThat(round.getWaitingForOrdererIds()).containsExactly(5, 6, 7);
+    assertThat(round.getWaitingForOrdererIds(createAnswer(DISK_LOST, false)))
+        .containsExactly(5, 6, 7);
+    assertThat(round.getWaitingForOrdererIds(createAnswer(REJOINING, false))).isEmpty();
     assertThat(round.isComplete(createAnswer(REJOINING, false))).isTrue();
   }
 

@@ -9,8 +9,10 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Clock;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -37,6 +39,8 @@ import org.wuhollow.node.generator.FreePorts;
 import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.peer.PeerNode;
+import org.wuhollow.protocol.replication.ReplicationServiceGrpc;
+import org.wuhollow.protocol.replication.VouchRequest;
 import org.wuhollow.system.TestCluster;
 import org.wuhollow.transport.OrganizationDirectory;
 
@@ -68,9 +72,30 @@ final class FixtureNetwork implements AutoCloseable {
               ? PeerNode.start(context)
               : startOrderer(context));
     }
+    continueFromPeersIfCopied();
     waitUntilAll(NodeStatus::isReady);
     client = openClient();
     resources.push(client);
+  }
+
+  /** The nodes of an unpacked fixture are all copies, so their operators must vouch. */
+  private void continueFromPeersIfCopied() throws InterruptedException {
+    Set<NodeContext> vouchedContexts = new HashSet<>();
+    waitUntilAll(
+        status -> {
+          for (NodeContext context : contextsByName.values()) {
+            if ("copied_network".equals(context.getStatus().details().get("wait_reason"))
+                && vouchedContexts.add(context)) {
+              var _ =
+                  ReplicationServiceGrpc.newBlockingStub(
+                          context.getTransport().getChannel(context.getNodeId()))
+                      .withWaitForReady()
+                      .withDeadlineAfter(TestCluster.TIMEOUT)
+                      .vouchForDisk(VouchRequest.newBuilder().setContinuesFromPeers(true).build());
+            }
+          }
+          return status.isReady();
+        });
   }
 
   TransactionDuplicator getDuplicator() {
