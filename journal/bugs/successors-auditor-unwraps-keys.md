@@ -1,8 +1,12 @@
-# A successor's auditor can unwrap the keys that were left for it
+# A successor's auditor could unwrap the keys that were left for it
 
-**Open.** Found by a tester, which is a model. `wrap-keys --for ORG` encrypts for ORG's newest encryption key, which ORG also gives to its auditors. With the wrapped file, such an auditor reads the other member's amounts until that member rotates.
+**Found by** a tester, which is a model. With the wrapped file, such an auditor read the other member's amounts until that member rotated.
 
-The configuration has no key of a member that it never hands out and that can decrypt: admin and recovery keys only sign, and can be in a device. The manual now has a successor's file wrapped for a separate bundle, which avoids it.
-A fix either removes `--for` or lists a further key. Neither is built.
+**Cause.** `wrap-keys --for ORG` encrypted for ORG's newest encryption key, which ORG also gives to its auditors. The configuration has no key of a member that it never hands out and that can decrypt.
 
-**Test.** `MemberFilesTest.auditorOfASuccessorCannotUnwrapTheKeysThatWereLeftForIt` is expected to fail.
+**Fix.** `--for` is gone. `--for-bundle` refuses a bundle whose key the configuration lists, such as a member's founding bundle, which had the same effect.
+A further listed key was rejected: it needs a rotation and a backup of its own, for one file.
+
+**Cost.** A successor runs `member init` once more, and keeps that directory. Earlier files still open.
+
+**Tests.** `MemberFilesTest.auditorOfASuccessorCannotUnwrapTheKeysThatWereLeftForIt`, `FailedMemberTest`.

@@ -190,13 +190,13 @@ final class MemberCommand {
           "Encrypts the private encryption keys for an auditor or a successor, who can then read all of the organization's amounts.")
   void wrapKeys(
       @Mixin ClientOptions clientOptions,
-      @Option(names = "--for", paramLabel = "ORG", description = "A member as the recipient.")
-          @Nullable String recipient,
       @Option(
               names = "--for-bundle",
+              required = true,
               paramLabel = "BUNDLE",
-              description = "The result of any recipient's 'member init', instead of --for.")
-          @Nullable Path bundleFile,
+              description =
+                  "The result of a 'member init' that the recipient has run for this file.")
+          Path bundleFile,
       @Option(
               names = "--output",
               required = true,
@@ -205,18 +205,12 @@ final class MemberCommand {
           Path file,
       @Mixin Output output)
       throws IOException, InterruptedException {
-    if ((recipient == null) == (bundleFile == null)) {
-      throw new UsageException("give either --for or --for-bundle");
-    }
     Member member = clientOptions.loadMember();
     NetworkConfiguration configuration = member.fetchConfiguration(0);
     var keys = new EncryptionKeys(member);
     String effect =
         UsageException.callWithArguments(
-            () ->
-                bundleFile == null
-                    ? keys.wrapKeysForMember(configuration, Objects.requireNonNull(recipient), file)
-                    : keys.wrapKeysForBundle(configuration, MemberBundle.read(bundleFile), file));
+            () -> keys.wrapKeysForBundle(configuration, MemberBundle.read(bundleFile), file));
     printKeyEffects(output, List.of(effect));
   }
 

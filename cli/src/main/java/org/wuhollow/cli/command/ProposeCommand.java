@@ -85,7 +85,7 @@ final class ProposeCommand {
     options.proposeChange((draft, proposer) -> draft.setSuccessor(proposer.getName(), name));
     if (name != null) {
       options.printProgress(
-          "%s can move your cash only with your encryption keys; run 'wuhollow member wrap-keys --for %s', and leave the file with a third party"
+          "%s can move your cash only with your encryption keys; run 'wuhollow member wrap-keys --for-bundle' with a new bundle of %s, and leave the file with a third party"
               .formatted(name, name));
     }
   }

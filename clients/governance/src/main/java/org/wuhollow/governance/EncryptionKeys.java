@@ -96,25 +96,25 @@ public final class EncryptionKeys {
     }
   }
 
-  /** Writes all keys to {@code file}, encrypted for the newest key of another member. */
-  public String wrapKeysForMember(NetworkConfiguration configuration, String recipient, Path file)
-      throws IOException {
-    Organization entry = configuration.findOrganization(recipient);
-    if (entry == null || entry.getEncryptionKeysCount() == 0) {
-      throw new IllegalArgumentException(recipient + " is no member with an encryption key");
-    }
-    return wrapKeys(configuration, recipient, entry.getEncryptionKeysList().getLast(), file);
-  }
-
-  /** Like {@link #wrapKeysForMember}, for a recipient that need not be a member. */
+  /**
+   * Writes all keys to {@code file}, encrypted for the key of {@code recipient}. That must be no
+   * member's key, since a member gives its private keys to its own auditors.
+   */
   public String wrapKeysForBundle(
       NetworkConfiguration configuration, MemberBundle recipient, Path file) throws IOException {
     if (recipient.encryptionKey().isEmpty()) {
       throw new IllegalArgumentException(
           "the bundle of " + recipient.name() + " has no encryption key");
     }
-    return wrapKeys(
-        configuration, recipient.name(), ByteString.fromHex(recipient.encryptionKey()), file);
+    ByteString recipientKey = ByteString.fromHex(recipient.encryptionKey());
+    for (Organization owner : configuration.getOrganizations()) {
+      if (owner.getEncryptionKeysList().contains(recipientKey)) {
+        throw new IllegalArgumentException(
+            "the bundle has an encryption key of the member %s, whose auditors could open the file; ask for the bundle of a new 'wuhollow member init'"
+                .formatted(owner.getName()));
+      }
+    }
+    return wrapKeys(configuration, recipient.name(), recipientKey, file);
   }
 
   /** Adds the keys that {@code file} wraps for this member to the key backup {@code backup}. */

@@ -42,7 +42,6 @@ import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.Organization;
-import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.transport.CertificateAuthority;
 import org.wuhollow.transport.EncryptionKeyFiles;
 import org.wuhollow.transport.OrganizationDirectory;
@@ -447,32 +446,28 @@ final class MemberFilesTest {
   }
 
   @Test
-  @ExpectedFailure(
-      "whoever has a member's wrapped keys can unwrap the files that others wrap for it")
   void auditorOfASuccessorCannotUnwrapTheKeysThatWereLeftForIt() throws IOException {
     Path auditor = directory.resolve("auditor");
     Path auditorFile = directory.resolve("for-auditor.json");
     Path successorFile = directory.resolve("for-successor.json");
-    ByteString auditorKey = EncryptionKeyFiles.generateKey(auditor);
     var keys = new EncryptionKeys(member);
     keys.wrapKeysForBundle(
-        configuration,
-        new MemberBundle(
-            2,
-            "auditor",
-            List.of(),
-            "",
-            "",
-            ConfigurationText.formatBytes(auditorKey),
-            "",
-            List.of()),
-        auditorFile);
-    keys.wrapKeysForMember(configuration, "alder", successorFile);
-
+        configuration, createRecipient(EncryptionKeyFiles.generateKey(auditor)), auditorFile);
     var auditedKeys = WrappedKeys.unwrapFile(auditorFile, EncryptionKeyFiles.readKeys(auditor));
 
+    MemberBundle foundingBundle = createRecipient(auditedKeys.getLast().getPublicKey());
+    assertThatThrownBy(() -> keys.wrapKeysForBundle(configuration, foundingBundle, successorFile))
+        .hasMessageContaining("key of the member alder");
+
+    ByteString newKey = EncryptionKeyFiles.generateKey(directory.resolve("successor"));
+    keys.wrapKeysForBundle(configuration, createRecipient(newKey), successorFile);
     assertThatThrownBy(() -> WrappedKeys.unwrapFile(successorFile, auditedKeys))
         .isInstanceOf(IOException.class);
+  }
+
+  private static MemberBundle createRecipient(ByteString encryptionKey) {
+    String keyText = ConfigurationText.formatBytes(encryptionKey);
+    return new MemberBundle(2, "recipient", List.of(), "", "", keyText, "", List.of());
   }
 
   @Test

@@ -30,9 +30,24 @@ class FailedMemberTest {
           .assertInvalidRequest("host 'grain_node_1' must be");
       consortium.applyChange("successor birch", "cedar", "alder");
       String wrappedKeys = root.resolve("cedar-keys.json").toString();
+      String keyDirectory = root.resolve("birch-successor").toString();
+      Path bundles = root.resolve("birch-successor-public");
+      CommandResult.runCommand(
+              List.of(
+                  "member",
+                  "init",
+                  "birch",
+                  "--roles=bank",
+                  "--dir=" + keyDirectory,
+                  "--public=" + bundles))
+          .assertSuccess();
       consortium
           .getMember("cedar")
-          .runCommand("member wrap-keys --for birch --output", wrappedKeys)
+          .runCommand(
+              "member wrap-keys --for-bundle",
+              bundles.resolve("birch.member.json").toString(),
+              "--output",
+              wrappedKeys)
           .assertSuccess();
       long depositHeight =
           consortium
@@ -50,13 +65,15 @@ class FailedMemberTest {
       consortium.getMember("cedar").runCommand("cluster down").assertSuccess();
 
       String keyBackup = root.resolve("cedar-keys").toString();
-      consortium
-          .getMember("dogwood")
-          .runCommand("member unwrap-keys", wrappedKeys, "--to", keyBackup)
-          .assertFailure("of birch, which --dir lacks");
-      consortium
-          .getMember("birch")
-          .runCommand("member unwrap-keys", wrappedKeys, "--to", keyBackup)
+      for (String name : List.of("dogwood", "birch")) {
+        consortium
+            .getMember(name)
+            .runCommand("member unwrap-keys", wrappedKeys, "--to", keyBackup)
+            .assertFailure("of birch, which --dir lacks");
+      }
+      CommandResult.runCommand(
+              List.of(
+                  "member", "unwrap-keys", wrappedKeys, "--dir", keyDirectory, "--to", keyBackup))
           .assertSuccess();
       replaceKeysOfCedar(consortium, keyBackup);
       assertThat(
