@@ -9,5 +9,6 @@ a release after a member has gone back. Another member's directory has no such r
 
 A second tester found two gaps in that fix. A repeat that reached no peer failed before it read the record; a configuration that cannot be fetched is now an unknown outcome.
 And the record stopped a gateway whose directory is read-only; such a directory now holds none.
+That took the missing record for proof that nothing was sent, so a failed check exited with 1 again. It now exits with 3 there, also at a first submission.
 
-**Test.** `EncryptionKeyTest.failedCheckAfterAnUnsettledSubmissionIsNoRefusal`.
+**Test.** `EncryptionKeyTest.failedCheckAfterAnUnsettledSubmissionIsNoRefusal`, `SubmissionRecordTest`.

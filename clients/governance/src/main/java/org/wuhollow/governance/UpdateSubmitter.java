@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -65,11 +66,12 @@ public final class UpdateSubmitter {
       try {
         checkEffects(current, updated, update);
       } catch (IOException | IllegalArgumentException refusal) {
-        if (!record.exists()) {
+        Optional<String> submission = record.describeEarlierSubmission();
+        if (submission.isEmpty()) {
           throw refusal;
         }
         throw createUnknownOutcome(
-            "the update was submitted earlier, but is not sent again: " + refusal.getMessage());
+            submission.get() + ", but is not sent again: " + refusal.getMessage());
       }
       record.create();
     }
