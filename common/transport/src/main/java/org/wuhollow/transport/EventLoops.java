@@ -44,6 +44,7 @@ final class EventLoops {
   static {
     // By default, Netty records a stack trace for every 128th buffer and wraps it in another class.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    FrameLogSuppressor.install(GROUP);
   }
 
   private EventLoops() {}

@@ -16,6 +16,10 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http2.Http2FrameLogger;
+import io.netty.handler.logging.LogLevel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -43,6 +47,10 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+import java.util.logging.StreamHandler;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +131,40 @@ class TransportTest {
     assertThat(callAs(issueNode(south, "south-peer1"))).isEqualTo(new CallerIdentity(2, 3));
     assertThat(callAs(south.issueClientCredential(now, VALIDITY)))
         .isEqualTo(new CallerIdentity(2, 0));
+  }
+
+  /** Without a provider of SLF4J, as in this module's tests, Netty logs to java.util.logging. */
+  @Test
+  void framesAreNotLoggedAtTheDebugLevel() throws IOException {
+    Logger grpcLogger = Logger.getLogger("io.grpc.netty");
+    List<String> messages = new CopyOnWriteArrayList<>();
+    var handler =
+        new StreamHandler() {
+          @Override
+          public void publish(LogRecord record) {
+            messages.add(record.getMessage());
+          }
+        };
+    grpcLogger.addHandler(handler);
+    grpcLogger.setLevel(Level.FINE);
+    try {
+      startServer(issueNode(north, "orderer1"));
+      assertThat(callAs(issueNode(south, "south-peer1"))).isEqualTo(new CallerIdentity(2, 3));
+      new Http2FrameLogger(LogLevel.DEBUG, "io.grpc.netty.NettyClientHandler")
+          .logSettingsAck(
+              Http2FrameLogger.Direction.INBOUND,
+              new EmbeddedChannel(new ChannelInboundHandlerAdapter()).pipeline().firstContext());
+    } finally {
+      grpcLogger.setLevel(null);
+      grpcLogger.removeHandler(handler);
+    }
+
+    assertThat(messages)
+        .filteredOn(message -> message.contains("BOUND "))
+        .as("only the frame of the application's own connection")
+        .singleElement()
+        .asString()
+        .contains("embedded");
   }
 
   @Test
