@@ -206,6 +206,44 @@ final class ScriptedNodeReaderTest {
   }
 
   @Test
+  void streamsThatWaitForOfflineBlocksStopNoOtherStream() throws Exception {
+    int firstOnlineHeight = 70;
+    StoredBlock onlineBlock = createBlock(firstOnlineHeight, List.of(1));
+    StoredBlock head = createBlock(firstOnlineHeight + 1, List.of(1));
+    startNode(
+        "bank1-peer1",
+        new DeliveryServiceGrpc.DeliveryServiceImplBase() {
+          @Override
+          public void deliverCommitted(DeliverRequest request, StreamObserver<StoredBlock> blocks) {
+            if (request.getStartHeight() < firstOnlineHeight) {
+              blocks.onError(Status.OUT_OF_RANGE.asException());
+            } else if (request.getStartHeight() == firstOnlineHeight) {
+              blocks.onNext(onlineBlock);
+            }
+          }
+
+          @Override
+          public void getHead(HeadRequest request, StreamObserver<HeadResponse> responses) {
+            var response = HeadResponse.newBuilder().setIsCurrent(true);
+            responses.onNext(response.setHead(head.getBlock().getSignedHeader()).build());
+            responses.onCompleted();
+          }
+        });
+    assertThat(reader.fetchHeight()).isEqualTo(firstOnlineHeight + 1);
+    List<EventStream> streams = new ArrayList<>();
+    try {
+      for (int height = 0; height < firstOnlineHeight; height++) {
+        streams.add(reader.openEvents(EventCursor.atEndOfBlock(height), EventFilter.ALL));
+      }
+      streams.subList(0, 64).forEach(stream -> stream.pollEvent(Duration.ZERO));
+
+      assertThat(streams.getLast().pollEvent(TestCluster.TIMEOUT)).isPresent();
+    } finally {
+      streams.forEach(EventStream::close);
+    }
+  }
+
+  @Test
   void pollWithoutATimeoutLeavesAPeerThatIsBehind() throws Exception {
     startNode("bank1-peer1", createBlockService(List.of()));
     startNode("bank1-peer2", createBlockService(List.of(createBlock(1))));

@@ -44,6 +44,9 @@ final class BlockStream implements AutoCloseable {
   /** Whether any peer has denied the identity since the last block. */
   private boolean wasDenied;
 
+  /** Whether any peer has said that the next block is below those that it holds. */
+  private boolean isBlockAbsent;
+
   private int denialCount;
   private long firstDenialNanos;
 
@@ -56,8 +59,8 @@ final class BlockStream implements AutoCloseable {
    * Returns the next block and those that have arrived after it, or none after a failure or {@link
    * #STALL_CHECK_NANOS}.
    *
-   * @throws LedgerException if the stream is closed, its identity is revoked, or the cursor is
-   *     above the ledger's height
+   * @throws LedgerException if the stream is closed, its identity is revoked, the cursor is above
+   *     the ledger's height, or no peer that answers holds the block any more
    */
   List<ReceivedBlock> pollBlocks() {
     List<ReceivedBlock> blocks = new ArrayList<>();
@@ -130,6 +133,7 @@ final class BlockStream implements AutoCloseable {
       caller.refreshInBackground();
     }
     receivedCursor = EventCursor.atEndOfBlock(header.height());
+    isBlockAbsent = false;
     wasDenied = false;
     denialCount = 0;
     failureCount = 0;
@@ -157,7 +161,12 @@ final class BlockStream implements AutoCloseable {
       throw new LedgerException(ErrorCode.UNAUTHORIZED, lastFailure);
     }
 
+    isBlockAbsent |= status.getCode() == Status.Code.OUT_OF_RANGE;
     if (++failureCount % peerCount == 0) {
+      if (isBlockAbsent && !wasDenied) {
+        // This can last for days, and must not hold one of the feed's sources meanwhile.
+        throw new LedgerException(ErrorCode.UNAVAILABLE, lastFailure);
+      }
       PeerCaller.sleepBeforeRetry();
     }
   }

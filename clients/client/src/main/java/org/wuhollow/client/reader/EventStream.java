@@ -17,6 +17,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.internal.runtime.Backoff;
 import org.wuhollow.core.crypto.Hash;
 
 /**
@@ -26,6 +27,9 @@ import org.wuhollow.core.crypto.Hash;
  */
 public final class EventStream implements AutoCloseable {
   private static final Duration REVEAL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Between requests for a block that no peer holds. Each opens a connection to every peer. */
+  private static final Backoff ABSENT_BLOCK_BACKOFF = new Backoff(100, 5_000);
 
   /** How far the stream has read the blocks that follow its cursor. */
   private static final class BlockPosition {
@@ -69,6 +73,8 @@ public final class EventStream implements AutoCloseable {
 
   private volatile @Nullable CompletableFuture<SoftReference<SharedBlocks>> request;
   private long requestedHeight;
+  private int failedRequestCount;
+  private long retryNanos;
   private volatile boolean isClosed;
 
   EventStream(
@@ -194,8 +200,12 @@ public final class EventStream implements AutoCloseable {
   private @Nullable BlockPosition receiveBlock(long timeoutNanos) {
     CompletableFuture<SoftReference<SharedBlocks>> pending = request;
     if (pending == null || requestedHeight != cursor.getNextHeight()) {
+      if (failedRequestCount > 0 && System.nanoTime() - retryNanos < 0) {
+        PeerCaller.sleepBeforeRetry();
+        return null;
+      }
       pending = requestBlock(cursor);
-      failure = Optional.empty();
+      failure = failedRequestCount > 0 ? failure : Optional.empty();
     }
     if (timeoutNanos <= 0 && !pending.isDone()) {
       return null;
@@ -209,12 +219,15 @@ public final class EventStream implements AutoCloseable {
       throw PeerCaller.handleInterrupt();
     } catch (ExecutionException e) {
       request = null;
+      long delayMs = ABSENT_BLOCK_BACKOFF.getDelayMs(failedRequestCount++);
+      retryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs);
       throw PeerCaller.unwrapFailure(e);
     }
     request = null;
     if (blocks == null) {
       return null;
     }
+    failedRequestCount = 0;
     checkChain(blocks.getHash(cursor.height()));
     var received = new BlockPosition(blocks);
     position = new SoftReference<>(received);
