@@ -170,6 +170,11 @@ public final class Authenticator {
     checkToken(caller);
   }
 
+  /** Returns whether a peer has recently answered for the token, or does within {@code timeout}. */
+  public boolean awaitConfirmation(Caller caller, Duration timeout) {
+    return revocations.awaitConfirmation(caller, timeout);
+  }
+
   /** Refuses the token from now on, without waiting for the next look-up. */
   public void recordRevocation(Caller caller) {
     revocations.recordRevocation(caller.tokenId());

@@ -103,7 +103,9 @@ final class EventRoute {
         new EventWriter(
             stream, responder, new StreamPacer(streamLimit::getActiveCount, client::getHeight));
     try {
-      writer.copyEvents(() -> accessChecker.apply(caller) == subscription.sharing());
+      writer.copyEvents(
+          timeout -> authenticator.awaitConfirmation(caller, timeout),
+          () -> accessChecker.apply(caller) == subscription.sharing());
       return Optional.of(
           new Subscription(caller, writer.getWrittenCursor(), accessChecker.apply(caller)));
     } catch (Problem | LedgerException | CompletionException e) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.wuhollow.client.reader.EventCursor;
 import org.wuhollow.client.reader.EventStream;
 import org.wuhollow.client.reader.LedgerEvent;
@@ -53,18 +54,37 @@ final class EventWriter {
     return writtenCursor;
   }
 
-  /** Ends once {@code accessCheck} throws or returns false. */
-  void copyEvents(BooleanSupplier accessCheck) throws IOException {
+  /**
+   * Ends once {@code accessCheck} throws or returns false. Writes no event while {@code
+   * tokenConfirmation}, which waits up to its argument, returns false.
+   */
+  void copyEvents(Predicate<Duration> tokenConfirmation, BooleanSupplier accessCheck)
+      throws IOException {
     do {
       addCheckpoint();
       writeMessages();
       awaitWrites();
       // The consumer decides how long that wait lasts, so a check must follow it.
-      if (!accessCheck.getAsBoolean()) {
+      if (!awaitAccess(tokenConfirmation, accessCheck)) {
         return;
       }
       copyUntil(System.nanoTime() + CHECKPOINT_NANOS);
-    } while (accessCheck.getAsBoolean());
+    } while (awaitAccess(tokenConfirmation, accessCheck));
+  }
+
+  /** Returns the result of {@code accessCheck} once a peer has recently answered for the token. */
+  private boolean awaitAccess(Predicate<Duration> tokenConfirmation, BooleanSupplier accessCheck)
+      throws IOException {
+    while (!tokenConfirmation.test(Duration.ofNanos(CHECKPOINT_NANOS))) {
+      if (!accessCheck.getAsBoolean()) {
+        return false;
+      }
+      String failure =
+          stream.findFailure().orElse("no peer has answered whether the token is revoked");
+      responder.writeChunk(encodeCheckpoint(writtenCursor, Optional.of(failure)));
+      awaitWrites();
+    }
+    return accessCheck.getAsBoolean();
   }
 
   void writeProblem(Problem problem) {
@@ -114,13 +134,17 @@ final class EventWriter {
 
   private void addCheckpoint() {
     EventCursor cursor = stream.getCursor();
+    isInsideBlock &= !cursor.isEndOfBlock();
+    addMessage(encodeCheckpoint(cursor, stream.findFailure()));
+  }
+
+  private static ByteString encodeCheckpoint(EventCursor cursor, Optional<String> failure) {
     ObjectNode checkpoint = Json.createObject().put("cursor", cursor.toString());
     if (cursor.isEndOfBlock()) {
       checkpoint.put("end_of_block", Long.toString(cursor.height()));
-      isInsideBlock = false;
     }
-    stream.findFailure().ifPresent(failure -> checkpoint.put("failure", failure));
-    addMessage(encodeMessage("checkpoint", cursor, checkpoint));
+    failure.ifPresent(text -> checkpoint.put("failure", text));
+    return encodeMessage("checkpoint", cursor, checkpoint);
   }
 
   private void addMessage(ByteString message) {

@@ -2,13 +2,20 @@ package org.wuhollow.system.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.wuhollow.client.LedgerClient;
@@ -27,9 +34,15 @@ import org.wuhollow.transport.OrganizationDirectory;
 
 /** The event route on a real cluster, without the HTTP server. */
 class PausedStreamRevocationTest {
-  /** Revokes the token while the route waits for the consumer to read. */
-  private record RevokingResponder(
-      TokenStore tokens, String tokenId, StringBuilder body, CompletableFuture<String> completeBody)
+  private static final Duration OUTDATED_ANSWER_AGE = Duration.ofMillis(4_100);
+
+  private interface Pause {
+    void run() throws IOException;
+  }
+
+  /** Runs the next of {@code pauses} while the route waits for the consumer to read. */
+  private record PausingResponder(
+      Queue<Pause> pauses, StringBuilder body, CompletableFuture<String> completeBody)
       implements Responder {
     @Override
     public void sendResponse(Response response) {
@@ -46,8 +59,8 @@ class PausedStreamRevocationTest {
 
     @Override
     public void awaitWrites() throws IOException {
-      if (!tokens.listTokens().isEmpty()) {
-        tokens.revokeToken(tokenId);
+      if (!pauses.isEmpty()) {
+        pauses.remove().run();
       }
     }
 
@@ -64,33 +77,67 @@ class PausedStreamRevocationTest {
       cluster.invokeGrain("bank1", "open_account owner=trader1 account=main").assertSuccess();
       OrganizationDirectory organization = cluster.getDirectory().loadOrganization("bank1");
       var tokens = new TokenStore(organization.getPath(), InstantSource.system());
-      TokenStore.CreatedToken token = tokens.createGovernanceToken(Duration.ofDays(1));
-      var responder =
-          new RevokingResponder(
-              tokens, token.stored().id(), new StringBuilder(), new CompletableFuture<>());
-      try (LedgerClient client = LedgerClient.open(organization.getPath());
-          LedgerReader reader = LedgerReader.open(organization.getPath(), client);
-          var health = new HealthMonitor(() -> true, () -> {});
-          var metrics = new GatewayMetrics(InstantSource.system())) {
-        new ApiRoutes(organization, client, reader, health, metrics, new AccessLog(_ -> {}), null)
-            .createRouter(new MemoryBudget(1 << 20))
-            .admitRequest(
-                new Request(
-                    "GET",
-                    "/v1/events?after=start",
-                    name ->
-                        name.equals("authorization")
-                            ? List.of("Bearer " + token.text())
-                            : List.of()))
-            .action()
-            .handleBody(new byte[0], responder);
-
-        assertThat(responder.completeBody())
-            .succeedsWithin(TestCluster.TIMEOUT)
-            .asString()
+      try (LedgerClient client = LedgerClient.open(organization.getPath())) {
+        TokenStore.CreatedToken token = tokens.createGovernanceToken(Duration.ofDays(1));
+        assertThat(
+                readStream(
+                    organization, client, token, () -> tokens.revokeToken(token.stored().id())))
             .contains("event: problem", "revoked")
             .doesNotContain("event: transaction");
+
+        // Blocks arrive, but no look-up of the token is answered after the first.
+        TokenStore.CreatedToken unconfirmed = tokens.createGovernanceToken(Duration.ofDays(1));
+        assertThat(
+                readStream(
+                    organization,
+                    silenceLaterLookups(client),
+                    unconfirmed,
+                    () -> Uninterruptibles.sleepUninterruptibly(OUTDATED_ANSWER_AGE),
+                    () -> tokens.revokeToken(unconfirmed.stored().id())))
+            .contains("whether the token is revoked", "event: problem")
+            .doesNotContain("event: transaction");
       }
+    }
+  }
+
+  private static LedgerClient silenceLaterLookups(LedgerClient client) {
+    var isFirstLookup = new AtomicBoolean(true);
+    return Reflection.newProxy(
+        LedgerClient.class,
+        (_, method, arguments) -> {
+          if (!method.getName().equals("findOutcome")) {
+            return method.invoke(client, arguments);
+          }
+          return isFirstLookup.getAndSet(false)
+              ? CompletableFuture.completedFuture(Optional.empty())
+              : new CompletableFuture<>();
+        });
+  }
+
+  private static String readStream(
+      OrganizationDirectory organization,
+      LedgerClient client,
+      TokenStore.CreatedToken token,
+      Pause... pauses)
+      throws Exception {
+    var responder =
+        new PausingResponder(
+            new ArrayDeque<>(List.of(pauses)), new StringBuilder(), new CompletableFuture<>());
+    try (LedgerClient readerClient = LedgerClient.open(organization.getPath());
+        LedgerReader reader = LedgerReader.open(organization.getPath(), readerClient);
+        var health = new HealthMonitor(() -> true, () -> {});
+        var metrics = new GatewayMetrics(InstantSource.system())) {
+      new ApiRoutes(organization, client, reader, health, metrics, new AccessLog(_ -> {}), null)
+          .createRouter(new MemoryBudget(1 << 20))
+          .admitRequest(
+              new Request(
+                  "GET",
+                  "/v1/events?after=start",
+                  name ->
+                      name.equals("authorization") ? List.of("Bearer " + token.text()) : List.of()))
+          .action()
+          .handleBody(new byte[0], responder);
+      return responder.completeBody().get(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
   }
 }
