@@ -148,6 +148,7 @@ final class ApprovalFunctions {
     // '!' sorts below and '~' above every character of a queue key.
     List<StateEntry> rows = context.scan(prefix + start + "!", prefix + "~", MAX_SCANNED_ROWS);
     ObjectNode page = JsonNodeFactory.instance.objectNode();
+    long height = requests.snapshot().getHeight();
     ArrayNode approvals = page.putArray("approvals");
     for (int index = 0; index < rows.size(); index++) {
       String position = rows.get(index).key().substring(prefix.length());
@@ -156,6 +157,7 @@ final class ApprovalFunctions {
           .findRequest(id)
           // A renewed request has a later row too.
           .filter(request -> position.startsWith(ApprovalRequests.formatTime(request.expiryMs())))
+          .filter(request -> !references.isKnownAsTaken(request.proposal(), height))
           .map(request -> describeRequest(id, request, context.getTimestampMs()))
           .filter(json -> json.path("status").asText().equals(PENDING))
           .ifPresent(approvals::add);

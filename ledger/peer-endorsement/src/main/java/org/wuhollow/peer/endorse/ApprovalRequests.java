@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.HashDomain;
 import org.wuhollow.core.secret.Keyring;
@@ -43,6 +44,9 @@ record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
   private static final int ID_INDEX = 1;
   private static final int REFERENCE_INDEX = 2;
 
+  /** A peer of release 0.4.0 would ignore the digest, so it must not authenticate the request. */
+  private static final int PREVIEWED_VALUE_KEY_INDEX = 3;
+
   /** Each amount is padded to this size, so that the request's size does not depend on it. */
   private static final int PADDED_AMOUNT_BYTES = 40;
 
@@ -54,6 +58,19 @@ record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
     return computeId(request, createHeader());
   }
 
+  /** Returns the IDs that {@code request} has under this peer's keys, newest first. */
+  List<String> listIds(ApprovalRequest request) {
+    List<String> ids = new ArrayList<>();
+    for (int keyNumber = getNewestKeyNumber(); keyNumber >= 0; keyNumber--) {
+      try {
+        ids.add(computeId(request, createHeader(keyNumber)));
+      } catch (MissingKeyException _) {
+        // A lost key must not stop new requests, and nobody can approve those that it encrypts.
+      }
+    }
+    return ids;
+  }
+
   ByteString encryptRequest(ApprovalRequest request, List<Integer> secretArgumentIndexes) {
     SecretHeader header = createHeader();
     ByteString text = request.encode();
@@ -61,7 +78,7 @@ record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
     for (int index : secretArgumentIndexes) {
       paddedLength += countPadding(request.proposal().arguments().get(index).orElseThrow().size());
     }
-    var opening = new Opening(deriveKey(VALUE_KEY_INDEX, header, text), text);
+    var opening = new Opening(deriveKey(selectValueKeyIndex(request), header, text), text);
     return keyring.sealValue(snapshot.getConfiguration(), header, opening, paddedLength).encode();
   }
 
@@ -75,9 +92,9 @@ record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
         .openValue(snapshot.getConfiguration(), value)
         .filter(
             opening ->
-                opening
-                    .valueKey()
-                    .equals(deriveKey(VALUE_KEY_INDEX, value.header(), opening.text())))
+                IntStream.of(VALUE_KEY_INDEX, PREVIEWED_VALUE_KEY_INDEX)
+                    .mapToObj(index -> deriveKey(index, value.header(), opening.text()))
+                    .anyMatch(opening.valueKey()::equals))
         .map(opening -> ApprovalRequest.decode(opening.text()))
         .map(request -> new Identified(computeId(request, value.header()), request));
   }
@@ -150,6 +167,10 @@ record ApprovalRequests(Keyring keyring, LedgerSnapshot snapshot) {
 
   int getMemberId() {
     return keyring.getOrganizationId();
+  }
+
+  private static int selectValueKeyIndex(ApprovalRequest request) {
+    return request.previewDigest().isEmpty() ? VALUE_KEY_INDEX : PREVIEWED_VALUE_KEY_INDEX;
   }
 
   private String computeId(ApprovalRequest request, SecretHeader header) {

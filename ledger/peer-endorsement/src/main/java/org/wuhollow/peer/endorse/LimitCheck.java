@@ -146,8 +146,11 @@ final class LimitCheck {
       checkEffects(signed.getPreviewDigest(), result);
       String reason = describeExcess(amount, "approval_above", approvalAbove);
       throw new RequestFailure(
-          Failure.Code.APPROVAL_REQUIRED,
-          createNotice(amount, reason, secretArgumentIndexes).formatMessage());
+          Failure.newBuilder()
+              .setCode(Failure.Code.APPROVAL_REQUIRED)
+              .setMessage(createNotice(amount, reason, secretArgumentIndexes).formatMessage())
+              .setBindsPreview(!signed.getPreviewDigest().isEmpty())
+              .build());
     }
   }
 
@@ -185,14 +188,15 @@ final class LimitCheck {
             amount,
             proposal.timestampMs() + REQUEST_LIFETIME.toMillis(),
             signed.getPreviewDigest());
-    String id = requests.computeId(request);
     var requested = new RequestedReferences(requests, request, proposal.timestampMs());
-    if (!requested.isReplaced(id)
-        && requests
-            .findRequest(id)
-            .filter(found -> !found.isReplacedBy(request, proposal.timestampMs()))
-            .isPresent()) {
-      return new ApprovalNotice(id, reason, "");
+    for (String id : requests.listIds(request)) {
+      if (requests
+              .findRequest(id)
+              .filter(found -> !found.isReplacedBy(request, proposal.timestampMs()))
+              .isPresent()
+          && !requested.isReplaced(id)) {
+        return new ApprovalNotice(id, reason, "");
+      }
     }
     requested
         .describeRival()
@@ -202,7 +206,9 @@ final class LimitCheck {
             });
     ByteString encrypted = requests.encryptRequest(request, secretArgumentIndexes);
     return new ApprovalNotice(
-        id, reason, Base64.getEncoder().encodeToString(encrypted.toByteArray()));
+        requests.computeId(request),
+        reason,
+        Base64.getEncoder().encodeToString(encrypted.toByteArray()));
   }
 
   private ApprovalRequest loadApprovedRequest() {

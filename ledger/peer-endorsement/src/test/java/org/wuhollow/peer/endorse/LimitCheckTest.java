@@ -40,6 +40,7 @@ import org.wuhollow.peer.contract.WalletContract;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.peer.reference.ReferenceChecker;
 import org.wuhollow.protocol.ClientRecord;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SignedProposal;
@@ -351,6 +352,20 @@ class LimitCheckTest {
         id);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void repeatAfterAKeyRotationFindsItsRequest(int rulesVersion) throws IOException {
+    createNetwork(rulesVersion);
+    String id = fileRequest("r", PAY + "300");
+    network.addEncryptionKey();
+
+    ApprovalNotice notice = requestNotice("r", PAY + "300");
+
+    assertThat(notice.approvalId()).isEqualTo(id);
+    assertThat(notice.encryptedRequest()).isEmpty();
+    assertThat(listPendingIds(MANAGER)).containsExactly(id);
+  }
+
   /** Each can use the others' references, so equal tags would confirm a guessed amount. */
   @Test
   void equalCallsOfTheMemberAndOfTwoCustomersHaveDifferentRequestTags() {
@@ -519,6 +534,28 @@ class LimitCheckTest {
   }
 
   @Test
+  void listOmitsARequestWhoseDecisionIsInAnOfflineBlock() throws IOException {
+    fileRequest("decided", PAY + "300");
+    String pendingId = fileRequest("pending", PAY + "300");
+    network.references =
+        new ReferenceChecker() {
+          @Override
+          public Failure checkReference(Proposal proposal, long height) {
+            return isKnownAsTaken(proposal, height)
+                ? Failure.newBuilder().setCode(Failure.Code.UNAVAILABLE).build()
+                : null;
+          }
+
+          @Override
+          public boolean isKnownAsTaken(Proposal proposal, long height) {
+            return proposal.reference().toStringUtf8().equals("decided");
+          }
+        };
+
+    assertThat(listPendingIds(MANAGER)).containsExactly(pendingId);
+  }
+
+  @Test
   void pagesListEachPendingRequestOnce() throws IOException {
     List<String> ids =
         List.of("a", "b", "c").stream()
@@ -571,6 +608,7 @@ class LimitCheckTest {
                     CLERK, "r", signed -> signed.setPreviewDigest(previewDigest), OFFER));
     ApprovalNotice notice =
         ApprovalNotice.parseMessage(refusal.getFailure().getMessage()).orElseThrow(() -> refusal);
+    assertThat(refusal.getFailure().getBindsPreview()).isTrue();
     network.commitCalls(CLERK, "identity.request_approval request=" + notice.encryptedRequest());
     return notice.approvalId();
   }

@@ -34,6 +34,7 @@ import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.peer.contract.BundledContracts;
 import org.wuhollow.peer.contract.ContractDefinitions;
 import org.wuhollow.peer.fixture.TestChain;
+import org.wuhollow.peer.reference.ReferenceChecker;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.peer.state.StateRow;
 import org.wuhollow.protocol.Configuration;
@@ -74,6 +75,7 @@ final class LimitedNetwork {
   private final BundledContracts runtime;
   private final TestChain chain;
   private long sequenceNumber = 1;
+  ReferenceChecker references = (_, _) -> null;
   long timeMs = 1_800_000_000_000L;
 
   LimitedNetwork(List<Contract> contracts, int rulesVersion) {
@@ -171,7 +173,7 @@ final class LimitedNetwork {
     FunctionRunner runner = createRunner(query.organizationId());
     var requests = new ApprovalRequests(runner.getMemberSecrets().keyring(), snapshot);
     var controls =
-        new MemberControls(null, ApprovalFunctions.findQuery(query, requests, (_, _) -> null));
+        new MemberControls(null, ApprovalFunctions.findQuery(query, requests, references));
     return new ObjectMapper()
         .readTree(
             CallEnvironment.runQuery(runner, snapshot, query, loadCredential(query), controls));

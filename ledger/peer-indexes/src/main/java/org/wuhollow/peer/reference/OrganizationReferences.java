@@ -94,6 +94,18 @@ public final class OrganizationReferences implements ReferenceChecker, AutoClose
   }
 
   @Override
+  public boolean isKnownAsTaken(Proposal proposal, long height) {
+    try {
+      return findHolder(proposal, height).isPresent();
+    } catch (RunIndex.IncompleteException e) {
+      return false;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  @Override
   public void close() throws IOException {
 
     index.close();

@@ -16,4 +16,13 @@ public interface ReferenceChecker {
    * @param height a height that the ledger has published
    */
   @Nullable Failure checkReference(Proposal proposal, long height);
+
+  /**
+   * Returns true only if a transaction has taken the reference. That can be known although {@link
+   * #checkReference} cannot name the holder, whose block may be offline.
+   */
+  default boolean isKnownAsTaken(Proposal proposal, long height) {
+    Failure failure = checkReference(proposal, height);
+    return failure != null && failure.hasReferenceHolder();
+  }
 }

@@ -2,7 +2,6 @@ package org.wuhollow.peer.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -81,6 +80,12 @@ class CustomerReferencesTest {
             assertThat(repeatOperation(references, identity, "paid")).isEqualTo("UNAVAILABLE");
             assertThat(lookUpReference(references, identity, "paid")).isEqualTo("UNAVAILABLE");
           }
+          assertThat(List.of("paid", "free"))
+              .filteredOn(
+                  reference ->
+                      references.isKnownAsTaken(
+                          decodeProposal(createTransaction("admin", reference)), chain.getHeight()))
+              .containsExactly("paid");
         });
   }
 
@@ -151,9 +156,12 @@ class CustomerReferencesTest {
     return describeHolder(references, createCancellation(identity, reference));
   }
 
+  private Proposal decodeProposal(TestTransaction transaction) {
+    return Proposal.decode(transaction.toEntry(chain.getGenesis().getNetworkId()).proposal());
+  }
+
   private String describeHolder(ReferenceChecker references, TestTransaction transaction) {
-    ByteString proposal = transaction.toEntry(chain.getGenesis().getNetworkId()).proposal();
-    Failure failure = references.checkReference(Proposal.decode(proposal), chain.getHeight());
+    Failure failure = references.checkReference(decodeProposal(transaction), chain.getHeight());
     if (failure == null) {
       return "unused";
     }

@@ -30,10 +30,10 @@ final class SignedRound implements ExecutionRound.Owner {
     void finish(OpenOperation operation, IntFunction<Outcome> outcomeForAttemptCount);
 
     /**
-     * Asks the peer at {@code peerIndex} for the holder's block, unless all peers have been asked.
-     * Returns whether it does.
+     * Asks the peer at {@code peerIndex} for what the last one lacked, unless all peers have been
+     * asked. Returns whether it does.
      */
-    boolean tryFindHolderBlock(OpenOperation operation, int peerIndex);
+    boolean tryOtherPeer(OpenOperation operation, int peerIndex);
   }
 
   private final RoundContext context;
@@ -219,8 +219,19 @@ final class SignedRound implements ExecutionRound.Owner {
       }
       case REFERENCE_COMMITTED -> {
         if (!Failures.lacksHolderResult(failure)
-            || !listener.tryFindHolderBlock(operation, nextPeerIndex)) {
+            || !listener.tryOtherPeer(operation, nextPeerIndex)) {
           reportHolder(operation, proposal, failure);
+        }
+      }
+      case APPROVAL_REQUIRED -> {
+        if (failure.getBindsPreview()
+            || operation.getRequest().listener().getPreviewDigest().isEmpty()) {
+          finishWithError(operation, ErrorCode.APPROVAL_REQUIRED, message);
+        } else if (!listener.tryOtherPeer(operation, nextPeerIndex)) {
+          finishWithError(
+              operation,
+              ErrorCode.UNAVAILABLE,
+              "not settled: the operation needs an approval, which a peer of release 0.4.0 cannot bind to the preview; upgrade the organization's peers");
         }
       }
       default -> finishWithError(operation, Failures.toErrorCode(failure), message);
