@@ -1,11 +1,20 @@
-# An amount that is being ordered at the activation of secrets stays readable
+# An amount that is being ordered at the activation of secrets stayed readable
 
-**Open.** A tester, which is a model, found all 8 operations in flight in plain text beside their confidential commits: each twice as `CONTRACT_MISMATCH`, and once as `CANCELLED`.
+**Found by** a tester, which is a model. It found all 8 operations in flight in plain text beside their confidential commits: each twice as `CONTRACT_MISMATCH`, and once as `CANCELLED`.
 It concerns the upgrade from release 0.3.0, and a contract upgrade that makes a parameter secret.
 
 **Cause.** A block keeps invalid transactions. The first copy was at an orderer before the update, the SDK resubmits it, and the cancellation of its ID repeats its proposal.
 
-**Considered, not built.** The SDK could drop such an attempt without a copy or a cancellation, once a peer at the update's height has no verdict for it. That saves the later copies, but not the first,
-which reached a block for all 8. Only orderers could drop that one, and they would have to decode bundles, or be told a bundle's configuration.
+A key rotation had the same effect: the invalid copy held the amount under the replaced key, which an earlier auditor has.
 
-**Test.** `SecretArgumentTest.operationThatIsBeingOrderedAtTheActivationLeavesNoText` is expected to fail.
+**Fix.** A configuration knows the last update that made a parameter secret or rotated a key. At such an update, each orderer drops its unordered bundles. A submission names its
+configuration, so later copies are refused without decoding. The SDK does not send such a bundle again. It cancels its transactions, except those with a newly secret text: the contract's version has
+voided them, so one that an own peer with the update has no verdict for can never commit.
+
+A change in the SDK alone would not have saved the first copy, which reached a block for all 8.
+
+**What no fix can do.** The endorsers and orderers that got the transaction while its parameter was public have seen the text, and a faulty orderer can order it.
+
+**Cost.** At such an update, every operation in flight takes a cancellation and a new attempt. Clients of 0.4.0 name no configuration, so their copies are still ordered. `SubmitRequest` has a further field.
+
+**Tests.** `SecretArgumentTest`, `ConfigurationUpdateTest.bundlesFromBeforeAKeyRotationAreNotOrderedAfterIt`, `OrdererNodeTest.refusesABundleThatPredatesAKeyRotation`.

@@ -48,7 +48,10 @@ public interface AttemptListener {
   /** Called once per transaction, before it first leaves in a bundle. */
   default void onSubmit(Hash transactionId, long expiryHeight) {}
 
-  /** Called with each status that a peer reports for such a transaction, up to a final one. */
+  /**
+   * Called with each status that a peer reports for such a transaction, up to a final one. That is
+   * also {@code EXPIRED} if an update has made one of its plain arguments secret, which voids it.
+   */
   default void onStatus(TransactionStatus status) {}
 
   /**

@@ -73,6 +73,7 @@ final class FakeLedger {
   private final EndorsementVerifier verifier = new EndorsementVerifier();
   private final Map<String, Counter> counters = new HashMap<>();
   private final Queue<ByteString> backlog = new ArrayDeque<>();
+  private final List<Long> updateHeights = new ArrayList<>();
   private int availableCapacity;
   private boolean isBlockScheduled;
   boolean isStalled;
@@ -103,8 +104,16 @@ final class FakeLedger {
     configuration = configuration.applyUpdate(update);
     updateHeaders.add(header);
     updates.add(update.toByteString());
-    height++;
+    updateHeights.add(++height);
+    if (configuration.getSecrecyVersion() == configuration.getNumber()) {
+      backlog.clear();
+    }
     commitListener.run();
+  }
+
+  long getConfigurationNumberAt(long peerHeight) {
+    return configuration.getNumber()
+        - updateHeights.stream().filter(updateHeight -> updateHeight > peerHeight).count();
   }
 
   private void scheduleBlock() {

@@ -30,6 +30,14 @@ final class FakeOrderer extends FakeNode<SubmitRequest, SubmitResponse> {
   @Override
   void handleRequest(SubmitRequest request, Session session) {
     receivedBundles.add(request.getBundle());
+    if (request.getConfigurationNumber() < ledger.configuration.getSecrecyVersion()) {
+      session.respond(
+          SubmitResponse.newBuilder()
+              .setRequestId(request.getRequestId())
+              .setStatus(SubmitResponse.Status.INVALID)
+              .build());
+      return;
+    }
     session.respond(
         SubmitResponse.newBuilder()
             .setRequestId(request.getRequestId())

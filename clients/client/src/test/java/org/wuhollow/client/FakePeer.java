@@ -176,6 +176,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
           .getQueriesList()
           .forEach(query -> response.getQueryBuilder().addOutcomes(evaluate(query)));
     } else if (request.hasStatus()) {
+      response.setConfigurationNumber(ledger.getConfigurationNumberAt(getHeight()));
       for (TransactionLocator locator : request.getStatus().getTransactionsList()) {
         TransactionStatus status = getStatus(locator);
         response.getStatusBuilder().addStatuses(status);

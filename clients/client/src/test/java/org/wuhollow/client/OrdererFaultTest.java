@@ -345,4 +345,18 @@ class OrdererFaultTest extends SimulatedClientTest {
         .extracting(TransactionStatus::getFlag)
         .containsExactlyInAnyOrder(ValidityFlag.CANCELLED, ValidityFlag.VALID);
   }
+
+  @Test
+  void fullQueuesInAStallAreNotGivenAsItsCause() {
+    runExpecting(Outcome.Committed.class, createIncrement("a"));
+    for (FakeOrderer orderer : network.getOrderers()) {
+      orderer.censor();
+      orderer.status = SubmitResponse.Status.OVERLOADED;
+    }
+
+    var unresolved =
+        runExpecting(Outcome.Unresolved.class, createIncrement("b").withTimeout(SHORT_TIMEOUT));
+
+    assertThat(unresolved.message()).contains("may lack a quorum").doesNotContain("OVERLOADED");
+  }
 }

@@ -16,8 +16,8 @@ import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.protocol.ArgumentOpening;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SessionRequest;
+import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.protocol.ValidityFlag;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class SecretArgumentTest extends SimulatedClientTest {
   private static final String AMOUNT = "7319.46";
@@ -86,7 +86,6 @@ class SecretArgumentTest extends SimulatedClientTest {
   }
 
   @Test
-  @ExpectedFailure("an amount that is being ordered at the activation of secrets stays readable")
   void operationThatIsBeingOrderedAtTheActivationLeavesNoText() {
     ledger.setStalled(true);
     loop.schedule(
@@ -97,9 +96,60 @@ class SecretArgumentTest extends SimulatedClientTest {
         });
     loop.schedule(3_000, () -> ledger.setStalled(false));
 
-    network.run(client, PAYMENT);
+    runExpecting(Outcome.Committed.class, PAYMENT);
 
     assertNoAmountIsOrdered();
+    assertThat(ledger.getCounter("a").value()).isEqualTo(1);
+    assertThat(listReceivedBundles()).filteredOn(SecretArgumentTest::hasAmount).hasSize(1);
+  }
+
+  @Test
+  void clientThatMissedTheActivationOrdersNoText() {
+    ledger.setStalled(true);
+    loop.schedule(200, this::makeParameterSecret);
+    loop.schedule(3_000, () -> ledger.setStalled(false));
+
+    runExpecting(Outcome.Committed.class, PAYMENT);
+
+    assertNoAmountIsOrdered();
+  }
+
+  @Test
+  void commitBeforeTheActivationIsNotRepeatedBecauseOfALaggingPeer() {
+    network.getPeers(1).forEach(peer -> peer.maxHeight = ledger.height);
+    loop.schedule(
+        500,
+        () -> {
+          makeParameterSecret();
+          var _ = client.refreshConfiguration();
+        });
+    loop.schedule(
+        4_000, () -> network.getPeers(1).forEach(peer -> peer.maxHeight = Long.MAX_VALUE));
+
+    assertThat(runExpecting(Outcome.Committed.class, PAYMENT).orderedAttemptCount()).isEqualTo(1);
+
+    assertThat(ledger.getCounter("a").value()).isEqualTo(1);
+  }
+
+  @Test
+  void transactionFromBeforeAKeyRotationIsCancelledAndNotSentAgain() {
+    makeParameterSecret();
+    loop.await(client.refreshConfiguration());
+    ledger.setStalled(true);
+    loop.schedule(
+        200,
+        () ->
+            network.changeConfiguration(
+                next ->
+                    next.getOrganizationsBuilder(1)
+                        .addEncryptionKeys(EncryptionKey.generate().getPublicKey())));
+    loop.schedule(3_000, () -> ledger.setStalled(false));
+
+    assertThat(runExpecting(Outcome.Committed.class, PAYMENT).orderedAttemptCount()).isEqualTo(2);
+
+    assertThat(ledger.verdicts.values())
+        .extracting(TransactionStatus::getFlag)
+        .containsExactlyInAnyOrder(ValidityFlag.CANCELLED, ValidityFlag.VALID);
   }
 
   @Test
@@ -189,6 +239,13 @@ class SecretArgumentTest extends SimulatedClientTest {
 
   private void assertNoAmountIsOrdered() {
     assertThat(ledger.orderedBundles).isNotEmpty().noneMatch(bundle -> hasAmount(bundle.encode()));
+  }
+
+  private List<ByteString> listReceivedBundles() {
+    return network.getOrderers().stream()
+        .flatMap(orderer -> orderer.receivedBundles.stream())
+        .map(bytes -> Bundle.decode(bytes).encode())
+        .toList();
   }
 
   private static boolean hasAmount(ByteString bytes) {

@@ -120,6 +120,11 @@ final class EpochLifecycle implements AutoCloseable {
     startTimer.scheduleWithin(0);
   }
 
+  /** Forgets the bundles that the ended epoch has not ordered. Their clients replace them. */
+  void dropCarriedBundles() {
+    carriedBundles.clear();
+  }
+
   /** Deletes the consensus state of {@code running}, with its decisions above the stored chain. */
   void discardEpoch(Epoch running) {
     transitionTo(new Discarded());

@@ -431,6 +431,11 @@ public final class Orderer implements AutoCloseable {
       epochs.endEpoch(header);
     }
     store.append(block);
+    if (endsEpoch && getConfiguration().getSecrecyVersion() == getConfiguration().getNumber()) {
+      // They can hold the text of a secret, or a value under a key that has been replaced.
+      epochs.dropCarriedBundles();
+      admission.getQueue().clear();
+    }
     int transactionCount =
         endsEpoch ? 0 : block.getPayloadsList().stream().mapToInt(Batches::countTransactions).sum();
     environment.metrics().recordBlock(transactionCount);

@@ -58,6 +58,29 @@ class ConfigurationUpdateTest {
   }
 
   @Test
+  void bundlesFromBeforeAKeyRotationAreNotOrderedAfterIt() {
+    SignedConfigurationUpdate registration = TestNetworks.createKeyUpdate(cluster.genesis);
+    submitUpdate(1, registration);
+    cluster.assertConvergence();
+    submitUpdate(1, TestNetworks.createKeyUpdate(cluster.genesis.applyUpdate(registration)));
+    for (int index = 0; index < 300; index++) {
+      int ordererId = 1 + index % 4;
+      if (cluster.orderers.get(ordererId).getConfiguration().getNumber() == 1) {
+        cluster.submit(ordererId, 10, 0);
+      }
+      cluster.events.runFor(1);
+    }
+    cluster.assertConvergence();
+
+    long height = ((ConfigurationUpdateOutcome.Installed) outcomes.getLast()).height();
+    assertThat(cluster.listOrderedBundles()).hasSizeLessThan(cluster.acceptedBundles.size());
+    assertThat(cluster.chain).hasSize((int) height);
+    cluster.submit(1, 10, 0);
+    cluster.assertConvergence();
+    assertThat(cluster.chain).hasSize((int) height + 1);
+  }
+
+  @Test
   void ofTwoConcurrentUpdatesOneIsInstalledAndResubmissionIsIdempotent() {
     submitUpdate(1, createTimeoutUpdate(10));
     submitUpdate(2, createTimeoutUpdate(20));

@@ -8,6 +8,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
+import org.wuhollow.core.secret.EncryptionKey;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.Limits;
@@ -76,6 +77,17 @@ public final class TestNetworks {
           UpdateRules.createApproval(current.getNetworkId(), update, id, createKey(1_000 + id)));
     }
     return signed.build();
+  }
+
+  /** Appends an encryption key to the first organization's. */
+  public static SignedConfigurationUpdate createKeyUpdate(NetworkConfiguration current) {
+    return createUpdate(
+        current,
+        next ->
+            next.setOrganizations(
+                0,
+                next.getOrganizations(0).toBuilder()
+                    .addEncryptionKeys(EncryptionKey.generate().getPublicKey())));
   }
 
   /** Returns a bundle as far as orderers read one. {@code number} makes it unique. */

@@ -82,6 +82,44 @@ public final class EncryptionRules {
     }
   }
 
+  /** Returns whether {@code next} makes an existing parameter secret, or rotates a key. */
+  static boolean restrictsReaders(Configuration current, Configuration next) {
+    return hasNewSecretParameter(current, next) || (areActive(current) && hasNewKey(current, next));
+  }
+
+  private static boolean hasNewSecretParameter(Configuration current, Configuration next) {
+    Map<Integer, ContractDefinition> upgradesById =
+        next.getContractsList().stream()
+            .collect(Collectors.toMap(ContractDefinition::getId, contract -> contract));
+    for (ContractDefinition contract : current.getContractsList()) {
+      ContractDefinition upgrade = upgradesById.getOrDefault(contract.getId(), contract);
+      for (int id = 0; id < contract.getFunctionsCount(); id++) {
+        FunctionDefinition function = contract.getFunctions(id);
+        List<Integer> secretIndexes = getSecretParameters(current, function);
+        if (getSecretParameters(next, upgrade.getFunctions(id)).stream()
+            .anyMatch(
+                index ->
+                    index < function.getParameterNamesCount() && !secretIndexes.contains(index))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasNewKey(Configuration current, Configuration next) {
+    Map<Integer, Organization> membersById =
+        current.getOrganizationsList().stream()
+            .collect(Collectors.toMap(Organization::getId, member -> member));
+    for (Organization member : next.getOrganizationsList()) {
+      int keyCount = membersById.getOrDefault(member.getId(), member).getEncryptionKeysCount();
+      if (keyCount > 0 && keyCount < member.getEncryptionKeysCount()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public static boolean hasSecretParameters(ContractDefinition contract) {
     return contract.getFunctionsList().stream()
         .anyMatch(function -> function.getSecretParametersCount() > 0);

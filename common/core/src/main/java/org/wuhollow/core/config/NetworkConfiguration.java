@@ -46,6 +46,7 @@ public final class NetworkConfiguration {
   private record UpdateLink(
       SignedConfigurationUpdate update,
       long membersVersion,
+      long secrecyVersion,
       int earlierMaxTransactionBytes,
       int highestMaxTransactionBytes,
       @Nullable UpdateLink previous) {}
@@ -152,6 +153,9 @@ public final class NetworkConfiguration {
         new UpdateLink(
             update,
             changesMembers ? next.getNumber() : getMembersVersion(),
+            EncryptionRules.restrictsReaders(message, next)
+                ? next.getNumber()
+                : getSecrecyVersion(),
             !hasFeature(RulesFeature.OVERSIZED_CANCELLATIONS)
                 ? 0
                 : Math.max(getEarlierMaxTransactionBytes(), getLimits().getMaxTransactionBytes()),
@@ -173,6 +177,15 @@ public final class NetworkConfiguration {
    */
   public long getMembersVersion() {
     return lastUpdate == null ? 0 : lastUpdate.membersVersion();
+  }
+
+  /**
+   * Returns the number of the last configuration that made a parameter secret or rotated an
+   * encryption key, or 0. A bundle of an earlier configuration must not be ordered: blocks keep
+   * invalid transactions, so it would show the values of operations that commit after the update.
+   */
+  public long getSecrecyVersion() {
+    return lastUpdate == null ? 0 : lastUpdate.secrecyVersion();
   }
 
   /** Returns the configuration with {@code number}, which is this one or precedes it. */

@@ -41,6 +41,7 @@ import org.wuhollow.core.codec.ByteWriter;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.secret.EncryptionKey;
 import org.wuhollow.node.ClusterDirectory;
 import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.NodeDirectory;
@@ -184,6 +185,23 @@ class OrdererNodeTest {
     }
 
     waitUntil(() -> context.getStatus().isReady());
+  }
+
+  @Test
+  void refusesABundleThatPredatesAKeyRotation() throws Exception {
+    startNetwork("raft", 1);
+    orderBundle(1, 1);
+    Configuration.Builder next = genesis.getMessage().toBuilder();
+    next.getOrganizationsBuilder(0).addEncryptionKeys(EncryptionKey.generate().getPublicKey());
+    var _ = createOrderingStub(1).submitConfigurationUpdate(signUpdate(next));
+    var request = SubmitRequest.newBuilder().setBundle(createBundle(2));
+
+    assertThat(submitRequest(1, request.setConfigurationNumber(0)).getMessage())
+        .contains("predates configuration 1");
+    assertThat(submitRequest(1, request.setConfigurationNumber(1)).getStatus())
+        .isEqualTo(SubmitResponse.Status.ACCEPTED);
+    assertThat(submitRequest(1, request.clearConfigurationNumber()).getStatus())
+        .isEqualTo(SubmitResponse.Status.ACCEPTED);
   }
 
   @Test
@@ -461,6 +479,10 @@ class OrdererNodeTest {
   private SignedConfigurationUpdate createUpdate() throws IOException {
     Configuration.Builder next = genesis.getMessage().toBuilder();
     next.getLimitsBuilder().setBlockTimeoutMs(10);
+    return signUpdate(next);
+  }
+
+  private SignedConfigurationUpdate signUpdate(Configuration.Builder next) throws IOException {
     ByteString update = UpdateRules.createUpdate(genesis, next.build()).toByteString();
     SignedConfigurationUpdate.Builder signed =
         SignedConfigurationUpdate.newBuilder().setUpdate(update);
@@ -493,6 +515,11 @@ class OrdererNodeTest {
   }
 
   private SubmitResponse submitBundle(int ordererId, ByteString bundle) throws Exception {
+    return submitRequest(ordererId, SubmitRequest.newBuilder().setBundle(bundle));
+  }
+
+  private SubmitResponse submitRequest(int ordererId, SubmitRequest.Builder request)
+      throws Exception {
     CompletableFuture<SubmitResponse> response = new CompletableFuture<>();
     StreamObserver<SubmitRequest> requests =
         OrderingServiceGrpc.newStub(client.getChannel(ordererId))
@@ -512,7 +539,7 @@ class OrdererNodeTest {
                   @Override
                   public void onCompleted() {}
                 });
-    requests.onNext(SubmitRequest.newBuilder().setRequestId(1).setBundle(bundle).build());
+    requests.onNext(request.setRequestId(1).build());
     requests.onCompleted();
     return response.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }

@@ -127,6 +127,16 @@ public final class AdmissionQueue {
     return entry;
   }
 
+  public void clear() {
+    for (OrganizationQueue queue : nonEmptyQueues) {
+      queue.entries.clear();
+      queue.sizeBytes = 0;
+    }
+    nonEmptyQueues.clear();
+    sizeBytes = 0;
+    transactionCount = 0;
+  }
+
   public StallTracker getStalls() {
     return stalls;
   }

@@ -1,6 +1,5 @@
 package org.wuhollow.orderer.rpc;
 
-import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import org.wuhollow.orderer.ConfigurationUpdateOutcome;
@@ -80,18 +79,29 @@ public final class OrderingEndpoint extends OrderingServiceGrpc.OrderingServiceI
 
     @Override
     public void onNext(SubmitRequest request) {
-      ByteString bundle = request.getBundle();
       long requestId = request.getRequestId();
       if (!inbox.offer(
           organizationId,
-          bundle.size(),
-          () -> sendResponse(requestId, bundleReceiver.submitBundle(organizationId, bundle)))) {
+          request.getBundle().size(),
+          () -> sendResponse(requestId, submitBundle(request)))) {
         sendResponse(
             requestId,
             Admission.createRefusal(
                 SubmitResponse.Status.OVERLOADED,
                 "too many of the organization's bundles wait at this orderer"));
       }
+    }
+
+    private SubmitResponse submitBundle(SubmitRequest request) {
+      long secrecyVersion = orderer.getConfiguration().getSecrecyVersion();
+      if (request.hasConfigurationNumber() && request.getConfigurationNumber() < secrecyVersion) {
+        return Admission.createRefusal(
+            SubmitResponse.Status.INVALID,
+            "the bundle predates configuration "
+                + secrecyVersion
+                + ", which made a parameter secret or rotated an encryption key");
+      }
+      return bundleReceiver.submitBundle(organizationId, request.getBundle());
     }
 
     private void sendResponse(long requestId, SubmitResponse response) {

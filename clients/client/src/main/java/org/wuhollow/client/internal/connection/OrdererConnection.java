@@ -28,10 +28,16 @@ public final class OrdererConnection extends NodeConnection<SubmitRequest, Submi
     this.disconnectListener = disconnectListener;
   }
 
-  public void submitBundle(ByteString bundle, Consumer<SubmitResponse> handler) {
+  public void submitBundle(
+      ByteString bundle, long configurationNumber, Consumer<SubmitResponse> handler) {
     lastSubmissionMs = loop.getTimeMs();
     sendRequest(
-        requestId -> SubmitRequest.newBuilder().setRequestId(requestId).setBundle(bundle).build(),
+        requestId ->
+            SubmitRequest.newBuilder()
+                .setRequestId(requestId)
+                .setBundle(bundle)
+                .setConfigurationNumber(configurationNumber)
+                .build(),
         handler);
   }
 

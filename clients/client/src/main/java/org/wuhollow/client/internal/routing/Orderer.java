@@ -36,12 +36,14 @@ public final class Orderer extends Node {
     this.connection = new OrdererConnection(loop, connector, definition, this::onDisconnect);
   }
 
-  public void submitBundle(ByteString bundle, Consumer<SubmitResponse> handler) {
+  public void submitBundle(
+      ByteString bundle, long configurationNumber, Consumer<SubmitResponse> handler) {
     silenceStartMs = Math.min(silenceStartMs, loop.getTimeMs());
     // Unanswered submissions show a queue a second before any commit does.
     NodeScore.Measurement measurement = score.startMeasurement(loop.getTimeMs());
     connection.submitBundle(
         bundle,
+        configurationNumber,
         response -> {
           measurement.discard();
           silenceStartMs = Long.MAX_VALUE;

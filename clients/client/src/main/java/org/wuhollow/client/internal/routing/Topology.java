@@ -35,6 +35,7 @@ public final class Topology {
   private final RandomGenerator random;
   private final List<Peer.Listener> peerListeners = new ArrayList<>();
   private final List<Peer.Listener> ownPeerListeners = new ArrayList<>();
+  private final List<Runnable> configurationListeners = new ArrayList<>();
   private final Map<NodeDefinition, Peer> peers = new LinkedHashMap<>();
   private final Map<Integer, PeerGroup> groups = new HashMap<>();
   // The own peers again, with separate connections, scores and breakers.
@@ -213,6 +214,11 @@ public final class Topology {
     closeRemovedPeers(queryPeers);
     String site = getOwnGroup().getSite();
     ordererRouter.updateOrderers(next.getOrderers(), site, countEarlierOrganizationsAt(site));
+    configurationListeners.forEach(Runnable::run);
+  }
+
+  public void addConfigurationListener(Runnable listener) {
+    configurationListeners.add(listener);
   }
 
   private void closeRemovedPeers(Map<NodeDefinition, Peer> knownPeers) {

@@ -16,6 +16,7 @@ import org.wuhollow.core.transaction.ResultKind;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
+import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.SignedProposal;
 
@@ -88,6 +89,19 @@ final class Attempt {
         SaltedProposal.create(
             proposal.content(), List.of(), proposal.salt(), networkId, identityKey, null);
     return new Attempt(operation, signed, ProposalOutcome.getDefaultInstance(), result);
+  }
+
+  /**
+   * Returns whether the transaction is invalid in every block of {@code configuration}, a successor
+   * of its own, and of any later one: versions never fall.
+   */
+  boolean isVoidUnder(NetworkConfiguration configuration) {
+    if (result.kind() == ResultKind.REJECTION) {
+      return result.contractVersion() < configuration.getNumber();
+    }
+    ContractDefinition contract = configuration.findContract(proposal.content().contractId());
+    return (contract != null && result.contractVersion() < contract.getVersion())
+        || !result.composition().hasVersionsOf(configuration);
   }
 
   /** Returns the proposal as other organizations get it. */

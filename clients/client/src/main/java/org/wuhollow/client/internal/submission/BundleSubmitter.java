@@ -45,6 +45,17 @@ final class BundleSubmitter {
     this.tracker = tracker;
     this.random = random;
     topology.getOrdererRouter().addDisconnectListener(acceptedBundles::resubmitBundlesOf);
+    topology.addConfigurationListener(
+        () ->
+            topology
+                .getLoop()
+                .schedule(
+                    0,
+                    () -> tracker.listBundles().forEach(PendingBundle::replaceAfterSecrecyChange)));
+  }
+
+  boolean predatesSecrecyChange(long configurationNumber) {
+    return configurationNumber < topology.getConfiguration().getSecrecyVersion();
   }
 
   /** Submits transactions for the first time. From here on, only a final status ends them. */

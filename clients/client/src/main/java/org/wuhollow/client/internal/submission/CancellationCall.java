@@ -14,6 +14,7 @@ import org.wuhollow.client.internal.routing.PeerCall;
 import org.wuhollow.client.internal.routing.PeerGroup;
 import org.wuhollow.client.internal.routing.RetryingCall;
 import org.wuhollow.client.internal.routing.Topology;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.SignerException;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.EndorseResponse;
@@ -41,12 +42,29 @@ final class CancellationCall extends RetryingCall {
     this.submitter = submitter;
     this.topology = submitter.topology;
     configurationNumber = topology.getConfiguration().getNumber();
+    List<Attempt> newAttempts = new ArrayList<>();
     for (Attempt attempt : attempts) {
       if (!attempt.isAwaitingCancellationEndorsement) {
         attempt.isAwaitingCancellationEndorsement = true;
+        newAttempts.add(attempt);
+      }
+    }
+    signCancellations(newAttempts);
+  }
+
+  /** A cancellation repeats the proposal, so none is made of one that has a secret as text. */
+  private void signCancellations(List<Attempt> attempts) {
+    NetworkConfiguration configuration = topology.getConfiguration();
+    List<Attempt> voidAttempts = new ArrayList<>();
+    for (Attempt attempt : attempts) {
+      if (attempt.proposal.exposesSecret(attempt.getOwnOperation().getCall(), configuration)
+          && attempt.isVoidUnder(configuration)) {
+        voidAttempts.add(attempt);
+      } else {
         signCancellation(attempt);
       }
     }
+    new VoidAttemptCall(submitter, voidAttempts).start();
   }
 
   private void signCancellation(Attempt attempt) {
@@ -74,7 +92,7 @@ final class CancellationCall extends RetryingCall {
       // An update can have replaced the admin key, whose file can arrive later.
       List<Attempt> attempts = List.copyOf(attemptsByCancellation.values());
       attemptsByCancellation.clear();
-      attempts.forEach(this::signCancellation);
+      signCancellations(attempts);
     }
     if (attemptsByCancellation.isEmpty()) {
       return null;
@@ -127,6 +145,10 @@ final class CancellationCall extends RetryingCall {
 
   @Override
   public void onSuccess(Peer peer, SessionResponse response) {
+    if (submitter.predatesSecrecyChange(configurationNumber)) {
+      start();
+      return;
+    }
     EndorsedSet endorsed = Objects.requireNonNull(endorsedSet);
     List<Attempt> pendingAttempts = new ArrayList<>();
     BitSet indexes = new BitSet();

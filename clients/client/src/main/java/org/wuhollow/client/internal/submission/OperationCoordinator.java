@@ -532,12 +532,10 @@ public final class OperationCoordinator {
     @Override
     public boolean tryDisclose(Attempt attempt, long configurationNumber) {
       MutableOperation operation = (MutableOperation) attempt.operation;
-      NetworkConfiguration latest = topology.getConfiguration();
-      if (latest.getNumber() != configurationNumber
-          && attempt.proposal.exposesSecret(operation.getCall(), latest)) {
-        // Validators would refuse it, but its block would still show the argument to everyone.
-        retry(
-            operation, new RetryCause(RetryCause.Kind.REROUTE, "an argument has become secret", 0));
+      if (submitter.predatesSecrecyChange(configurationNumber)) {
+        // Validators would refuse it, but its block would still show its values.
+        String message = "an argument has become secret, or an encryption key has been rotated";
+        retry(operation, new RetryCause(RetryCause.Kind.REROUTE, message, 0));
         return false;
       }
       if (!operation.testListener(AttemptListener::isAuthorized)) {
@@ -594,8 +592,8 @@ public final class OperationCoordinator {
     }
 
     @Override
-    public boolean tryFindHolderBlock(OpenOperation operation, int peerIndex) {
-      if (++((MutableOperation) operation).missingHolderBlockCount
+    public boolean tryOtherPeer(OpenOperation operation, int peerIndex) {
+      if (++((MutableOperation) operation).incapablePeerCount
           >= topology.getOwnGroup().getPeerCount()) {
         return false;
       }
@@ -632,7 +630,7 @@ public final class OperationCoordinator {
 
     int orderedCount;
     int retryCount;
-    int missingHolderBlockCount;
+    int incapablePeerCount;
     boolean isFromBacklog;
     boolean hasConflicted;
     boolean isRejectionContended;

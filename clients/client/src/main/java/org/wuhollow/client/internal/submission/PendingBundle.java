@@ -63,6 +63,7 @@ final class PendingBundle {
   private boolean isCheckingStatus;
   private boolean isRenewingWatch;
   private boolean isOvertaken;
+  private boolean isRefusedForLoad;
 
   /** Takes {@code attempts} over from the bundles that hold them now. */
   PendingBundle(
@@ -109,6 +110,7 @@ final class PendingBundle {
     long copyTimeMs = sendTimeMs;
     orderer.submitBundle(
         bytes,
+        configurationNumber,
         response -> {
           handleResponse(sendNumber, response);
           if (response.getStatus() == SubmitResponse.Status.ACCEPTED
@@ -204,6 +206,13 @@ final class PendingBundle {
     scheduleCheck(timeoutMs);
   }
 
+  /** Orderers have dropped such a bundle, so waiting for its timeout is useless. */
+  void replaceAfterSecrecyChange() {
+    if (!attempts.isEmpty() && submitter.predatesSecrecyChange(configurationNumber)) {
+      resubmit();
+    }
+  }
+
   void checkAfterOvertaking() {
     submitter.acceptedBundles.removeBundle(this);
     isOvertaken = true;
@@ -214,7 +223,13 @@ final class PendingBundle {
   }
 
   String describeProgress() {
-    return "orderer " + orderer.getDefinition().getName() + " " + lastResponse;
+    long stallMs = loop.getTimeMs() - topology.getHeightAdvanceTimeMs();
+    // Without a quorum, the queues fill up. That is a consequence, and would suggest an overload.
+    return isRefusedForLoad && stallMs > MIN_BACKLOG_STALL_MS
+        ? "no block has been committed for "
+            + stallMs / 1_000
+            + " s; the orderers may lack a quorum"
+        : "orderer " + orderer.getDefinition().getName() + " " + lastResponse;
   }
 
   private void enterStage(Stage stage) {
@@ -231,11 +246,9 @@ final class PendingBundle {
       return;
     }
     silenceTimer.cancel();
+    isRefusedForLoad = response.getStatus() == SubmitResponse.Status.OVERLOADED;
     // A bundle that orderers refuse for load waits in the client instead of their queues.
-    overloadWaitMs =
-        response.getStatus() == SubmitResponse.Status.OVERLOADED
-            ? loop.getTimeMs() - firstSendTimeMs
-            : overloadWaitMs;
+    overloadWaitMs = isRefusedForLoad ? loop.getTimeMs() - firstSendTimeMs : overloadWaitMs;
     orderer.recordQueueTime(overloadWaitMs + Integer.toUnsignedLong(response.getQueueTimeMs()));
     submitter.checkReports();
     if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
@@ -247,7 +260,7 @@ final class PendingBundle {
       return;
     }
     lastResponse = "answered " + response.getStatus() + ": " + response.getMessage();
-    if (response.getStatus() == SubmitResponse.Status.OVERLOADED) {
+    if (isRefusedForLoad) {
       orderer.recordOverload();
     } else {
       orderer.recordFailure();
@@ -360,6 +373,17 @@ final class PendingBundle {
         // A collector has returned the transactions to their clients.
         return;
       }
+    }
+    if (submitter.predatesSecrecyChange(configurationNumber)) {
+      // Orderers refuse it, and a copy would show its values to a further member.
+      sendCount++;
+      silenceTimer.cancel();
+      timer.cancel();
+      submitter.acceptedBundles.removeBundle(this);
+      submitter.heldBundles.removeBundle(this);
+      timer = loop.schedule(submitter.getCommitTimeoutMs(), this::resubmit);
+      renewWatch();
+      return;
     }
     attempts.forEach(attempt -> attempt.operation.getTrace().countEvents(Event.RESUBMISSION, 1));
     orderer = selectNextOrderer();

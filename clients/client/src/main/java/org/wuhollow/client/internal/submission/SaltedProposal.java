@@ -14,6 +14,7 @@ import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
 import org.wuhollow.protocol.SignedProposal;
+import org.wuhollow.protocol.TransactionLocator;
 
 /**
  * An authorized proposal with the salt that keeps anyone else from submitting it. A collector has
@@ -60,6 +61,13 @@ record SaltedProposal(
    */
   boolean exposesSecret(ContractCall call, NetworkConfiguration configuration) {
     return call.listSecretIndexes(configuration).size() > openings.size();
+  }
+
+  TransactionLocator createLocator() {
+    return TransactionLocator.newBuilder()
+        .setTransactionId(transactionId.toByteString())
+        .setExpiryHeight(content.expiryHeight())
+        .build();
   }
 
   SignedProposal.Builder createMessage() {

@@ -3,6 +3,7 @@ package org.wuhollow.client.internal.submission;
 import com.google.common.collect.Lists;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,6 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.StatusRequest;
-import org.wuhollow.protocol.TransactionLocator;
 import org.wuhollow.protocol.TransactionStatus;
 
 /** Watches the pending transactions at the client's own peers until each has a final status. */
@@ -49,6 +49,16 @@ final class StatusTracker implements Peer.Listener {
 
   int getPendingCount() {
     return pendingAttempts.size();
+  }
+
+  List<PendingBundle> listBundles() {
+    Set<PendingBundle> bundles = new LinkedHashSet<>();
+    for (Attempt attempt : pendingAttempts.values()) {
+      if (attempt.bundle != null) {
+        bundles.add(attempt.bundle);
+      }
+    }
+    return List.copyOf(bundles);
   }
 
   void track(List<Attempt> attempts, Consumer<Peer> callback) {
@@ -100,10 +110,7 @@ final class StatusTracker implements Peer.Listener {
             StatusRequest.newBuilder().setWatch(true).setOmitsPending(true);
         for (Attempt attempt : attempts) {
           if (attempt.isPending()) {
-            request.addTransactions(
-                TransactionLocator.newBuilder()
-                    .setTransactionId(attempt.proposal.transactionId().toByteString())
-                    .setExpiryHeight(attempt.proposal.content().expiryHeight()));
+            request.addTransactions(attempt.proposal.createLocator());
           }
         }
         return request.getTransactionsCount() == 0
@@ -156,7 +163,7 @@ final class StatusTracker implements Peer.Listener {
     }
   }
 
-  private void handleStatus(Attempt attempt, TransactionStatus status, Peer peer) {
+  void handleStatus(Attempt attempt, TransactionStatus status, Peer peer) {
     attempt.operation.notifyListener(listener -> listener.onStatus(status));
     boolean isDecided =
         status.getState() == TransactionStatus.State.DECIDED
