@@ -90,7 +90,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | `proof export` fails during faults | Fixed | [bug-proof-export-keeps-dead-relay](bugs/proof-export-keeps-dead-relay.md) |
 | Clients: one UNKNOWN is final; a falling height; unsent responses; a lost callback; a revoked identity's cached block | Fixed (read) | [bug-unknown-status-becomes-404](bugs/unknown-status-becomes-404.md), [bug-height-falls-after-report](bugs/height-falls-after-report.md), [bug-unfinished-http2-streams](bugs/unfinished-http2-streams.md), [bug-rejected-callback-loses-outcome](bugs/rejected-callback-loses-outcome.md), [bug-stale-enrollment-allows-reads](bugs/stale-enrollment-allows-reads.md) |
 | Memory: replaced subscriptions; status watches; foreign responses | Fixed (read) | [bug-replaced-block-streams](bugs/replaced-block-streams.md), [bug-outage-exhausts-gateway-heap](bugs/outage-exhausts-gateway-heap.md), [bug-unbounded-foreign-responses](bugs/unbounded-foreign-responses.md) |
-| Clients: a wrong expiry height | Fixed for ordered transactions; impossible to fix for others | [bug-wrong-expiry-height](bugs/wrong-expiry-height.md) |
+| Clients: a wrong expiry height | Fixed: only a handle gives `expired` | [bug-wrong-expiry-height](bugs/wrong-expiry-height.md) |
 | Gateway: `/healthz` in a flood; `+` in a key; a half-closed client | Fixed | [bug-flood-fails-health-check](bugs/flood-fails-health-check.md), [bug-plus-sign-cancels-another-key](bugs/plus-sign-cancels-another-key.md), [bug-half-closed-client](bugs/half-closed-client.md) |
 | Grain: a loan opened at its maturity; enforcement without a turn; a correction's message; 10,001 accounts; a slow page | Fixed | [bug-loan-opened-at-maturity](bugs/loan-opened-at-maturity.md), [bug-read-loses-turn-among-deltas](bugs/read-loses-turn-among-deltas.md), [bug-correction-misstates-stock](bugs/correction-misstates-stock.md), [bug-reports-refuse-large-states](bugs/reports-refuse-large-states.md) |
 | Grain: overflow in pounds; the wall clock in reports; proofs after a departure | Fixed (read) | [bug-weight-rounded-twice](bugs/weight-rounded-twice.md), [bug-report-wall-clock](bugs/report-wall-clock.md), [bug-members-of-a-height](bugs/members-of-a-height.md) |

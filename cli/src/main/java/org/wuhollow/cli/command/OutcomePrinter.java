@@ -66,10 +66,10 @@ final class OutcomePrinter {
           printUnsettled(
               createDocument("unresolved")
                   .put("transaction_id", unresolved.transactionId().toHex())
-                  .put("expiry_height", unresolved.expiryHeight()),
+                  .put("expiry_height", unresolved.expiryHeight())
+                  .put("handle", unresolved.createHandle().toString()),
               unresolved,
-              "check with 'wuhollow status %s --expiry-height %s'"
-                  .formatted(unresolved.transactionId(), unresolved.expiryHeight()));
+              "check with 'wuhollow status " + unresolved.createHandle() + "'");
     };
   }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.TransactionHandle;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ReferenceStatus;
 import org.wuhollow.client.reader.TransactionView;
@@ -28,7 +29,11 @@ final class StatusCommand implements Callable<Integer>, OutcomeCommand {
   @Mixin private ClientOptions clientOptions;
   @Mixin private Output output;
 
-  @Parameters(paramLabel = "TRANSACTION_ID", arity = "0..1", description = "64 hexadecimal digits.")
+  @Parameters(
+      paramLabel = "TRANSACTION_ID",
+      arity = "0..1",
+      description =
+          "64 hexadecimal digits, or the handle of an unresolved outcome. Only a handle can show an expiry.")
   private @Nullable String transactionId;
 
   @Option(
@@ -46,7 +51,8 @@ final class StatusCommand implements Callable<Integer>, OutcomeCommand {
   @Option(
       names = "--expiry-height",
       paramLabel = "H",
-      description = "The transaction's expiry height. Without it, an expired one is 'unknown'.")
+      description =
+          "With an ID: below this height, an undecided transaction is 'pending', not 'unknown'.")
   private long expiryHeight;
 
   /** This command never exits with 1, which a script would take for "never applied". */
@@ -71,10 +77,24 @@ final class StatusCommand implements Callable<Integer>, OutcomeCommand {
     if (reference != null || transactionId == null) {
       throw new UsageException("give either TRANSACTION_ID or --reference");
     }
-    Hash id = UsageException.parseArgument("TRANSACTION_ID", transactionId, Hash::fromHex);
+    TransactionHandle handle =
+        TransactionHandle.isHandleText(transactionId)
+            ? UsageException.parseArgument(
+                "TRANSACTION_ID", transactionId, TransactionHandle::parse)
+            : null;
+    Hash id =
+        handle != null
+            ? handle.getTransactionId()
+            : UsageException.parseArgument("TRANSACTION_ID", transactionId, Hash::fromHex);
     TransactionStatus status;
     try (LedgerClient client = clientOptions.openClient()) {
-      status = UsageException.callWithArguments(() -> client.getStatus(id, expiryHeight)).join();
+      status =
+          UsageException.callWithArguments(
+                  () ->
+                      handle != null
+                          ? client.getStatus(handle)
+                          : client.getStatus(id, expiryHeight))
+              .join();
     }
     String state = status.getState().name().toLowerCase(Locale.ROOT);
     ObjectNode document =

@@ -89,10 +89,11 @@ public interface LedgerClient extends AutoCloseable {
   CompletableFuture<QueryResult> evaluate(Query query);
 
   /**
-   * Asks a peer of this organization for the status of a transaction.
+   * Asks a peer of this organization for the status of a transaction. It is never {@code EXPIRED},
+   * which needs a handle.
    *
-   * @param expiryHeight from {@link Outcome.Unresolved}, or 0 if unknown; without it a peer cannot
-   *     answer {@code EXPIRED}
+   * @param expiryHeight from {@link Outcome.Unresolved}, or 0 if unknown; a transaction without a
+   *     verdict is {@code PENDING} below that height, and otherwise {@code UNKNOWN}
    */
   default CompletableFuture<TransactionStatus> getStatus(Hash transactionId, long expiryHeight) {
     return getStatus(transactionId, expiryHeight, Query.DEFAULT_TIMEOUT);
@@ -101,6 +102,14 @@ public interface LedgerClient extends AutoCloseable {
   /** Like {@link #getStatus(Hash, long)}, with {@code timeout} instead of a query's default. */
   CompletableFuture<TransactionStatus> getStatus(
       Hash transactionId, long expiryHeight, Duration timeout);
+
+  /** Asks a peer of this organization for the status of a transaction that may have expired. */
+  default CompletableFuture<TransactionStatus> getStatus(TransactionHandle handle) {
+    return getStatus(handle, Query.DEFAULT_TIMEOUT);
+  }
+
+  /** Like {@link #getStatus(TransactionHandle)}, with {@code timeout} instead of the default. */
+  CompletableFuture<TransactionStatus> getStatus(TransactionHandle handle, Duration timeout);
 
   /** Orders {@code update}, and completes with the height of its block. */
   CompletableFuture<Long> submitConfigurationUpdate(SignedConfigurationUpdate update);

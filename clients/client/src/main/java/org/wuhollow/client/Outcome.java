@@ -93,13 +93,17 @@ public sealed interface Outcome {
 
   /**
    * A transaction of this call has no final status yet and can still commit. Without a reference,
-   * use {@link LedgerClient#getStatus}.
+   * use {@link LedgerClient#getStatus(TransactionHandle)}.
    */
   record Unresolved(Hash transactionId, long expiryHeight, String message, int orderedAttemptCount)
       implements Unsettled {
     @Override
     public ErrorCode code() {
       return ErrorCode.TIMEOUT;
+    }
+
+    public TransactionHandle createHandle() {
+      return TransactionHandle.fromSubmission(transactionId, expiryHeight);
     }
   }
 }

@@ -32,12 +32,15 @@ class FaultyMemberTest extends SimulatedClientTest {
   }
 
   @Test
-  void reportsItsOwnWrongClockAsARequestError() {
+  void clockSkewAtAllPeersIsNoErrorOfTheRequest() {
     network.getPeers(1).forEach(peer -> peer.hasWrongClock = true);
-    assertThat(runExpecting(Outcome.Failed.class, createIncrement("a")).code())
-        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(runExpecting(Outcome.Refused.class, createIncrement("a")).code())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(awaitFailure(client.evaluate(FakeNetwork.createQuery("a"))).getCode())
-        .isEqualTo(ErrorCode.INVALID_REQUEST);
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+
+    loop.schedule(1_000, () -> network.getPeer(12).hasWrongClock = false);
+    runExpecting(Outcome.Committed.class, createIncrement("a"));
   }
 
   @ParameterizedTest

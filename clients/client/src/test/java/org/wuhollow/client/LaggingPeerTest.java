@@ -1,9 +1,11 @@
 package org.wuhollow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 import static org.wuhollow.client.FakeNetwork.createQuery;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,7 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.QueryOutcome;
 import org.wuhollow.protocol.SessionResponse;
 import org.wuhollow.protocol.TransactionStatus;
+import org.wuhollow.protocol.ValidityFlag;
 
 /** What one own peer does not know is no answer while another knows it. */
 class LaggingPeerTest extends SimulatedClientTest {
@@ -33,13 +36,36 @@ class LaggingPeerTest extends SimulatedClientTest {
   }
 
   @Test
+  void tooLowExpiryHeightExpiresNoTransactionThatCanStillCommit() {
+    runExpecting(Outcome.Committed.class, createIncrement("a"));
+    ledger.setStalled(true);
+    var unresolved =
+        runExpecting(
+            Outcome.Unresolved.class, createIncrement("b").withTimeout(Duration.ofSeconds(1)));
+    String handle = unresolved.createHandle().toString();
+
+    assertThat(loop.await(client.getStatus(unresolved.transactionId(), 1)).getState())
+        .isEqualTo(TransactionStatus.State.UNKNOWN);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> TransactionHandle.parse(handle.replaceFirst("-[0-9]+-", "-1-")));
+    assertThat(loop.await(client.getStatus(TransactionHandle.parse(handle))).getState())
+        .isEqualTo(TransactionStatus.State.PENDING);
+
+    ledger.setStalled(false);
+    loop.advanceTime(1_000);
+    assertThat(loop.await(client.getStatus(TransactionHandle.parse(handle))).getFlag())
+        .isEqualTo(ValidityFlag.VALID);
+  }
+
+  @Test
   void wrongExpiryHeightHidesNoVerdict() {
     runExpecting(Outcome.Committed.class, createIncrement("a"));
     Hash id = runExpecting(Outcome.Committed.class, createIncrement("b")).transactionId();
 
     assertThat(loop.await(client.getStatus(id, 1)).getState())
         .isEqualTo(TransactionStatus.State.DECIDED);
-    assertThat(loop.await(client.getStatus(new Hash(1, 2, 3, 4), 1)).getState())
+    var neverOrdered = TransactionHandle.fromSubmission(new Hash(1, 2, 3, 4), 1);
+    assertThat(loop.await(client.getStatus(neverOrdered)).getState())
         .isEqualTo(TransactionStatus.State.EXPIRED);
 
     network.getPeer(11).lacksOldBlocks = true;

@@ -19,6 +19,7 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.client.TransactionHandle;
 import org.wuhollow.storage.LocalFileSystem;
 
 /**
@@ -56,10 +57,8 @@ class ForkedPeerTest {
     processes.killNodes(List.of(FORKED_PEER));
 
     String statusCommand =
-        "status --as trader1 --json --expiry-height "
-            + (confirmed.height() + 40)
-            + " "
-            + confirmed.transactionId().toHex();
+        "status --as trader1 --json "
+            + TransactionHandle.fromSubmission(confirmed.transactionId(), confirmed.height() + 40);
     assertThat(cluster.runCommand(statusCommand).assertSuccess().output())
         .doesNotContain("expired");
 

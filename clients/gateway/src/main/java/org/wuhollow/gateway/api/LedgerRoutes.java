@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.TransactionHandle;
 import org.wuhollow.client.reader.BlockSummary;
 import org.wuhollow.client.reader.BlockView;
 import org.wuhollow.client.reader.LedgerReader;
@@ -150,7 +151,11 @@ final class LedgerRoutes {
         Parameters.parse(request, "expiry_height")
             .findInteger("expiry_height", 0, CallOptions.MAX_HEIGHT)
             .orElse(0L);
-    TransactionStatus status = client.getStatus(parseTransactionId(request), expiryHeight).join();
+    String text = request.getPathParameter("id");
+    TransactionStatus status =
+        TransactionHandle.isHandleText(text)
+            ? client.getStatus(parseHandle(text)).join()
+            : client.getStatus(parseTransactionId(request), expiryHeight).join();
     ObjectNode json = Json.createObject().put("state", Json.formatConstant(status.getState()));
     return status.getState() == TransactionStatus.State.DECIDED
         ? json.put("flag", status.getFlag().name())
@@ -206,5 +211,13 @@ final class LedgerRoutes {
       throw Problem.ofInvalidRequest("a transaction ID has 64 hexadecimal digits");
     }
     return Hash.fromBytes(ByteString.fromHex(text));
+  }
+
+  private static TransactionHandle parseHandle(String text) {
+    try {
+      return TransactionHandle.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw Problem.ofInvalidRequest(String.valueOf(e.getMessage()));
+    }
   }
 }

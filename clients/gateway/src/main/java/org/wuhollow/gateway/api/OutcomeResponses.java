@@ -143,6 +143,7 @@ final class OutcomeResponses {
         ? problem
             .addExtension("transaction_id", unresolved.transactionId().toHex())
             .addExtension("expiry_height", unresolved.expiryHeight())
+            .addExtension("handle", unresolved.createHandle().toString())
         : problem;
   }
 

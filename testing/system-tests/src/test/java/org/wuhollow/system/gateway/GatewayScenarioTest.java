@@ -257,6 +257,7 @@ class GatewayScenarioTest {
       // A loaded machine may not get as far as sending it for ordering.
       assertThat(answer.status()).as("%s", answer).isIn(503, 504);
       assertThat(answer.body().has("expiry_height")).isEqualTo(answer.status() == 504);
+      assertThat(answer.body().has("handle")).isEqualTo(answer.status() == 504);
     } finally {
       cluster.signalNode("orderer1", "CONT");
     }

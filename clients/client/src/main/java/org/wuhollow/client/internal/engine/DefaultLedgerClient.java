@@ -25,6 +25,7 @@ import org.wuhollow.client.Outcome;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.Simulation;
+import org.wuhollow.client.TransactionHandle;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
 import org.wuhollow.client.internal.routing.HeightRecorder;
@@ -153,7 +154,24 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
     if (expiryHeight < 0) {
       throw new IllegalArgumentException("expiryHeight must not be negative: " + expiryHeight);
     }
-    return startCall(timeout, call -> readService.requestStatus(transactionId, expiryHeight, call));
+    return startCall(
+        timeout,
+        call ->
+            readService.requestStatus(
+                transactionId, expiryHeight, /* trustsExpiry= */ false, call));
+  }
+
+  @Override
+  public CompletableFuture<TransactionStatus> getStatus(
+      TransactionHandle handle, Duration timeout) {
+    return startCall(
+        timeout,
+        call ->
+            readService.requestStatus(
+                handle.getTransactionId(),
+                handle.getExpiryHeight(),
+                /* trustsExpiry= */ true,
+                call));
   }
 
   @Override

@@ -138,13 +138,17 @@ final class ReadService {
     new SimulationCall(contractCall, call).start();
   }
 
-  void requestStatus(Hash transactionId, long expiryHeight, OpenCall<TransactionStatus> call) {
+  void requestStatus(
+      Hash transactionId,
+      long expiryHeight,
+      boolean trustsExpiry,
+      OpenCall<TransactionStatus> call) {
     TransactionLocator locator =
         TransactionLocator.newBuilder()
             .setTransactionId(transactionId.toByteString())
             .setExpiryHeight(expiryHeight)
             .build();
-    new StatusCall(topology, follower, nextPeerIndex++, locator, call).start();
+    new StatusCall(topology, follower, nextPeerIndex++, locator, trustsExpiry, call).start();
   }
 
   private void handlePeerFailure(OpenCall<?> call, Failure failure) {
@@ -175,11 +179,8 @@ final class ReadService {
   }
 
   private Failure interpretFailure(Peer peer, Failure failure, SessionResponse response) {
-    return topology
-        .getQueryGroup()
-        .interpretClockSkew(
-            peer,
-            Failures.interpretStaleConfiguration(failure, response, topology.getConfiguration()));
+    Failures.recordClockSkew(peer, failure);
+    return Failures.interpretStaleConfiguration(failure, response, topology.getConfiguration());
   }
 
   private void signQueries(List<OpenQuery> queries) {

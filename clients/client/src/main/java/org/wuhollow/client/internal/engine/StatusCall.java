@@ -31,14 +31,15 @@ final class StatusCall extends RetryingCall {
       ConfigurationFollower follower,
       int peerIndex,
       TransactionLocator locator,
+      boolean trustsExpiry,
       OpenCall<TransactionStatus> call) {
     super(topology.getLoop());
     this.topology = topology;
     this.follower = follower;
     this.peerIndex = peerIndex;
-    // A peer searches only the window of an expiry height, and the caller's can be wrong.
+    // A peer searches only the window of an expiry height, and one without a handle can be wrong.
     this.locators =
-        locator.getExpiryHeight() == 0
+        trustsExpiry || locator.getExpiryHeight() == 0
             ? List.of(locator)
             : List.of(locator, locator.toBuilder().clearExpiryHeight().build());
     this.call = call;
@@ -88,18 +89,22 @@ final class StatusCall extends RetryingCall {
     }
   }
 
-  /** {@code PENDING} and {@code EXPIRED} count only after a search of all blocks. */
   private void recordStatuses(List<TransactionStatus> statuses) {
-    TransactionStatus inWindow = statuses.getFirst();
-    TransactionStatus inLedger = statuses.getLast();
-    TransactionStatus status =
-        inWindow.getState() == TransactionStatus.State.DECIDED || inLedger.getIsSearchComplete()
-            ? inWindow
-            : inLedger;
+    TransactionStatus status = selectStatus(statuses.getFirst(), statuses.getLast());
     if (status.getState() != TransactionStatus.State.UNKNOWN) {
       call.complete(status);
     } else if (!unknownStatus.getIsSearchComplete()) {
       unknownStatus = status;
     }
+  }
+
+  /** An untrusted expiry height shows no expiry, and PENDING only after a search of all blocks. */
+  private static TransactionStatus selectStatus(
+      TransactionStatus inWindow, TransactionStatus inLedger) {
+    return switch (inWindow.getState()) {
+      case DECIDED -> inWindow;
+      case PENDING -> inLedger.getIsSearchComplete() ? inWindow : inLedger;
+      default -> inLedger;
+    };
   }
 }

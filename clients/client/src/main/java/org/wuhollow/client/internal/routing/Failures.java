@@ -41,6 +41,13 @@ public final class Failures {
         : failure;
   }
 
+  /** Leaves a peer that refuses the client's timestamp. Either clock can be the wrong one. */
+  public static void recordClockSkew(Peer peer, Failure failure) {
+    if (failure.getCode() == Failure.Code.CLOCK_SKEW) {
+      peer.recordFailure();
+    }
+  }
+
   /** Returns whether the failure names a reference's holder, whose block the peer lacks. */
   public static boolean lacksHolderResult(Failure failure) {
     return failure.getCode() == Failure.Code.REFERENCE_COMMITTED

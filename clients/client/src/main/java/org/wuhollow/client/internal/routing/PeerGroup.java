@@ -2,9 +2,7 @@ package org.wuhollow.client.internal.routing;
 
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +10,6 @@ import org.wuhollow.client.internal.admission.GradientLimit;
 import org.wuhollow.client.internal.admission.OverloadThrottle;
 import org.wuhollow.client.internal.runtime.EventLoop;
 import org.wuhollow.core.rate.DecayingRate;
-import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.SessionRequest;
 import org.wuhollow.protocol.SessionResponse;
 
@@ -52,8 +49,6 @@ public final class PeerGroup {
   private final OverloadThrottle throttle;
   private final DecayingRate proposalRate = new DecayingRate(REFUSAL_MEMORY_MS);
   private final DecayingRate refusalRate = new DecayingRate(REFUSAL_MEMORY_MS);
-  // Those whose last answer refused a timestamp.
-  private final Set<Peer> skewedPeers = new HashSet<>();
   private long requestsBeforeSecondConnection;
   private long outageProbeTimeMs;
   private long preferenceEndMs;
@@ -248,27 +243,11 @@ public final class PeerGroup {
     return hasExactReaders;
   }
 
-  /**
-   * Leaves a peer that refuses the client's timestamp. If all peers do, the client's own clock is
-   * wrong, and the result is {@code failure} as {@code INVALID_REQUEST}.
-   */
-  public Failure interpretClockSkew(Peer peer, Failure failure) {
-    if (failure.getCode() != Failure.Code.CLOCK_SKEW) {
-      return failure;
-    }
-    peer.recordFailure();
-    skewedPeers.add(peer);
-    return skewedPeers.size() < peers.size()
-        ? failure
-        : failure.toBuilder().setCode(Failure.Code.INVALID_REQUEST).build();
-  }
-
   public boolean areAllPeersBehind() {
     return peers.stream().allMatch(Peer::isBehind);
   }
 
   void recordResponse(Peer peer, SessionResponse response) {
-    skewedPeers.remove(peer);
     if (response.hasEndorse()) {
       endorsementQueue.recordQueueTime(
           Integer.toUnsignedLong(response.getQueueTimeMs()), loop.getTimeMs());

@@ -151,12 +151,10 @@ final class ExecutionRound implements PeerCall.Listener {
       ProposalOutcome outcome = response.getEndorse().getOutcomes(index);
       outcome.getRecentDebitsList().forEach(this::recordRecentDebit);
       if (outcome.hasFailure()) {
+        Failures.recordClockSkew(peer, outcome.getFailure());
         handleFailure(
             index,
-            group.interpretClockSkew(
-                peer,
-                Failures.interpretStaleConfiguration(
-                    outcome.getFailure(), response, configuration)),
+            Failures.interpretStaleConfiguration(outcome.getFailure(), response, configuration),
             response.getHeight(),
             peer);
       }
