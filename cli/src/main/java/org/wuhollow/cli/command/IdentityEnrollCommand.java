@@ -10,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.IdentityAdministration;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.contract.Caller;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.transaction.IdentityLimits;
 import org.wuhollow.gateway.access.TokenStore;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.SigningKeyFiles;
 import org.wuhollow.transport.pkcs11.Pkcs11Uri;
@@ -62,8 +65,9 @@ final class IdentityEnrollCommand implements Callable<Integer>, OutcomeCommand {
           "give --roles, or --customer for an identity that acts for one customer");
     }
     ClientIdentity admin = clientOptions.loadIdentity(ClientIdentity.ADMIN_NAME);
-    VerifyingKey publicKey = UsageException.callWithArguments(() -> getPublicKey());
     try (LedgerClient client = clientOptions.openClient()) {
+      checkRoles(client);
+      VerifyingKey publicKey = UsageException.callWithArguments(() -> getPublicKey());
       var identities = new IdentityAdministration(client, admin);
       if (limitOptions.isAnyPresent() || customer != null) {
         // Both need an activation, which the directory's updates.bin can lack.
@@ -79,6 +83,27 @@ final class IdentityEnrollCommand implements Callable<Integer>, OutcomeCommand {
                       : identities.enrollConfinedIdentity(name, publicKey, roles, customer))
                   .join());
     }
+  }
+
+  /** A role that the organization lacks has no effect, so it is a mistake. */
+  private void checkRoles(LedgerClient client) throws IOException {
+    List<String> memberRoles = listMemberRoles(client.getConfiguration());
+    for (String role : roles) {
+      if (Caller.findCustomer(List.of(role.strip())).isEmpty()
+          && !memberRoles.contains(role.strip())) {
+        // The directory's updates.bin can lack the update that added the role.
+        memberRoles = listMemberRoles(client.refreshConfiguration().join());
+        if (!memberRoles.contains(role.strip())) {
+          throw new UsageException(
+              "--roles has \"%s\", but the organization has only %s".formatted(role, memberRoles));
+        }
+      }
+    }
+  }
+
+  private List<String> listMemberRoles(NetworkConfiguration configuration) throws IOException {
+    Organization member = configuration.findOrganization(clientOptions.loadMember().getName());
+    return member == null ? List.of() : member.getRolesList();
   }
 
   private IdentityLimits changeLimits(IdentityLimits current) {

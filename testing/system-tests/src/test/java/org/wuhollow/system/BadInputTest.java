@@ -140,6 +140,15 @@ class BadInputTest {
   }
 
   @Test
+  void misspelledRoleIsRefused() {
+    cluster
+        .runCommand("identity enroll --as warehouse1 typist --roles warehouse,traider")
+        .assertInvalidRequest("\"traider\"", "trader");
+    assertThat(cluster.runCommand("identity list --as warehouse1").assertSuccess().output())
+        .doesNotContain("typist");
+  }
+
+  @Test
   void revokedIdentityCannotInvoke() {
     cluster.runCommand("identity enroll --as warehouse1 clerk --roles warehouse").assertSuccess();
     cluster.invokeGrain("warehouse1", createSiteCall(), "--identity", "clerk").assertSuccess();

@@ -117,7 +117,10 @@ class ReportEventProofTest {
     assertThat(listSerials(BANK, "collateral")).doesNotContain(101L);
     cluster
         .runCommand("report --as trader1 grain holding")
-        .assertFailure("no report \"holding\"", "holdings");
+        .assertInvalidRequest("no report \"holding\"", "holdings");
+    cluster
+        .runCommand("report --as trader1 grain holdings comodity=corn")
+        .assertInvalidRequest("no parameter \"comodity\"");
     cluster
         .runCommand("report --as trader1 grain holdings commodity=coal")
         .assertFailure("commodity", "corn");
@@ -152,7 +155,7 @@ class ReportEventProofTest {
         .containsExactly(WAREHOUSE, BANK, TRADER);
     cluster
         .runCommand("report --as trader1 grain holdings --cursor " + cursor)
-        .assertFailure("cursor", "other arguments");
+        .assertInvalidRequest("cursor", "other arguments");
   }
 
   @Test

@@ -193,7 +193,11 @@ final class CallPlanner {
         continue;
       }
       if (!table.isLocal(actor)) {
-        return null;
+        // No host may act for the holder, so a host without a free receipt reports its own share.
+        if (drawnKind.getRequiredStatus() != Status.FREE || table.hasFreeLocalReceipt()) {
+          return null;
+        }
+        break;
       }
       substitutionCount += kind == drawnKind ? 0 : 1;
       int slot = table.drawIdleSlot(random, actor, kind.getRequiredStatus());

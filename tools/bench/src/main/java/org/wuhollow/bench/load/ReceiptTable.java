@@ -95,6 +95,10 @@ final class ReceiptTable {
     return localOrganizations.get(organization);
   }
 
+  boolean hasFreeLocalReceipt() {
+    return localOrganizations.stream().anyMatch(actor -> getIdleCount(actor, Status.FREE) > 0);
+  }
+
   int getIdleCount(int actor, Status status) {
     return idleCounts[actor][status.ordinal()]
         + (status == Status.OFFERED ? idleCounts[actor][PUBLIC_OFFER_POOL] : 0);

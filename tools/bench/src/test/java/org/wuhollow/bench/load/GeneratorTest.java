@@ -289,6 +289,19 @@ class GeneratorTest {
   }
 
   @Test
+  void soleHostThatHasTransferredAllItsReceiptsReportsRefusals() throws IOException {
+    Workload workload =
+        parseWorkload(
+            "mix: {transfer_receipt: 1, settle_trade: 0, split_receipt: 0, pledge_receipt: 0, release_pledge: 0}");
+
+    RunStatistics statistics =
+        new SimulatedRun(workload, 4, directory).runFirstHosts(workload, 4, 1);
+
+    assertThat(statistics.getTally(Series.WRITES).getCount(Outcome.REFUSED)).isPositive();
+    assertThat(statistics.getReasons().toString()).contains("no idle receipt");
+  }
+
+  @Test
   void shiftsTheHottestBalance() throws IOException {
     Workload workload =
         parseWorkload("hot: {fraction: 1, read_fraction: 1, zipf: 3, shift_interval_s: 10}");

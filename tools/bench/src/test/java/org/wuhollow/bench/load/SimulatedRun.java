@@ -113,11 +113,16 @@ final class SimulatedRun {
 
   /** Runs the workload on hostCount hosts, which divide the organizations among them. */
   RunStatistics runWorkload(Workload workload, int hostCount) {
+    return runFirstHosts(workload, hostCount, hostCount);
+  }
+
+  /** Nobody acts for the organizations of the hosts from runningHostCount on. */
+  RunStatistics runFirstHosts(Workload workload, int hostCount, int runningHostCount) {
     var statistics = new RunStatistics();
     nowNanos = 0;
     followers.clear();
     calls.clear();
-    for (int host = 0; host < hostCount; host++) {
+    for (int host = 0; host < runningHostCount; host++) {
       var organizations = new BitSet();
       for (int index = host; index < callers.size(); index += hostCount) {
         organizations.set(index);
