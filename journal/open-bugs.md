@@ -25,20 +25,10 @@ Most of these need separate machines at full size.
 
 ## Clients
 
-- New in 0.5.0: a read-only directory holds no `SubmissionRecord`, so a failed check at a repeated `config submit` exits with 1, although an orderer can have the update.
-- With Logback at its default level, DEBUG, gRPC logs an SDK application's reader credential and the start of each message.
-- By reading: a status call with [too low an expiry height](bugs/wrong-expiry-height.md) says `expired` for a transaction that can still commit.
-- A gateway's open event stream outlasts its token's revocation while the gateway reaches no peer.
-- Rotating the encryption key gives a repeated operation a second pending approval request. It applies once.
-- By reading, in 0.5.0: `list_approvals` fails as a whole if the member has confined identities, and a listed request was decided under rules version 4 in a block that is offline.
-- In 0.5.0, a gateway's approval request is bound to its `Preview-Digest` only if the endorsing peer has been upgraded.
 - Cursors from before the activation of rules version 5 are not checked against a discarded chain.
 - `import payments` checks each row alone, so a file above the balance is paid in part.
-- Without an ordering quorum, the console can give "queue is full" as the cause of a wait.
-- `bench` with transfers only offers nothing once its member has no receipt left, and exits with 0.
 - `events` of 0.3.0 keeps running without events after the activation.
-- Totals of imports lack the currency's decimals. `identity enroll` accepts a misspelled role. A report's unknown parameter exits with 1, not 2.
-- The guide's `report --height 5` shows nothing if the first steps took one block more.
+- Totals of imports lack the currency's decimals.
 
 ## Gaps in the tests
 

@@ -39,18 +39,16 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - With `expiry_window_blocks` near 100,000, a snapshot's manifest may exceed the message limit of a small heap.
 
 ## Clients and contracts
-- Seen: a gateway answers 400 if its member's only peer has a clock that is 400 s off. During `--drain-delay-s`, it ends event streams.
+- Seen: during `--drain-delay-s`, a gateway ends event streams.
 - Seen in overload with restarts: "the peer cannot tell the balance", while its `/status` names no cause.
 - Operations that wait for a silent member count towards a client's bound of result bytes, so large ones can refuse unrelated operations.
 - `BaseLag` can rise repeatedly if the peers' capacity is near 500 tx/s. A client's check of a collector's stall probes only one other peer.
 - Authority keys change without an event.
-- `GET /v1/blocks/H` decodes a whole block, which may exceed the memory of its permit. `events --cursor-file` syncs the cursor, but not the output.
 - After the reuse of a name, grain's event `customer` matches the newcomer's filters.
 - No report shows which loans to a bank's own customer still need `protect_loan`.
 - Seen: while a replica's peer runs 0.4.0, a former member's rows stay under the newcomer's name. Records of a key that is lost for good slow the healing of others.
 - Seen once: with the payee's bank paused, 2 of 217 uncovered payments ended unsettled after 16 attempts, before their timeout.
 - A backup of 0.4.0 that `rsync` without `-t` writes over a stamped directory, within 60 s of the orderer's stop, passes for the original.
-- The console repeats a clerk's unsent submission at a sign-in within 10 minutes, even if another identity has entered it meanwhile. Seen: edited empty ticket rows accumulate.
 - Seen: a proof cannot disclose a permit's secret argument by name.
 
 ## History and replicas

@@ -19,7 +19,10 @@
 Also fixed: a repaid loan's "pending" dispute, an applied proposal "approved by nobody", a previewed deposit's ID, the link from a dated list of accounts,
 a statement's export without its account, a negative "loss", the letter case of a site or a warehouse, advice on `Idempotency-Key` in errors, and a total that differs from its rounded rows without a word.
 
-**Open.** No report has the reason of a freeze, or of a declined loan or credit, so only the transaction shows it. Without a quorum, the cause of a wait can be an orderer's "queue is full", which the console passes on.
+An account's row had no reason of its freeze, since no query had it; it is now `freeze_reason`. Without a quorum, the cause of a wait was an orderer's "queue is full", which is only a consequence. The SDK now names the stall (`OrdererFaultTest`).
+Each tab could leave an edited row without weights in Scale tickets; only the newest is restored.
+
+**Open.** No report has the reason of a declined loan or credit, so only the transaction shows it. Reading it from the block would make `loans` and `credits` fail while that block is offline.
 
 **Cost.** A warehouse's tab reads two more reports every 10 s. Sign-in takes one more query.
 

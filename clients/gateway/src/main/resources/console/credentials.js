@@ -5,7 +5,7 @@ const REQUEST_TIMEOUT_MS = 15_000;
 const REFRESH_FRACTION = 0.5;
 
 /** @typedef {{token: string, expires_in: number, refresh_token: string | null}} GrantAnswer */
-/** @typedef {{refreshToken: string | null, refreshTimeMs: number}} Grant */
+/** @typedef {{idToken: string, refreshToken: string | null, refreshTimeMs: number}} Grant */
 
 /** @type {Promise<void> | undefined} */
 let openRefresh;
@@ -28,10 +28,14 @@ export function deleteToken() {
   sessionStorage.removeItem(GRANT_KEY);
 }
 
+/** @returns {Grant | null} */
+export function findGrant() {
+  return JSON.parse(sessionStorage.getItem(GRANT_KEY) ?? "null");
+}
+
 /** Renews an OpenID provider's token when it is due. Concurrent calls share one request. */
 export async function getToken() {
-  /** @type {Grant | null} */
-  const grant = JSON.parse(sessionStorage.getItem(GRANT_KEY) ?? "null");
+  const grant = findGrant();
   if (grant?.refreshToken && Date.now() >= grant.refreshTimeMs) {
     // After a failure the old token serves until the gateway refuses it.
     openRefresh ??= redeemGrant({ grant_type: "refresh_token", refresh_token: grant.refreshToken })
@@ -53,6 +57,8 @@ export async function redeemGrant(fields) {
   });
   /** @type {Grant} */
   const grant = {
+    // A renewal can yield an access token, which a provider does not accept at a sign-out.
+    idToken: (fields.refresh_token && findGrant()?.idToken) || answer.token,
     refreshToken: answer.refresh_token ?? fields.refresh_token ?? null,
     refreshTimeMs: Date.now() + 1_000 * REFRESH_FRACTION * answer.expires_in,
   };

@@ -111,6 +111,13 @@ test("a bank declines a loan request and a credit request", async () => {
   }
 });
 
+// This shows an open bug, and fails once that is fixed. No report has the reason.
+test("expected failure: the row of a declined request states the reason", async () => {
+  const text = await findRow(await openConsole("bank1", "Loans"), "declined-loan").innerText();
+  assert.match(text, /declined/i);
+  assert.throws(() => assert.match(text, /No limit/));
+});
+
 test("a member sells a customer's receipt for that customer's account", async () => {
   await issueReceipts([600_002], { ...SITE, customer: "farm-1" });
   await openAccount("bank1", { owner: "trader1", customer: "farm-1", account: "proceeds" });

@@ -59,6 +59,29 @@ test("a review that was open before another identity submitted the same payment 
   assert.equal(await fetchBalance("petty"), "1000.00");
 });
 
+test("a clerk's unsent payment is not repeated after the next shift has entered it", async () => {
+  await openAccount("bank1", { owner: "trader1", account: "shifts" }, "2000");
+  const page = await openAs("clerk", "Accounts");
+  await page.route("**/transactions/transfer_cash", (route) => route.abort());
+  await clickButton(page, "Pay", "shifts");
+  await reviewForm(page, { ...PAYEE, amount: "600" });
+  await clickButton(page, "Submit");
+  await page.getByRole("dialog").getByText("not known yet").waitFor();
+  await page.keyboard.press("Escape");
+  await switchIdentity(page, "manager");
+  await page.unrouteAll();
+  await openPage(page, "Accounts");
+  await clickButton(page, "Pay", "shifts");
+  await reviewForm(page, { ...PAYEE, amount: "600" });
+  await clickButton(page, "Make another one");
+  await confirmForm(page);
+  await switchIdentity(page, "clerk");
+  await findSubmissions(page).getByText("manager has entered an equal operation").waitFor();
+  await clickButton(page, "Cancel submission");
+  await findSubmissions(page).getByText("Not applied: it was cancelled.").waitFor();
+  assert.equal(await fetchBalance("shifts"), "1400.00");
+});
+
 test("a submission that release 0.4.0 stored is settled, and only for its identity", async () => {
   const page = await openAs("farmer-1042", "Accounts");
   const { genesis_hash } = await expectSuccess(createGatewayClient("trader1").GET("/v1/session"));

@@ -5,17 +5,27 @@ import {
   applyFilters,
   clickButton,
   closeAllPages,
+  confirmForm,
   exportCsv,
   findRow,
+  findSubmissions,
   openConsole,
   openPage,
   reviewForm,
   runAction,
   saveScreenshot,
   searchFor,
+  signalNodes,
   waitForText,
 } from "../browser.js";
-import { commitCalls, issueReceipts, openAccount, registerSite, requestLoan } from "../records.js";
+import {
+  commitCalls,
+  fetchBalance,
+  issueReceipts,
+  openAccount,
+  registerSite,
+  requestLoan,
+} from "../records.js";
 import { openAs } from "./staff.js";
 
 // This file issues the serials from 200 on.
@@ -150,18 +160,57 @@ test("the filter Site and the search for a receipt ignore letter case", async ()
   await waitForText(page, "Receipt warehouse1/201");
 });
 
-// This shows an open bug, and fails once that is fixed. No report has the reason.
-test("expected failure: the row of a frozen account states the reason", async () => {
+test("the row of a frozen account states the reason", async () => {
   const account = { owner: "trader1", account: "seized" };
   await openAccount("bank1", account);
   await commitCalls("bank1", "freeze_account", { ...account, reason: "court order" });
   const text = await findRow(await openAs("manager", "Accounts"), "seized").innerText();
   assert.match(text, /frozen/i);
-  assert.throws(() => assert.match(text, /court order/));
+  assert.match(text, /court order/);
+});
+
+async function reviewDeposit(account: string) {
+  const page = await openConsole("bank1", "Accounts");
+  await clickButton(page, "Deposit", account);
+  return { page, review: await reviewForm(page, { amount: "44" }) };
+}
+
+test("a deposit that another browser has sent to the gateway is recognized", async () => {
+  await openAccount("bank1", { owner: "trader1", account: "stalled" });
+  const first = await reviewDeposit("stalled");
+  assert.doesNotMatch(first.review, /would be a second/);
+  const second = await reviewDeposit("stalled");
+  signalNodes(/^orderer/, "SIGSTOP");
+  try {
+    await clickButton(first.page, "Submit");
+    await second.page.getByText("An equal operation was submitted at this gateway").waitFor();
+  } finally {
+    signalNodes(/^orderer/, "SIGCONT");
+  }
+  await second.page.getByText("Account stalled has an equal posting").waitFor();
+});
+
+test("an unsent deposit is not repeated after another browser has entered it", async () => {
+  await openAccount("bank1", { owner: "trader1", account: "unsent" });
+  const { page } = await reviewDeposit("unsent");
+  await page.route("**/transactions/deposit_cash", (route) => route.abort());
+  await clickButton(page, "Submit");
+  await page.getByRole("dialog").getByText("not known yet").waitFor();
+  await page.keyboard.press("Escape");
+  await confirmForm((await reviewDeposit("unsent")).page);
+  await findSubmissions(page).getByText("has entered an equal operation since").waitFor();
+  await page.unrouteAll();
+  // Each look-up ends one round of the automatic repeats.
+  await page.waitForResponse("**/v1/references?*");
+  await page.waitForResponse("**/v1/references?*");
+  assert.equal(await fetchBalance("unsent"), "44.00");
+  await clickButton(page, "Repeat");
+  await findSubmissions(page).getByText("Committed in block").waitFor();
+  assert.equal(await fetchBalance("unsent"), "88.00");
 });
 
 // This shows an open bug, and fails once that is fixed. Only the first browser knows the deposit.
-test("expected failure: a deposit that is unsettled in another browser is recognized", async () => {
+test("expected failure: a deposit that has not reached this gateway is recognized", async () => {
   const first = await openConsole("bank1", "Accounts");
   await first.route("**/transactions/deposit_cash", (route) => route.abort());
   await clickButton(first, "Deposit", "main");

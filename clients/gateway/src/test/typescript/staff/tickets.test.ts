@@ -151,6 +151,16 @@ test("two tabs that continue one empty row keep both trucks", async () => {
   await waitForText(second, "Issued 1 receipt: ticket O9000032");
 });
 
+test("the empty rows that two tabs have edited are restored as one", async () => {
+  const first = await openGrid();
+  const second = await openGrid(first);
+  await findCell(first, "grade").fill("2");
+  await findCell(second, "grade").fill("3");
+  await first.reload();
+  await first.locator(".ticket-grid :focus").waitFor();
+  assert.deepEqual(await listCells(first, "gross"), [""]);
+});
+
 test("a row that release 0.4.0 stored is restored", async () => {
   const page = await openGrid();
   const { genesis_hash } = await expectSuccess(

@@ -8,6 +8,7 @@ import {
   createBadge,
   createCard,
   createHeader,
+  createLines,
   createParty,
 } from "../ui/widgets.js";
 import { createStatementLink } from "./statement.js";
@@ -41,7 +42,7 @@ export async function renderAccounts(context) {
     ["Bank", (row) => row.bank],
     ["Owner", (row) => createParty(row.owner, row.customer)],
     ["Balance", (row) => formatMoney(row.balance, row.currency), "secret"],
-    ["", (row) => row.frozen && createBadge("frozen")],
+    ["", (row) => row.frozen && createLines(createBadge("frozen"), row.freeze_reason), "wrap"],
     ["", (row) => createAccountActions(context, row, confirmingBanks)],
   ];
   const loadCorrespondents = createLoader(

@@ -31,7 +31,7 @@ const OFFER_ENDING_FUNCTIONS = ["settle_trade", "cancel_offer"];
 /**
  * Runs a transaction at a peer, and describes what it would do.
  * @param {Schemas["Session"]} session @param {import("../transactions/requests.js").TransactionRequest} request
- * @returns {Promise<{nodes: Node[], changes: Schemas["Change"][], review: import("../transactions/submissions.js").Review}>}
+ * @returns {Promise<{nodes: Node[], changes: Schemas["Change"][], isBeingSubmitted: boolean, review: import("../transactions/submissions.js").Review}>}
  */
 export async function fetchEffects(session, request, heading = "If you submit this now") {
   const { path, parts } = request;
@@ -58,6 +58,7 @@ export async function fetchEffects(session, request, heading = "If you submit th
   return {
     nodes,
     changes,
+    isBeingSubmitted: preview.is_being_submitted ?? false,
     review: { digest, deltas, subject: dealSummary ?? lots.map(summarizeLot).join("; ") },
   };
 }

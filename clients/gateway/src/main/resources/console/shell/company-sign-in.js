@@ -1,5 +1,5 @@
 import { postJson } from "../api.js";
-import { deleteToken, fetchSignIn, getToken, redeemGrant } from "../credentials.js";
+import { deleteToken, fetchSignIn, findGrant, redeemGrant } from "../credentials.js";
 
 const ATTEMPT_KEY = "wuhollow-sign-in";
 const RANDOM_BYTE_COUNT = 32;
@@ -59,14 +59,14 @@ export async function finishCompanySignIn() {
 
 /** The tab forgets the token even if neither the ledger nor the provider answers. */
 export async function endCompanySession() {
-  const token = (await getToken()) ?? "";
+  const idToken = findGrant()?.idToken ?? "";
   await postJson("/v1/session/revoke", {}, { "Timeout-Seconds": "5" }).catch(() => {});
   deleteToken();
   const provider = await findProvider().catch(() => undefined);
   if (provider?.end_session_endpoint) {
     openProviderPage(provider.end_session_endpoint, {
       client_id: provider.client_id,
-      id_token_hint: token,
+      id_token_hint: idToken,
       post_logout_redirect_uri: getConsoleUrl(),
     });
   } else {

@@ -25,11 +25,17 @@ export class TicketDrafts {
     return new RowDraft(`${this.#prefix}row/${Date.now()}/${crypto.randomUUID()}`);
   }
 
-  listDrafts() {
-    return Object.keys(localStorage)
+  /** Deletes the rows without measurements but the newest, since each tab can leave one behind. */
+  loadDrafts() {
+    const drafts = Object.keys(localStorage)
       .filter((name) => name.startsWith(`${this.#prefix}row/`))
       .sort()
       .map((name) => new RowDraft(name));
+    const surplus = drafts.filter((draft) => !hasMeasurements(draft.getEntry())).slice(0, -1);
+    for (const draft of surplus) {
+      draft.deleteEntry();
+    }
+    return drafts.filter((draft) => !surplus.includes(draft));
   }
 
   loadLastIssued() {

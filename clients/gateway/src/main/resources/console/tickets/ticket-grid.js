@@ -71,7 +71,7 @@ export class TicketGrid {
    * @param {AbortSignal} signal stops following other tabs and the ledger
    */
   async loadRows(signal) {
-    for (const draft of this.#drafts.listDrafts()) {
+    for (const draft of this.#drafts.loadDrafts()) {
       this.#addRow(draft.getEntry(), draft);
     }
     const lastValues = this.#rows.at(-1)?.readValues();

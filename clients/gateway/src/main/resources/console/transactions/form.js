@@ -1,6 +1,6 @@
 import { ApiError } from "../api.js";
 import { fetchEffects } from "../review/effects.js";
-import { findEqualPosting } from "../review/equal-postings.js";
+import { checkPosting } from "../review/equal-postings.js";
 import { adaptGrainForm } from "../review/grain-forms.js";
 import { isGrainPath, normalizeGrainValues } from "../review/grain-values.js";
 import { createConfirmationButton } from "../ui/confirmation.js";
@@ -45,8 +45,6 @@ export class TransactionForm {
   #draft;
   /** The fields' texts as the page has prefilled them. */
   #prefill;
-  /** The notice of the current review, from `findEqualPosting`. @type {Content} */
-  #equalPosting;
 
   /**
    * @param {import("./operations.js").Operations} operations @param {string} path
@@ -238,20 +236,12 @@ export class TransactionForm {
   async #showPreview(values, separateKeys) {
     const signal = this.#showState([createPlaceholder("Computing the effects…")], []);
     const effects = await this.#fetchEffects(values).catch((/** @type {Error} */ error) => error);
-    const equalPosting =
-      !(effects instanceof Error) &&
-      (await findEqualPosting(
-        this.#createRequest(values),
-        effects.changes,
-        this.#operations.session.organization,
-      ));
     if (signal.aborted) {
       return;
     }
     if (effects instanceof Error) {
       return this.#showRefusal(effects);
     }
-    this.#equalPosting = equalPosting;
     this.#showEffects(effects, values, separateKeys, false);
   }
 
@@ -273,7 +263,6 @@ export class TransactionForm {
     const signal = this.#showState(
       [
         ...effects.nodes,
-        this.#equalPosting,
         hasChanged && createNotice("The effects have changed since your review. Read them again."),
         similar.length > 0 &&
           createNotice("This is applied in addition to:", ...similar.map(describeRequest)),
@@ -315,9 +304,23 @@ export class TransactionForm {
     }
   }
 
-  /** @param {Record<string, string>} values */
-  #fetchEffects(values) {
-    return fetchEffects(this.#operations.session, this.#createRequest(values));
+  /** Adds the signs that it was entered in another browser. @param {Record<string, string>} values */
+  async #fetchEffects(values) {
+    const { session } = this.#operations;
+    const request = this.#createRequest(values);
+    const { nodes, changes, review, isBeingSubmitted } = await fetchEffects(session, request);
+    const check = await checkPosting(request, changes, session.organization);
+    const notices = [
+      check?.notice,
+      isBeingSubmitted &&
+        createNotice(
+          "An equal operation was submitted at this gateway, and may still be applied. This one would be a second.",
+        ),
+    ];
+    return {
+      nodes: [...nodes, ...notices.flatMap((notice) => notice || [])],
+      review: { ...review, posting: check?.posting },
+    };
   }
 
   /** @param {Record<string, string>} values */

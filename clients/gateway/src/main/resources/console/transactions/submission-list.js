@@ -28,6 +28,11 @@ export function describeOutcome(submission) {
         "Waits for approval: another identity finds it under To do, for 72 hours. Repeat renews the request.",
     ];
   }
+  if (!outcome && submission.rivalIdentity && !isCancelling) {
+    return [
+      `The outcome is not known yet, and ${submission.rivalIdentity} has entered an equal operation since. Cancel this submission, or repeat it if both are meant.`,
+    ];
+  }
   if (!outcome) {
     const state = isCancelling ? "The cancellation is pending" : "The outcome is not known yet";
     return [`${state}: it can still be applied, and at most once.`, cause && ` (${cause})`];

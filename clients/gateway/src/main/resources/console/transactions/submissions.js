@@ -1,4 +1,5 @@
 import { ApiError, fetchJson, postJson } from "../api.js";
+import { listLaterEqualPostings } from "../review/equal-postings.js";
 import { canonicalizeValues } from "../review/grain-values.js";
 import { findOwnCustomer } from "../session.js";
 import { encodeQuery } from "../ui/dom.js";
@@ -25,6 +26,7 @@ const TAB_START_KEY = "wuhollow-tab-start-ms";
  * @property {string} digest
  * @property {string} [subject] what its confirmation names, such as a ticket and its weight
  * @property {string} deltas its additions to balances, which are the same in every unit
+ * @property {import("../review/equal-postings.js").PlannedPosting} [posting] if it can be repeated
  */
 
 /**
@@ -43,6 +45,7 @@ const TAB_START_KEY = "wuhollow-tab-start-ms";
  * @property {boolean} [needsApproval] by a second identity, whose decision settles it
  * @property {string} [approvalId] absent if release 0.4.0 stored the submission
  * @property {Pick<Schemas["Approval"], "status" | "decided_by">} [approval] as last looked up
+ * @property {string} [rivalIdentity] has entered the same since, so only the user repeats this one
  * @property {boolean} [isCancelling]
  * @property {Outcome} [outcome]
  * @property {number} [acknowledgedMs] when the first tab acknowledged the outcome
@@ -128,19 +131,27 @@ export class Submissions extends EventTarget {
   }
 
   /**
-   * Returns the duplicates of the member's other identities, such as the clerk of the last shift. A
-   * confined identity gets only its customer's, since it must not test its guess of another amount.
+   * Returns the duplicates of the member's other identities, such as the clerk of the last shift.
    * @param {import("./requests.js").TransactionRequest} request @param {number} sinceMs
    * @param {Review} review
    */
   listForeignDuplicates(request, sinceMs, review) {
+    return this.#listStoredForeignDuplicates(request, review).filter((other) =>
+      this.#isListed(other, sinceMs),
+    );
+  }
+
+  /**
+   * A confined identity gets only its customer's, since it must not test its guess of another amount.
+   * @param {import("./requests.js").TransactionRequest} request @param {Review} [review]
+   */
+  #listStoredForeignDuplicates(request, review) {
     const customer = findOwnCustomer(this.#session);
     return this.#listOfMember().filter(
       (other) =>
         this.#session.roles_known &&
         other.identity !== this.#session.identity &&
         (!customer || other.customer === customer) &&
-        this.#isListed(other, sinceMs) &&
         other.path === request.path &&
         mayBeApplied(other) &&
         isDuplicate(other, request, customer, review),
@@ -238,8 +249,56 @@ export class Submissions extends EventTarget {
       return this.#followApproval(key, submission.approvalId);
     }
     return isWritable && !submission.needsApproval && Date.now() - timeMs < MAX_REPEAT_AGE_MS
-      ? this.sendSubmission(submission)
-      : this.#recordAnswer(key, fetchJson("/v1/references", { key }));
+      ? this.#repeatUnlessEnteredAgain(submission)
+      : this.#lookUpOutcome(key);
+  }
+
+  /** @param {string} key */
+  #lookUpOutcome(key) {
+    return this.#recordAnswer(key, fetchJson("/v1/references", { key }));
+  }
+
+  /** Somebody who could not see the submission may have done its work. @param {Submission} submission */
+  async #repeatUnlessEnteredAgain(submission) {
+    const { key } = submission;
+    if (this.#activeKeys.has(key)) {
+      return;
+    }
+    /** @type {string | undefined} */
+    let rivalIdentity;
+    try {
+      rivalIdentity = await this.#findRivalIdentity(submission);
+    } catch {
+      await this.#lookUpOutcome(key);
+      return;
+    }
+    // The rival can be the submission's own commit.
+    if (rivalIdentity) {
+      await this.#lookUpOutcome(key);
+    }
+    const current = this.findByKey(key);
+    if (current?.rivalIdentity !== rivalIdentity) {
+      this.#updateSubmission(key, { rivalIdentity });
+    }
+    if (!rivalIdentity && current && !current.outcome && !current.isCancelling) {
+      await this.sendSubmission(submission);
+    }
+  }
+
+  /** The user's other submissions in this browser were made knowingly. @param {Submission} submission */
+  async #findRivalIdentity(submission) {
+    const { timeMs, review } = submission;
+    const stored = this.#listStoredForeignDuplicates(submission, review).find(
+      (other) => other.timeMs > timeMs,
+    );
+    if (stored || !review?.posting) {
+      return stored?.identity;
+    }
+    const postings = await listLaterEqualPostings(submission, review.posting);
+    const ownIds = this.#listStored().map(
+      ({ outcome }) => outcome?.state === "committed" && outcome.commit.transaction_id,
+    );
+    return postings.find(({ transaction_id }) => !ownIds.includes(transaction_id))?.identity;
   }
 
   /** A request that is void or has expired leaves its key unsettled. @param {string} key @param {string} id */
@@ -251,7 +310,7 @@ export class Submissions extends EventTarget {
       this.#updateSubmission(key, { approval: { status, decided_by } });
     }
     if (answer?.result.status !== "pending") {
-      await this.#recordAnswer(key, fetchJson("/v1/references", { key }));
+      await this.#lookUpOutcome(key);
     }
   }
 

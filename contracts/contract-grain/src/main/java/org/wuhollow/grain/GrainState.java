@@ -361,9 +361,11 @@ final class GrainState implements MemberView {
 
   /** Records the read, so a freeze also invalidates the debits that were endorsed before it. */
   boolean isFrozen(Account account) {
-    return findRecord(account.buildFreezeKey(), Freeze::decode)
-        .filter(Freeze::isFrozen)
-        .isPresent();
+    return findFreeze(account).isPresent();
+  }
+
+  Optional<Freeze> findFreeze(Account account) {
+    return findRecord(account.buildFreezeKey(), Freeze::decode).filter(Freeze::isFrozen);
   }
 
   private void requireUnfrozen(Account account) {

@@ -8,6 +8,7 @@ import org.wuhollow.contract.IntegerValues;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.grain.model.Account;
 import org.wuhollow.grain.model.Commodity;
+import org.wuhollow.grain.model.Freeze;
 import org.wuhollow.grain.model.Goods;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Lot;
@@ -164,7 +165,9 @@ final class RecordQueries {
     new RecordJson(state, json)
         .writeAccount(
             account, "balance", state.getSecretReader(account.getOwner()).findBalance(key));
-    json.putFlag("frozen", state.isFrozen(account));
+    Optional<Freeze> freeze = state.findFreeze(account);
+    json.putFlag("frozen", freeze.isPresent());
+    freeze.ifPresent(found -> json.putNonEmptyText("freeze_reason", found.reason()));
   }
 
   record Page(List<StateEntry> entries, Optional<String> nextKey) {

@@ -675,6 +675,7 @@ schemas:
       owner: {type: string}
       customer: {type: string}
       frozen: {type: boolean}
+      freeze_reason: {type: string}
   Withdrawal:
     type: object
     required: [bank, owner, withdrawal, account, amount, currency, status]

@@ -87,6 +87,7 @@ public final class ApiRoutes {
                 reader
                     .withIdentity(operation.identity())
                     .decodeChanges(result, operation.timeout()),
+            this::isUnconfined,
             authenticator,
             metrics)
         .addRoutes(tokenRouter, requestMemory);
@@ -258,11 +259,15 @@ public final class ApiRoutes {
       throw Problem.ofShutdown();
     }
     authenticator.checkToken(caller);
+    return isUnconfined(caller) ? EventSharing.ALL_CONTENTS : EventSharing.PUBLIC_CONTENTS;
+  }
+
+  /** Returns false while the identity's roles are unknown. */
+  private boolean isUnconfined(Caller caller) {
     return enrollments
         .findRoles(caller.identity())
         .filter(roles -> org.wuhollow.contract.Caller.findCustomer(roles).isEmpty())
-        .map(_ -> EventSharing.ALL_CONTENTS)
-        .orElse(EventSharing.PUBLIC_CONTENTS);
+        .isPresent();
   }
 
   private void checkAccess(Caller caller) {

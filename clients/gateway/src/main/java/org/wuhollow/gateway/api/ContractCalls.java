@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
@@ -61,19 +62,23 @@ final class ContractCalls {
 
   private final LedgerClient client;
   private final PreviewDecoder decoder;
+  private final Predicate<Caller> isUnconfined;
   private final Authenticator authenticator;
   private final ResultEncoder resultEncoder = new ResultEncoder();
   private final PreviewQueue previews = new PreviewQueue();
+  private final UnsettledPreviews unsettledPreviews = new UnsettledPreviews();
   private final GatewayMetrics metrics;
 
   ContractCalls(
       LedgerClient client,
       PreviewDecoder decoder,
+      Predicate<Caller> isUnconfined,
       Authenticator authenticator,
       GatewayMetrics metrics) {
     this.authenticator = authenticator;
     this.client = client;
     this.decoder = decoder;
+    this.isUnconfined = isUnconfined;
     this.metrics = metrics;
   }
 
@@ -129,7 +134,10 @@ final class ContractCalls {
                     options.getTimeout(Operation.DEFAULT_TIMEOUT),
                     options.minHeight(),
                     createListener(caller, options, key)),
-                outcome -> OutcomeResponses.describeCancellation(key, outcome),
+                outcome -> {
+                  unsettledPreviews.recordOutcome(key, outcome);
+                  return OutcomeResponses.describeCancellation(key, outcome);
+                },
                 responder::sendResponse));
   }
 
@@ -180,11 +188,15 @@ final class ContractCalls {
             ? null
             : new PreviewCondition(
                 digest, operation, authorization, () -> client.getConfiguration().getNumber());
+    if (digest != null) {
+      unsettledPreviews.recordSubmission(operation.reference(), caller.identity().name(), digest);
+    }
     return client
         .submit(operation.withListener(condition == null ? authorization : condition))
         .thenApply(
             outcome -> {
               observer.accept(outcome);
+              unsettledPreviews.recordOutcome(operation.reference(), outcome);
               return condition != null && condition.isViolated()
                   ? OutcomeResponses.describeChangedEffects(operation.reference())
                   : OutcomeResponses.describeOutcome(operation, outcome);
@@ -233,16 +245,26 @@ final class ContractCalls {
                     simulation ->
                         previews.describeResult(
                             simulation.result(),
-                            () -> Response.ofJson(describePreview(operation, simulation)))),
+                            () ->
+                                Response.ofJson(
+                                    describePreview(call.caller(), operation, simulation)))),
             call.caller()),
         Function.identity(),
         consumer);
   }
 
-  private ObjectNode describePreview(Operation operation, Simulation simulation) {
-    return TransactionDocuments.describePreview(
-            operation, simulation, decoder.decodeChanges(operation, simulation.result()))
-        .put("digest", PreviewCondition.computeDigest(operation, simulation));
+  private ObjectNode describePreview(Caller caller, Operation operation, Simulation simulation) {
+    String digest = PreviewCondition.computeDigest(operation, simulation);
+    ObjectNode json =
+        TransactionDocuments.describePreview(
+                operation, simulation, decoder.decodeChanges(operation, simulation.result()))
+            .put("digest", digest);
+    List<String> submitters = unsettledPreviews.listSubmitters(digest);
+    // A confined identity must not test its guess of another's amount.
+    boolean isBeingSubmitted =
+        submitters.contains(caller.identity().name())
+            || (!submitters.isEmpty() && isUnconfined.test(caller));
+    return isBeingSubmitted ? json.put("is_being_submitted", true) : json;
   }
 
   /** A read can wait for a Min-Height above a revocation. A rejection discloses state too. */

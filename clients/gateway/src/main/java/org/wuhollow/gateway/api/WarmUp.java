@@ -87,7 +87,7 @@ public final class WarmUp {
     ServerLimits limits = ServerLimits.createDefaults();
     Router router = new Router();
     var log = new AccessLog(_ -> {});
-    new ContractCalls(createStubClient(), (_, _) -> List.of(), authenticator, metrics)
+    new ContractCalls(createStubClient(), (_, _) -> List.of(), _ -> false, authenticator, metrics)
         .addRoutes(new TokenRouter(router, authenticator, log), limits.requestMemory());
     try (log;
         HttpServer server =

@@ -112,18 +112,11 @@ public final class OpenIdProvider implements AutoCloseable {
         : json.put("end_session_endpoint", current.endSessionEndpoint().toString());
   }
 
-  /** Blocks. Returns the ID token and any refresh token for a code or a refresh token. */
+  /** Blocks. Returns the session's token and any refresh token for a code or a refresh token. */
   public ObjectNode redeemGrant(Map<String, String> grant, BearerListener listener) {
     try {
       JsonNode answer = client.redeemGrant(getMetadata().tokenEndpoint(), grant);
-      if (!answer.path("id_token").isTextual()) {
-        throw new Problem(
-            ProblemCode.UNAUTHENTICATED,
-            "the OpenID provider issued no ID token: "
-                + (answer.path("error").asText() + " " + answer.path("error_description").asText())
-                    .strip());
-      }
-      String token = answer.path("id_token").asText();
+      String token = selectToken(answer, grant);
       if (!isSignedByKnownKey(SignedJWT.parse(token))) {
         metadata = client.fetchMetadata();
       }
@@ -134,6 +127,31 @@ public final class OpenIdProvider implements AutoCloseable {
           .put("refresh_token", answer.path("refresh_token").textValue());
     } catch (IOException | ParseException e) {
       throw createOutageProblem(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A refresh need not yield an ID token. Its access token then serves, if that is signed. */
+  private static String selectToken(JsonNode answer, Map<String, String> grant) {
+    if (answer.path("id_token").isTextual()) {
+      return answer.path("id_token").asText();
+    }
+    String accessToken = answer.path("access_token").asText();
+    if ("refresh_token".equals(grant.get("grant_type")) && isSignedJwt(accessToken)) {
+      return accessToken;
+    }
+    String cause =
+        accessToken.isEmpty()
+            ? (answer.path("error").asText() + " " + answer.path("error_description").asText())
+            : "its answer has only an access token that cannot replace one";
+    throw new Problem(
+        ProblemCode.UNAUTHENTICATED, "the OpenID provider issued no ID token: " + cause.strip());
+  }
+
+  private static boolean isSignedJwt(String token) {
+    try {
+      return SignedJWT.parse(token) != null;
+    } catch (ParseException e) {
+      return false;
     }
   }
 

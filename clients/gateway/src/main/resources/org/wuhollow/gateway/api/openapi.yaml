@@ -112,7 +112,7 @@ paths:
       operationId: get_transaction_status
       summary: The status of a transaction, such as one that was unresolved
       parameters:
-        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: id, in: path, required: true, description: "An ID, or the handle of a 504. Only a handle can give the state expired.", schema: {type: string}}
         - {name: expiry_height, in: query, schema: {$ref: "#/components/schemas/Height"}}
       responses:
         "200":
@@ -451,6 +451,7 @@ components:
         height: {$ref: "#/components/schemas/Height"}
         transaction_id: {$ref: "#/components/schemas/Hash"}
         expiry_height: {$ref: "#/components/schemas/Height"}
+        handle: {type: string, description: "Names an unresolved transaction in a request for its status."}
     Position:
       type: object
       required: [transaction_id, height, index]
@@ -779,6 +780,7 @@ components:
           required: [changes, digest]
           properties:
             digest: {$ref: "#/components/schemas/Hash"}
+            is_being_submitted: {type: boolean, description: "This gateway has lately had a transaction with this Preview-Digest, and knows no settled outcome of it."}
             changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
     FunctionCall:
       allOf:

@@ -100,7 +100,7 @@ class RevocationTest {
     var authenticator =
         new Authenticator(
             store, _ -> CLERK, () -> now, new Revocations((_, _) -> revocation), null);
-    new ContractCalls(client, (_, _) -> List.of(), authenticator, metrics)
+    new ContractCalls(client, (_, _) -> List.of(), _ -> false, authenticator, metrics)
         .addRoutes(new TokenRouter(router, authenticator, log), new MemoryBudget(1 << 20));
   }
 

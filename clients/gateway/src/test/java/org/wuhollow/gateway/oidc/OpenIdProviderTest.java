@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.gateway.http.Problem;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** The provider also publishes a key on a curve that the gateway lacks, and a null endpoint. */
 final class OpenIdProviderTest {
@@ -95,12 +94,24 @@ final class OpenIdProviderTest {
   }
 
   @Test
-  @ExpectedFailure("a refresh without an ID token ends the session")
   void renewsASessionWithAnAccessTokenAlone() throws Exception {
     tokenResponse = "{\"access_token\": \"" + signToken("at+jwt") + "\"}";
 
     assertThatCode(() -> provider.redeemGrant(Map.of("grant_type", "refresh_token"), (_, _) -> {}))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void accessTokenStartsNoSessionAndAnOpaqueOneRenewsNone() throws Exception {
+    tokenResponse = "{\"access_token\": \"" + signToken("at+jwt") + "\"}";
+    assertThatThrownBy(
+            () -> provider.redeemGrant(Map.of("grant_type", "authorization_code"), (_, _) -> {}))
+        .hasMessageContaining("no ID token");
+
+    tokenResponse = "{\"access_token\": \"opaque\"}";
+    assertThatThrownBy(
+            () -> provider.redeemGrant(Map.of("grant_type", "refresh_token"), (_, _) -> {}))
+        .hasMessageContaining("only an access token");
   }
 
   private void rotateKey() throws JOSEException {

@@ -45,6 +45,12 @@ public final class PreviewDigest {
         || digest.endsWith(hashReads(result, configurationNumber));
   }
 
+  /** Returns whether two digests have equal effects, or equal calls and reads. */
+  public static boolean haveEqualHalf(String first, String second) {
+    return first.regionMatches(0, second, 0, HALF_LENGTH)
+        || first.regionMatches(HALF_LENGTH, second, HALF_LENGTH, HALF_LENGTH);
+  }
+
   private static void encodeCall(Call call, ByteWriter writer) {
     writer
         .writeBytes(ByteString.copyFromUtf8(call.contract()))
