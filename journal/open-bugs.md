@@ -25,13 +25,11 @@ Most of these need separate machines at full size.
 
 ## Clients
 
-- Cursors from before the activation of rules version 5 are not checked against a discarded chain.
 - `import payments` checks each row alone, so a file above the balance is paid in part.
 - `events` of 0.3.0 keeps running without events after the activation.
 - Totals of imports lack the currency's decimals.
 
 ## Gaps in the tests
 
-- No test has a power loss under the history, or reads across a contract's upgrade.
 - `MembershipPartitionTest` no longer has a founder with an unordered update in `updates.bin`, and `OutdatedUpdatesFileTest` no longer heals an orderer through a moved peer.
 - The [stamp of a directory](directory-stamp.md) has run only on ext4, and without a reboot.

@@ -30,12 +30,10 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 - Seen: a restarted peer that gets all of its member's load at once [delays operations by 3 to 6 s](transitions.md) at 8,000 tx/s. It is `ready` before its code is compiled.
 - Seen: `config submit` lists every node that was ever removed. A removed peer that runs through its member's readmission reports itself ready, but refuses its member's queries.
-- Seen: `limits max_range_rows=1` is accepted, and `identity list` then fails. `rotate-keys --tls-root` gives no warning if `tls-ca.pem` is offline.
-- Seen: `rotate-keys --encryption` as root writes a key that a peer of another user cannot read.
-- `member kubernetes` puts `updates.bin` into each secret, and so fails after about 55 updates of a network of 14 members.
+- Seen: `rotate-keys --tls-root` gives no warning if `tls-ca.pem` is offline.
+- `member kubernetes` compresses `updates.bin` with a window of 32 KiB, so a network of over about 20 members still exceeds a secret after some dozens of updates.
 - `config sign` and `doctor` do not check that a member holds the private keys of its entry. `member join` with an old export can overwrite a node's newer `updates.bin`.
 - A readmitted member's earlier references are free again. A gateway on read-only tokens cannot end them at a readmission.
-- An update of a backup from a peer that lacks an old encryption key can replace complete balance runs by incomplete ones.
 - With `expiry_window_blocks` near 100,000, a snapshot's manifest may exceed the message limit of a small heap.
 
 ## Clients and contracts

@@ -12,3 +12,6 @@
 are accepted unchecked. `EventCursor.equals` ignores the hash, so that loops until a height still end.
 
 **Tests.** `ScriptedNodeReaderTest.cursorOfAnotherChainIsRefused` and `runningStreamEndsAtABlockOfAnotherChain`; `ReplicatorTest.refusesALedgerThatHasDiscardedItsBlocks` and `continuesAReplicaThatThePreviousReleaseHasWritten`.
+
+**Open.** A cursor without a hash is the same text on both chains, so a stream that refused the discarded chain's would refuse the kept one's too. A record of the discarded heights at the peers would not tell them apart either.
+The form that 0.4.0 accepts, two decimal numbers, has no room for a hash. After the activation, a consumer is exposed only until its next cursor. `cursorWithoutAHashFromADiscardedChainIsRefused` is expected to fail.

@@ -124,7 +124,15 @@ public final class KubernetesExport {
   /** Returns the secret's name, and the items that mount each of its files at its path. */
   private ObjectNode addSecret(String suffix, SortedMap<String, Path> files) throws IOException {
     String name = "wuhollow-" + formatName(member.getName()) + "-" + suffix;
-    if (sumSizes(files.values()) > MAX_SECRET_BYTES) {
+    SortedMap<String, byte[]> contents = new TreeMap<>();
+    for (Map.Entry<String, Path> file : files.entrySet()) {
+      contents.put(file.getKey(), Files.readAllBytes(file.getValue()));
+    }
+    byte[] updates = contents.get(UpdatesFile.FILE_NAME);
+    if (updates != null && sumSizes(files.values()) > MAX_SECRET_BYTES) {
+      contents.put(UpdatesFile.FILE_NAME, UpdatesFile.compressContent(updates));
+    }
+    if (contents.values().stream().mapToLong(bytes -> bytes.length).sum() > MAX_SECRET_BYTES) {
       throw new IOException("the files of the secret " + name + " exceed its limit of 1 MiB");
     }
     ObjectNode secret = secrets.addObject().put("apiVersion", "v1").put("kind", "Secret");
@@ -132,9 +140,9 @@ public final class KubernetesExport {
     ObjectNode data = secret.putObject("data");
     ObjectNode reference = JSON.createObjectNode().put("name", name);
     ArrayNode items = reference.putArray("items");
-    for (Map.Entry<String, Path> file : files.entrySet()) {
+    for (Map.Entry<String, byte[]> file : contents.entrySet()) {
       String key = formatKey(file.getKey());
-      data.put(key, Files.readAllBytes(file.getValue()));
+      data.put(key, file.getValue());
       items.addObject().put("key", key).put("path", file.getKey());
     }
     return reference;

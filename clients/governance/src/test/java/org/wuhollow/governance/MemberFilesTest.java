@@ -3,6 +3,8 @@ package org.wuhollow.governance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.text.Normalizer;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,12 +45,14 @@ import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.HeadRequest;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.transport.CertificateAuthority;
 import org.wuhollow.transport.EncryptionKeyFiles;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.SigningKeyFiles;
 import org.wuhollow.transport.TlsCredential;
 import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.UpdatesFile;
 
 /** The offline steps of a network whose only founder is alder. */
 final class MemberFilesTest {
@@ -116,6 +121,39 @@ final class MemberFilesTest {
         .anyMatch(line -> line.startsWith("Skipped " + backup))
         .anyMatch(line -> line.startsWith(member.getPath() + " lacks the encryption keys [0]"));
     assertThat(EncryptionKeyFiles.readKeys(member.getPath())).hasSize(1);
+  }
+
+  @Test
+  void kubernetesSecretCompressesUpdatesThatDoNotFit() throws IOException {
+    NetworkConfiguration latest = configuration;
+    for (int index = 0; index < 50; index++) {
+      Configuration.Builder next = latest.getMessage().toBuilder();
+      next.getLimitsBuilder().setBlockTimeoutMs((int) latest.getNumber() + 100);
+      SignedConfigurationUpdate update =
+          UpdateProposal.create(latest, next.build())
+              .approve("alder", member.organization().loadAdminKey())
+              .toSignedUpdate();
+      latest = latest.applyUpdate(update);
+    }
+    UpdatesFile.writeUpdates(member.getPath(), latest);
+    UpdatesFile.writeUpdates(getFile("nodes/p1"), latest);
+    long updatesBytes = Files.size(getFile("nodes/p1/updates.bin"));
+    Files.write(getFile("nodes/p1/keys/padding"), new byte[(1 << 20) - (int) updatesBytes]);
+
+    KubernetesExport.writeFiles(member, false, directory);
+
+    List<JsonNode> contents =
+        new ObjectMapper()
+            .readTree(directory.resolve(KubernetesExport.SECRETS_FILE).toFile())
+            .findValues(UpdatesFile.FILE_NAME);
+    List<Boolean> areCompressed = new ArrayList<>();
+    for (JsonNode content : contents) {
+      Files.write(directory.resolve(UpdatesFile.FILE_NAME), content.binaryValue());
+      if (UpdatesFile.applyUpdates(directory, configuration).getNumber() == latest.getNumber()) {
+        areCompressed.add(content.binaryValue().length < updatesBytes);
+      }
+    }
+    assertThat(areCompressed).as("the peer's, and the gateway's").containsExactly(true, false);
   }
 
   @Test

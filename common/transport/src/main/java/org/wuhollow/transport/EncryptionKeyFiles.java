@@ -39,7 +39,11 @@ public final class EncryptionKeyFiles {
     for (EncryptionKey key : keys) {
       Path file = getKeyFile(directory, key);
       if (Files.notExists(file)) {
-        PemFiles.writeSections(file, false, new PemObject(PemFiles.PRIVATE_KEY, key.toPkcs8()));
+        writeKeyFile(
+            directory,
+            file,
+            false,
+            PemFiles.encodeSections(new PemObject(PemFiles.PRIVATE_KEY, key.toPkcs8())));
         files.add(file);
       }
     }
@@ -67,7 +71,7 @@ public final class EncryptionKeyFiles {
     for (Path sourceFile : sourceFiles) {
       Path file = getKeyFile(target, readKey(sourceFile));
       if (Files.notExists(file) || Files.mismatch(sourceFile, file) >= 0) {
-        PemFiles.copyFile(sourceFile, file);
+        writeKeyFile(target, file, true, Files.readAllBytes(sourceFile));
         files.add(file);
       }
     }
@@ -97,6 +101,20 @@ public final class EncryptionKeyFiles {
     } catch (MalformedDataException e) {
       throw new IOException(file + " holds no X25519 private key: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Whoever reads the directory's TLS key must read a new key too, also if another user writes it.
+   */
+  private static void writeKeyFile(Path directory, Path file, boolean mayReplace, byte[] bytes)
+      throws IOException {
+    Path credentialFile = directory.resolve(OrganizationDirectory.CREDENTIAL_FILE);
+    Path keyDirectory = directory.resolve(SUBDIRECTORY);
+    if (Files.exists(credentialFile) && Files.notExists(keyDirectory)) {
+      FileModes.copyOwnerAndMode(
+          credentialFile.resolveSibling(""), PublicFiles.createParentDirectories(file));
+    }
+    PemFiles.writeBytes(file, mayReplace, bytes, Files.exists(file) ? file : credentialFile);
   }
 
   private static Path getKeyFile(Path directory, EncryptionKey key) {

@@ -17,6 +17,7 @@ import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes PEM files that hold private keys. */
 public final class PemFiles {
@@ -63,13 +64,17 @@ public final class PemFiles {
    */
   static void writeSections(Path file, boolean mayReplace, PemObject... sections)
       throws IOException {
+    writeBytes(file, mayReplace, encodeSections(sections));
+  }
+
+  static byte[] encodeSections(PemObject... sections) throws IOException {
     StringWriter text = new StringWriter();
     try (PemWriter writer = new PemWriter(text)) {
       for (PemObject section : sections) {
         writer.writeObject(section);
       }
     }
-    writeBytes(file, mayReplace, text.toString().getBytes(US_ASCII));
+    return text.toString().getBytes(US_ASCII);
   }
 
   /** Creates or replaces {@code file} atomically and durably. A new file has mode 0600. */
@@ -83,6 +88,12 @@ public final class PemFiles {
   }
 
   static void writeBytes(Path file, boolean mayReplace, byte[] bytes) throws IOException {
+    writeBytes(file, mayReplace, bytes, mayReplace ? file : null);
+  }
+
+  /** The file gets the owner, group and mode of {@code templateFile}, if that exists. */
+  static void writeBytes(Path file, boolean mayReplace, byte[] bytes, @Nullable Path templateFile)
+      throws IOException {
     Path directory = PublicFiles.createParentDirectories(file);
     deleteAbandonedFiles(directory);
     // A temporary file is created with mode 0600.
@@ -90,9 +101,9 @@ public final class PemFiles {
         Files.createTempFile(directory, ".key-" + ProcessHandle.current().pid() + "-", ".tmp");
     try {
       Files.write(temporaryFile, bytes);
-      if (mayReplace) {
-        // Otherwise a node could not read a file that root has renewed.
-        FileModes.copyOwnerAndPrivateMode(file, temporaryFile);
+      if (templateFile != null) {
+        // Otherwise a node could not read a file that root has written.
+        FileModes.copyOwnerAndPrivateMode(templateFile, temporaryFile);
       }
       PublicFiles.forceToDisk(temporaryFile);
       if (mayReplace) {

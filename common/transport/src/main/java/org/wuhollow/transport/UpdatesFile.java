@@ -1,10 +1,15 @@
 package org.wuhollow.transport;
 
+import com.google.common.primitives.Shorts;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.wuhollow.core.config.ConfigurationException;
@@ -21,6 +26,7 @@ import org.wuhollow.protocol.SignedConfigurationUpdate;
 public final class UpdatesFile {
   public static final String FILE_NAME = "updates.bin";
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_DECOMPRESSED_BYTES = 32 << 20;
   private static final Logger LOG = LoggerFactory.getLogger(UpdatesFile.class);
 
   private UpdatesFile() {}
@@ -68,12 +74,41 @@ public final class UpdatesFile {
     }
   }
 
+  /**
+   * Returns {@code content} in gzip format, which readers accept from release 0.5.0 on. Each update
+   * repeats nearly all of the previous configuration.
+   */
+  public static byte[] compressContent(byte[] content) throws IOException {
+    var compressed = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(compressed)) {
+      output.write(decompressContent(content));
+    }
+    return compressed.toByteArray();
+  }
+
+  /** No message starts with gzip's magic number, whose first byte has an invalid wire type. */
+  private static byte[] decompressContent(byte[] content) throws InvalidProtocolBufferException {
+    if (content.length < 2
+        || Shorts.fromBytes(content[1], content[0]) != (short) GZIPInputStream.GZIP_MAGIC) {
+      return content;
+    }
+    try (var input = new GZIPInputStream(new ByteArrayInputStream(content))) {
+      byte[] bytes = input.readNBytes(MAX_DECOMPRESSED_BYTES);
+      if (input.read() >= 0) {
+        throw new IOException("it expands to more than " + MAX_DECOMPRESSED_BYTES + " bytes");
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw new InvalidProtocolBufferException(e);
+    }
+  }
+
   private static List<SignedConfigurationUpdate> readUpdates(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
     if (!Files.exists(file)) {
       return List.of();
     }
-    NetworkHistory history = NetworkHistory.parseFrom(Files.readAllBytes(file));
+    NetworkHistory history = NetworkHistory.parseFrom(decompressContent(Files.readAllBytes(file)));
     if (history.getFormatVersion() > FORMAT_VERSION) {
       throw new UnsupportedVersionException(
           "format_version of " + file, history.getFormatVersion(), FORMAT_VERSION);

@@ -99,6 +99,7 @@ import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.Statement;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.transport.ReaderCredential;
 import org.wuhollow.transport.UpdatesFile;
 
@@ -359,6 +360,20 @@ final class ScriptedNodeReaderTest {
     try (EventStream stream = reader.openEvents(new EventCursor(1, 14_999), filter)) {
       assertThat(stream.pollEvent(TestCluster.TIMEOUT).map(LedgerEvent::cursor))
           .contains(new EventCursor(1, 15_000));
+    }
+  }
+
+  /** Up to the activation of rules version 5, each chain gives this cursor at this position. */
+  @Test
+  @ExpectedFailure("a cursor without a block's hash does not name its chain")
+  void cursorWithoutAHashFromADiscardedChainIsRefused() throws IOException {
+    startNode(
+        "bank1-peer1",
+        createBlockService(List.of(createBlock(1, List.of(1, 1)), createBlock(2, List.of(1)))));
+
+    try (EventStream stream = reader.openEvents(EventCursor.parse("1:0"), EventFilter.ALL)) {
+      assertThatThrownBy(() -> stream.pollEvent(TestCluster.TIMEOUT))
+          .hasMessageContaining("discarded chain");
     }
   }
 

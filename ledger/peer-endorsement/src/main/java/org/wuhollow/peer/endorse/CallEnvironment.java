@@ -17,6 +17,7 @@ import org.wuhollow.contract.spi.SecretVault;
 import org.wuhollow.contract.spi.Simulation;
 import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
+import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.secret.MissingKeyException;
@@ -109,6 +110,13 @@ final class CallEnvironment implements CallSequence.Environment {
             failure.getFailure().getMessage()));
   }
 
+  /** No validator repeats a query's scans, and a default page must fit under any limits. */
+  private int getMaxRangeRows() {
+    return Math.max(
+        configuration.getLimits().getMaxRangeRows(),
+        isQueryProposal ? ConfigurationDefaults.LIMITS.getMaxRangeRows() : 0);
+  }
+
   @Override
   public Optional<FunctionTarget> findTarget(String contractName, String functionName) {
     return ProposalCalls.findTarget(contractName, functionName, configuration);
@@ -141,7 +149,7 @@ final class CallEnvironment implements CallSequence.Environment {
             proposal.timestampMs(),
             transactionId,
             organizations,
-            configuration.getLimits().getMaxRangeRows(),
+            getMaxRangeRows(),
             vaults.createVault(call),
             calls);
     SimulationResult result;

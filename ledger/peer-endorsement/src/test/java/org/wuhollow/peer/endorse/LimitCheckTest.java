@@ -115,6 +115,14 @@ class LimitCheckTest {
   }
 
   @Test
+  void queryListsItsDefaultPageUnderTheLowestRangeLimit() throws IOException {
+    network.changeConfiguration(next -> next.getLimitsBuilder().setMaxRangeRows(1));
+
+    assertThat(network.runQuery(CLERK, "identity.list_identities").path("identities"))
+        .hasSizeGreaterThan(1);
+  }
+
+  @Test
   void paymentsCountOnceInTheirCurrency() {
     assertAmount("1", "12.34", PAY + "12.34");
     assertAmount("1", "5.00", WITHDRAW + "5");

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -149,16 +150,7 @@ class HistoryRecoveryTest {
   @Test
   void heightsBeforeAContractUpgradeKeepTheirAnswers() throws Exception {
     history.awaitHead();
-    model
-        .getChain()
-        .appendUpdate(
-            next -> {
-              next.getContractsBuilderList().stream()
-                  .filter(contract -> contract.getId() == TestChain.CONTRACT_ID)
-                  .forEach(contract -> contract.setVersion(contract.getVersion() + 1));
-              return next;
-            });
-    model.commitEmptyBlocks(2);
+    upgradeContract();
     assertAllHeights(0);
 
     history.close();
@@ -515,6 +507,34 @@ class HistoryRecoveryTest {
     assertAllHeights(0);
   }
 
+  /** Each upgrade changes the indexer, and so replaces the store that the readers use. */
+  @Test
+  void readsDuringContractUpgradesGetTheRowsOfTheirHeight() throws Exception {
+    history.awaitHead();
+    List<HistoryRow> expected = model.getRows(10);
+    var isStopped = new AtomicBoolean();
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> {
+              do {
+                assertThat(history.readView(10, HistoryRecoveryTest::listRows)).isEqualTo(expected);
+              } while (!isStopped.get());
+            },
+            task -> Thread.ofPlatform().start(task));
+    try {
+      for (int index = 0; index < 4; index++) {
+        boolean hasIndexer = index % 2 == 1;
+        indexerWrapper.set(indexer -> hasIndexer ? indexer : BatchIndexer.of(Indexer.NONE));
+        upgradeContract();
+        history.awaitHead();
+      }
+    } finally {
+      isStopped.set(true);
+      reader.join();
+    }
+    assertAllHeights(0);
+  }
+
   @Test
   void historyWithoutItsIndexerRetainsNoEarlierState() throws Exception {
     history.awaitHead();
@@ -576,6 +596,19 @@ class HistoryRecoveryTest {
     public List<List<Amount>> indexEffects(List<Indexer.KeyEffect> effects) {
       return delegate.indexEffects(effects);
     }
+  }
+
+  private void upgradeContract() throws Exception {
+    model
+        .getChain()
+        .appendUpdate(
+            next -> {
+              next.getContractsBuilderList().stream()
+                  .filter(contract -> contract.getId() == TestChain.CONTRACT_ID)
+                  .forEach(contract -> contract.setVersion(contract.getVersion() + 1));
+              return next;
+            });
+    model.commitEmptyBlocks(2);
   }
 
   private void assertRefusedBelow(long firstHeight) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -67,7 +68,17 @@ final class IndexBackup {
   /** Returns false if a merge has replaced a listed file. */
   private boolean copyNewRuns() throws IOException, InterruptedException {
     boolean isComplete = true;
-    for (HeightSpan span : listSpans(source)) {
+    List<HeightSpan> sourceSpans = listSpans(source);
+    List<HeightSpan> retainedSpans;
+    try {
+      retainedSpans = listMoreCompleteRuns(sourceSpans);
+    } catch (NoSuchFileException merged) {
+      return false;
+    }
+    for (HeightSpan span : sourceSpans) {
+      if (retainedSpans.stream().anyMatch(other -> kind.replacesRun(span, other))) {
+        continue;
+      }
       Path copy = target.resolve(span.toFileName());
       try {
         if (!Files.exists(copy)) {
@@ -87,6 +98,26 @@ final class IndexBackup {
         target,
         span -> spans.stream().anyMatch(other -> !other.equals(span) && other.contains(span)));
     return isComplete;
+  }
+
+  /** A peer that lacks an encryption key omits payments whose only sums can be in the backup. */
+  private List<HeightSpan> listMoreCompleteRuns(List<HeightSpan> sourceSpans) throws IOException {
+    List<HeightSpan> spans = new ArrayList<>();
+    for (HeightSpan span : sourceSpans) {
+      long missingBits = readMissingKeyBits(source, span);
+      for (HeightSpan other : missingBits == 0 ? List.<HeightSpan>of() : listSpans(target)) {
+        if (kind.replacesRun(span, other)
+            && (missingBits & ~readMissingKeyBits(target, other)) != 0) {
+          spans.add(other);
+        }
+      }
+    }
+    return spans;
+  }
+
+  private long readMissingKeyBits(Path directory, HeightSpan span) throws IOException {
+    return RunVerifier.readMissingKeyBits(
+        FILE_SYSTEM, directory.resolve(span.toFileName()), kind, span);
   }
 
   private void deleteRunIfDamaged(HeightSpan span) throws IOException, InterruptedException {

@@ -89,7 +89,7 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
     HeadResponse.Builder response =
         HeadResponse.newBuilder().setNonce(nonce).setIsCurrent(ledger.isReady());
     response
-        .setReadLeaseMs((int) readLeaseMs.getAsLong())
+        .setReadLeaseMs(request.getNeedsReceivedHead() ? 0 : (int) readLeaseMs.getAsLong())
         .setFirstHeight(ledger.getFirstHeight())
         .setPeakBacklogAgeMs(backlog.getPeakMs())
         .setSourceId(sourceId.getAsInt());

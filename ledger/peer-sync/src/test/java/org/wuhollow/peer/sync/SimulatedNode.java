@@ -105,7 +105,10 @@ final class SimulatedNode {
         .setFirstHeight(1)
         .setPeakBacklogAgeMs(backlog.getPeakMs())
         .setSourceId(sourceId)
-        .setReadLeaseMs(readLease == null ? 0 : (int) readLease.getRemainingMs())
+        .setReadLeaseMs(
+            readLease == null || request.getNeedsReceivedHead()
+                ? 0
+                : (int) readLease.getRemainingMs())
         .setHead(SignedHeader.newBuilder().setHeader(header))
         .build();
   }
