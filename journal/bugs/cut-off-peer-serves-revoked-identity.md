@@ -16,6 +16,7 @@ A member learns of its revocation only from its own peers. So the heads of all s
 | A refused connection as proof that a sibling is stopped | A firewall or proxy refuses too. Not built. |
 | Each peer with a silent sibling asks orderers | With 5% of 1,000 simulated peers down, an orderer had up to 332 connections, against a bound of 320. Now the reporter asks, and `read_lease_ms` passes its lease on. |
 | The siblings' heads also steer the choice of the source | A withholding parent delayed blocks by 640 ms instead of under 400. They now only raise the known height. |
+| A peer without siblings always has the lease | So had a removed peer, which finds no sibling in the configuration. It now gets none. |
 | All peers poll at the same phase | At a site's loss their handshakes delayed blocks by 160 ms, against a bound of 100. The phase now depends on the peer's ID. |
 
 **What no protocol can do.** A peer that reaches neither one sibling nor enough orderers receives the same messages in two runs: those nodes are down, or they commit a revocation behind a partition.
@@ -29,3 +30,5 @@ Each peer asks each sibling once a second. `HeadResponse` has a further field, w
 
 **Tests.** `SynchronizerTest.readLease*` and `peerTakesOverTheReadLeaseOfASibling`, `DeliverySimulationTest.*ReadLeases*` and `SessionServiceTest`. `LaggingPeerTest.revokedIdentityReadsNothingAtACutOffPeer`
 has a fake peer, which now refuses as a real one does.
+
+**On real processes,** one run each: with a peer cut off together with another member's, the revoked identity's query succeeded under 0.4.0, and is now refused. Reads went on without the sibling, and without orderers.

@@ -30,7 +30,8 @@ final class ReadLease {
   private static final long NO_TIME_MS = Long.MIN_VALUE;
 
   /** The nodes whose heads renew the lease: all siblings, or {@code ordererCount} orderers. */
-  record Grantors(List<Integer> siblingIds, List<Integer> ordererIds, int ordererCount) {}
+  record Grantors(
+      boolean isMember, List<Integer> siblingIds, List<Integer> ordererIds, int ordererCount) {}
 
   private record Answer(long requestTimeMs, long height, long remainingLeaseMs) {}
 
@@ -99,6 +100,10 @@ final class ReadLease {
   }
 
   private long findRenewalTimeMs(long maxHeight) {
+    // A removed peer has no siblings in the configuration, but is not its organization's only peer.
+    if (!grantors.isMember()) {
+      return NO_TIME_MS;
+    }
     ToLongFunction<Integer> answerTimeMs = nodeId -> findAnswerTimeMs(nodeId, maxHeight);
     long[] ordererTimesMs =
         grantors.ordererIds().stream().mapToLong(answerTimeMs).sorted().toArray();

@@ -108,6 +108,7 @@ final class ReadLeaseMonitor {
     // Spreads the peers over the orderers.
     Collections.rotate(ordererIds, peerId);
     return new ReadLease.Grantors(
+        configuration.findPeer(peerId) != null,
         configuration.getPeers().stream()
             .filter(node -> node.getOrganizationId() == organizationId && node.getId() != peerId)
             .map(NodeDefinition::getId)

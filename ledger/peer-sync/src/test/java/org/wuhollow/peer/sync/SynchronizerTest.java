@@ -1134,6 +1134,20 @@ class SynchronizerTest {
   }
 
   @Test
+  void readLeaseEndsAfterThePeersRemoval() throws Exception {
+    appendBlocks(2);
+    startCurrentPeer();
+
+    chain.appendUpdate(
+        next -> next.removePeers(next.getPeersList().indexOf(chain.getGenesis().findPeer(6))));
+    network.deliverBlocks();
+    waitUntil("the update is committed", () -> ledger.get().getHeight() == 3);
+    advanceTime(SourceMonitor.SLOW_INTERVAL_MS + ReadLease.DURATION_MS);
+
+    assertThat(ledger.get().hasReadLease()).isFalse();
+  }
+
+  @Test
   void peerTakesOverTheReadLeaseOfASibling() throws Exception {
     appendBlocks(2);
     startCurrentPeer();
