@@ -5,7 +5,6 @@ Testers, which are models, found these in 0.4.0 unless stated. "By reading" mean
 
 ## Ordering and peers
 
-- `config show` prints default loan periods as 0.
 
 ## Load
 
@@ -25,9 +24,7 @@ Most of these need separate machines at full size.
 
 ## Clients
 
-- `import payments` checks each row alone, so a file above the balance is paid in part.
 - `events` of 0.3.0 keeps running without events after the activation.
-- Totals of imports lack the currency's decimals.
 
 ## Gaps in the tests
 

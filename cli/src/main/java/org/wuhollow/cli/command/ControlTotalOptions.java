@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.csv.ControlTotal;
 import picocli.CommandLine.Option;
@@ -29,6 +30,24 @@ final class ControlTotalOptions {
       description = "Control total of amounts and prices.")
   private @Nullable BigDecimal expectedAmount;
 
+  /** Refuses a total that the file cannot have. {@code hasAmounts} holds for payments and deals. */
+  void checkOptions(boolean hasAmounts) {
+    if (hasAmounts && (expectedGross != null || expectedNet != null)) {
+      throw new UsageException(
+          "--expect-gross and --expect-net apply only to tickets and receipts");
+    }
+    if (!hasAmounts && expectedAmount != null) {
+      throw new UsageException("--expect-amount applies only to payments and deals");
+    }
+  }
+
+  /** Returns text such as "EUR 5.00, USD 12.50". */
+  static String formatAmounts(Map<String, BigDecimal> amountsByCurrency) {
+    return amountsByCurrency.entrySet().stream()
+        .map(entry -> entry.getKey() + " " + entry.getValue().toPlainString())
+        .collect(Collectors.joining(", "));
+  }
+
   /**
    * A file of payments or deals has no {@code totals}, and any other no {@code amountsByCurrency}.
    */
@@ -39,7 +58,9 @@ final class ControlTotalOptions {
             || amountsByCurrency.values().iterator().next().compareTo(expectedAmount) != 0)) {
       throw new IllegalArgumentException(
           "--expect-amount is %s in one currency, but the rows sum to %s; nothing was imported"
-              .formatted(expectedAmount, amountsByCurrency));
+              .formatted(
+                  expectedAmount,
+                  amountsByCurrency.isEmpty() ? "0" : formatAmounts(amountsByCurrency)));
     }
     if (expectedRowCount != null && expectedRowCount != rowCount) {
       throw new IllegalArgumentException(

@@ -107,7 +107,10 @@ final class ExportCommand implements Callable<Integer> {
     ReportPage page;
     try (LedgerReader reader = clientOptions.openReader(identityOption)) {
       do {
-        page = reader.runReport(query, output::printPeriodicProgress);
+        ReportQuery pageQuery = query;
+        page =
+            UsageException.readWithArguments(
+                () -> reader.runReport(pageQuery, output::printPeriodicProgress));
         rowCount += writer.writePage(Output.JSON.readTree(page.json()));
         output.printPeriodicProgress("Exported " + rowCount + " rows");
         query = query.withCursor(page.nextCursor());

@@ -1,7 +1,6 @@
 package org.wuhollow.cli.command;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.base.Joiner;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -22,6 +21,7 @@ import org.wuhollow.csv.ControlTotal;
 import org.wuhollow.csv.CsvTable;
 import org.wuhollow.csv.DealLedger;
 import org.wuhollow.csv.DealPlan;
+import org.wuhollow.csv.FundsCheck;
 import org.wuhollow.csv.ImportKind;
 import org.wuhollow.csv.ImportPlanner;
 import org.wuhollow.csv.PlannedRow;
@@ -97,6 +97,8 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    boolean hasAmounts = kind == ImportKind.PAYMENTS || kind == ImportKind.DEALS;
+    totalOptions.checkOptions(hasAmounts);
     ReadOptions options = formatOptions.createReadOptions(kind);
     CsvTable table = CsvTable.read(file, options);
     long rowCount = table.rows().size() + (long) table.errors().size();
@@ -105,23 +107,26 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
         LedgerReader reader = clientOptions.openReader(identityOption)) {
       ClientIdentity identity = clientOptions.loadIdentity(identityOption.identity);
       Duration timeout = SignerOptions.checkTimeout(timeoutSeconds);
-      if (kind == ImportKind.PAYMENTS || kind == ImportKind.DEALS) {
+      if (hasAmounts) {
         var ledger = new DealLedger(client, identity, timeout);
         DealPlan plan = DealPlan.createPlan(table, options);
         errors.addAll(plan.errors());
         amountsByCurrency = errors.isEmpty() ? plan.sumAmountsByCurrency() : Map.of();
         var pendingRequests = ledger.fetchPendingRequests();
+        FundsCheck funds = ledger.createFundsCheck();
         importRows(
             rowCount,
             plan.deals(),
-            deal -> ledger.compareRow(deal, pendingRequests),
+            deal -> ledger.compareRow(deal, pendingRequests, funds),
+            funds::findErrors,
             ledger::importRow);
       } else {
         var ledger = new WarehouseLedger(client, reader, identity, kind, timeout);
         ImportPlanner.Plan plan = ledger.planRows(table, options);
         errors.addAll(plan.errors());
         totals = errors.isEmpty() ? ControlTotal.computeTotals(plan.receipts()) : List.of();
-        importRows(rowCount, plan.receipts(), ledger::compareRow, ledger::importRow);
+        importRows(
+            rowCount, plan.receipts(), ledger::compareRow, _ -> List.of(), ledger::importRow);
       }
       printSummary(rowCount, client.getHeight());
     }
@@ -137,11 +142,12 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
     return hasStartedRows || ExitCodes.isTransient(failure) ? ExitCodes.UNSETTLED : defaultExitCode;
   }
 
-  /** Imports no row unless all pass their comparison. */
+  /** Imports no row unless all pass their comparison, and the absent ones {@code jointCheck}. */
   private <R extends PlannedRow> void importRows(
       long rowCount,
       List<R> rows,
       Function<R, RowResult> comparison,
+      Function<List<R>, List<RowError>> jointCheck,
       Function<R, RowResult> importer)
       throws InterruptedException {
     if (errors.isEmpty()) {
@@ -151,6 +157,9 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
     List<RowResult> comparisons = runPhase("Checked", rows, comparison);
     unknownCount = rows.stream().skip(comparisons.size()).mapToLong(PlannedRow::countRows).sum();
     List<R> absentRows = countResults(rows, comparisons);
+    if (errors.isEmpty()) {
+      errors.addAll(jointCheck.apply(absentRows));
+    }
     if (errors.isEmpty() && !isDryRun) {
       countResults(absentRows, runPhase("Imported", absentRows, importer));
     }
@@ -219,7 +228,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
     if (!amounts.isEmpty()) {
       text =
           "Total: "
-              + Joiner.on(", ").withKeyValueSeparator(" ").join(amounts)
+              + ControlTotalOptions.formatAmounts(amountsByCurrency)
               + System.lineSeparator()
               + text;
     }

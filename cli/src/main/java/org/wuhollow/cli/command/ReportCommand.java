@@ -7,8 +7,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.wuhollow.client.ErrorCode;
-import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.ReportPage;
 import org.wuhollow.client.reader.ReportQuery;
@@ -64,11 +62,9 @@ final class ReportCommand implements Callable<Integer> {
                     .withCursor(cursor));
     ReportPage page;
     try (LedgerReader reader = clientOptions.openReader(identityOption)) {
-      page = reader.runReport(query, output::printPeriodicProgress);
-    } catch (LedgerException e) {
-      throw e.getCode() == ErrorCode.INVALID_REQUEST
-          ? new UsageException(String.valueOf(e.getMessage()))
-          : e;
+      page =
+          UsageException.readWithArguments(
+              () -> reader.runReport(query, output::printPeriodicProgress));
     }
     var value = new ExactJson(page.json());
     ObjectNode document = Output.JSON.createObjectNode().put("height", page.height());

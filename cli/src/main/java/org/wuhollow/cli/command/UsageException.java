@@ -2,6 +2,9 @@ package org.wuhollow.cli.command;
 
 import java.io.IOException;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.node.FailureText;
@@ -35,6 +38,17 @@ public final class UsageException extends IllegalArgumentException {
         throw new UsageException(FailureText.describeFailure(e), e);
       }
       throw e;
+    }
+  }
+
+  /** Returns the result of {@code read}. A peer's {@code INVALID_REQUEST} is a usage error. */
+  static <T> T readWithArguments(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (LedgerException e) {
+      throw e.getCode() == ErrorCode.INVALID_REQUEST
+          ? new UsageException(FailureText.describeFailure(e), e)
+          : e;
     }
   }
 

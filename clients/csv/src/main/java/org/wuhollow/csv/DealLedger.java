@@ -1,8 +1,13 @@
 package org.wuhollow.csv;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.wuhollow.client.ApprovalRequest;
 import org.wuhollow.client.Approvals;
@@ -12,6 +17,8 @@ import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
+import org.wuhollow.client.Query;
+import org.wuhollow.contract.Caller;
 import org.wuhollow.core.transaction.OperationResults;
 import org.wuhollow.grain.GrainContract;
 
@@ -20,6 +27,8 @@ import org.wuhollow.grain.GrainContract;
  * record of an import's progress. Methods block and are thread-safe.
  */
 public record DealLedger(LedgerClient client, ClientIdentity identity, Duration timeout) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
   /** Returns the member's pending approval requests, by reference. */
   public Map<String, List<ApprovalRequest>> fetchPendingRequests() {
     try {
@@ -34,9 +43,27 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
     }
   }
 
+  /** Returns a check that {@link #compareRow} fills. */
+  public FundsCheck createFundsCheck() {
+    String customer =
+        identity.name().equals(ClientIdentity.ADMIN_NAME)
+            ? ""
+            : runQuery("identity", "get_identity", Map.of("name", identity.name()))
+                .flatMap(
+                    record ->
+                        Caller.findCustomer(
+                            record.path("roles").valueStream().map(JsonNode::asText).toList()))
+                .orElse("");
+    return new FundsCheck(
+        (function, arguments) -> runQuery(GrainContract.NAME, function, arguments),
+        client.getOrganizationId(),
+        customer);
+  }
+
   /** Applies nothing: it simulates a new deal, and repeats one whose reference is taken. */
   public RowResult compareRow(
-      PlannedDeal deal, Map<String, List<ApprovalRequest>> pendingRequests) {
+      PlannedDeal deal, Map<String, List<ApprovalRequest>> pendingRequests, FundsCheck funds) {
+    funds.addDeal(deal);
     if (isSettled(deal)) {
       return importRow(deal);
     }
@@ -54,9 +81,7 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
       var _ = createCalls().awaitRead(() -> client.simulate(createOperation(deal)));
       return new RowResult.Absent();
     } catch (LedgerException e) {
-      if (e.getCode() != ErrorCode.REJECTED
-          && e.getCode() != ErrorCode.INVALID_REQUEST
-          && e.getCode() != ErrorCode.NOT_PERMITTED) {
+      if (!isRefusal(e)) {
         throw e;
       }
       // The transaction of a killed or concurrent import can have spent the funds since the
@@ -93,6 +118,28 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
                   "",
                   "not settled under reference " + deal.reference() + ": " + unsettled.message()));
     };
+  }
+
+  private Optional<JsonNode> runQuery(
+      String contract, String function, Map<String, String> arguments) {
+    Query query = Query.of(identity, contract, function, arguments).withTimeout(timeout);
+    try {
+      return Optional.of(
+          JSON.readTree(createCalls().awaitRead(() -> client.evaluate(query)).getText()));
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    } catch (LedgerException e) {
+      if (!isRefusal(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static boolean isRefusal(LedgerException failure) {
+    return failure.getCode() == ErrorCode.REJECTED
+        || failure.getCode() == ErrorCode.INVALID_REQUEST
+        || failure.getCode() == ErrorCode.NOT_PERMITTED;
   }
 
   private boolean isSettled(PlannedDeal deal) {

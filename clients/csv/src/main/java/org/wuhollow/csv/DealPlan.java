@@ -68,7 +68,13 @@ public record DealPlan(List<PlannedDeal> deals, List<RowError> errors) {
             .forEach(amount -> sums.merge(currency, new BigDecimal(amount), BigDecimal::add));
       }
     }
+    sums.replaceAll(DealPlan::padDecimals);
     return sums;
+  }
+
+  /** Gives {@code amount} at least the decimals of its currency. */
+  static BigDecimal padDecimals(String currency, BigDecimal amount) {
+    return amount.setScale(Math.max(amount.scale(), Money.getScale(currency)));
   }
 
   private static void checkCallCount(
@@ -113,6 +119,9 @@ public record DealPlan(List<PlannedDeal> deals, List<RowError> errors) {
     }
     checkReference(Objects.requireNonNull(arguments.remove("reference")));
     arguments.forEach(SpreadsheetText::checkIdentifier);
+    // An export marks a long serial as text.
+    arguments.computeIfPresent(
+        "serial", (_, cell) -> cell.startsWith("'") ? cell.substring(1) : cell);
     // A repeat must have equal arguments, whichever notation its file has.
     for (String column : NUMBER_COLUMNS) {
       arguments.computeIfPresent(

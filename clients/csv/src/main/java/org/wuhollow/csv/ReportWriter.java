@@ -69,7 +69,7 @@ public final class ReportWriter {
           Map.entry("holding_totals", "commodity count bushels shortfall_count customer"),
           Map.entry(
               "corrections",
-              "warehouse correction serial holder status reason replacement customer"),
+              "warehouse correction serial holder status reason replacement customer superseded"),
           Map.entry(
               "reversals",
               "bank reversal owner account amount currency status reason deposit customer"),
@@ -91,7 +91,6 @@ public final class ReportWriter {
 
   private static final Set<String> NUMBER_FIELDS =
       Set.of(
-          "serial",
           "quantity",
           "bushels",
           "price",

@@ -4,6 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
@@ -16,6 +18,9 @@ import org.wuhollow.client.Outcome;
  */
 record RetryingCalls(LedgerClient client, Duration timeout) {
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  /** Lets a read with a timeout of its own fail first, since its message names the cause. */
+  private static final Duration READ_TIMEOUT_MARGIN = Duration.ofMillis(250);
 
   Outcome submitOperation(Operation operation) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -34,8 +39,16 @@ record RetryingCalls(LedgerClient client, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       try {
-        return read.get().join();
+        // Not every read takes a timeout of its own.
+        return read.get()
+            .copy()
+            .orTimeout(timeout.plus(READ_TIMEOUT_MARGIN).toNanos(), TimeUnit.NANOSECONDS)
+            .join();
       } catch (CompletionException e) {
+        if (e.getCause() instanceof TimeoutException) {
+          throw new LedgerException(
+              ErrorCode.UNAVAILABLE, "no peer answered within " + timeout.toSeconds() + " s");
+        }
         if (!(e.getCause() instanceof LedgerException cause)) {
           throw e;
         }

@@ -35,7 +35,15 @@ final class DealPlanTest {
             new PlannedDeal.Call(2, "settle_trade", Map.of("serial", "7", "price", "1200.5")),
             new PlannedDeal.Call(4, "transfer_cash", Map.of("amount", "0.5")));
     assertThat(plan.sumAmountsByCurrency())
-        .isEqualTo(Map.of("EUR", new BigDecimal("5"), "USD", new BigDecimal("1201.0")));
+        .isEqualTo(Map.of("EUR", new BigDecimal("5.00"), "USD", new BigDecimal("1201.00")));
+  }
+
+  @Test
+  void acceptsASerialAsAnExportMarksIt() throws IOException {
+    DealPlan plan = createPlan(ImportKind.DEALS, HEADER + "A;f;'943099123456;;;");
+
+    assertThat(plan.deals().getFirst().calls().getFirst().arguments())
+        .containsEntry("serial", "943099123456");
   }
 
   @Test

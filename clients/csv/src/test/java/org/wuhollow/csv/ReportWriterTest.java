@@ -12,7 +12,6 @@ import org.apache.commons.csv.CSVParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 final class ReportWriterTest {
   @ParameterizedTest
@@ -77,7 +76,6 @@ final class ReportWriterTest {
   }
 
   @Test
-  @ExpectedFailure("a spreadsheet rounds an exported serial of 12 digits")
   void marksALongSerial() throws IOException {
     assertThat(writeRow("holdings", DecimalSeparator.POINT, Map.of("serial", "943099123456")))
         .contains("'943099123456");

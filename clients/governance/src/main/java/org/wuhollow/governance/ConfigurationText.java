@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.wuhollow.contract.MinimumPeriods;
+import org.wuhollow.core.config.ConfigurationDefaults;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.Policies;
 import org.wuhollow.core.config.PolicyText;
@@ -34,6 +36,14 @@ import org.wuhollow.protocol.Policy;
  * hide a change from the signers.
  */
 public final class ConfigurationText {
+  /** What applies where a limit is 0. */
+  private static final Map<String, Number> DEFAULTS_BY_LIMIT =
+      Map.of(
+          "min_grace_period_seconds", MinimumPeriods.DEFAULT_GRACE_MS / 1_000,
+          "min_dispute_period_seconds", MinimumPeriods.DEFAULT_DISPUTE_MS / 1_000,
+          "max_organization_bytes_per_second",
+              ConfigurationDefaults.LIMITS.getMaxOrganizationBytesPerSecond());
+
   private final Configuration configuration;
   private final Map<String, String> values = new LinkedHashMap<>();
 
@@ -46,7 +56,9 @@ public final class ConfigurationText {
         .getFields()
         .forEach(
             field ->
-                putValue("limit " + field.getName(), configuration.getLimits().getField(field)));
+                putValue(
+                    "limit " + field.getName(),
+                    formatLimit(field.getName(), configuration.getLimits().getField(field))));
     configuration.getOrganizationsList().forEach(this::putOrganization);
     configuration
         .getSuspensionsList()
@@ -145,6 +157,11 @@ public final class ConfigurationText {
         : List.of(
             escapeText("- order of " + listName + ": " + oldNames),
             escapeText("+ order of " + listName + ": " + newNames));
+  }
+
+  private static String formatLimit(String name, Object value) {
+    Number fallback = DEFAULTS_BY_LIMIT.get(name);
+    return fallback != null && value.equals(0) ? fallback + " (default)" : value.toString();
   }
 
   private void putOrganization(Organization organization) {

@@ -1,6 +1,5 @@
 package org.wuhollow.grain;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.wuhollow.contract.ContractRejection;
@@ -11,16 +10,13 @@ import org.wuhollow.grain.model.Party;
 
 /** Gives loans their periods and their arbiter. */
 final class LoanProtections {
-  private static final long DEFAULT_GRACE_MS = Duration.ofDays(3).toMillis();
-  private static final long DEFAULT_DISPUTE_MS = Duration.ofDays(14).toMillis();
-
   private LoanProtections() {}
 
   static LoanProtection getMinimum(Request request) {
     MinimumPeriods periods = request.context().getMinimumPeriods();
     return new LoanProtection(
-        periods.graceMs() == 0 ? DEFAULT_GRACE_MS : periods.graceMs(),
-        periods.disputeMs() == 0 ? DEFAULT_DISPUTE_MS : periods.disputeMs(),
+        periods.graceMs() == 0 ? MinimumPeriods.DEFAULT_GRACE_MS : periods.graceMs(),
+        periods.disputeMs() == 0 ? MinimumPeriods.DEFAULT_DISPUTE_MS : periods.disputeMs(),
         0);
   }
 

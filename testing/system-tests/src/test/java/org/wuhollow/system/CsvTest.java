@@ -129,7 +129,7 @@ final class CsvTest {
   }
 
   @Test
-  void namesEveryRowOfAFileThatItsAccountCoversInPart() throws Exception {
+  void paysNoRowOfAFileThatItsAccountCoversInPart() throws Exception {
     for (String call :
         List.of(
             "open_account owner=trader1",
@@ -144,9 +144,58 @@ final class CsvTest {
     }
     String file = Files.write(directory.resolve("partial.csv"), lines).toString();
 
+    for (String option : List.of("--dry-run", "--json")) {
+      cluster
+          .runCommand("import payments --timeout-s 120 --as trader1 " + option, file)
+          .assertFailure("row 22, column amount", "take 150.00 USD", "holds 20.00");
+    }
+    assertThat(
+            cluster
+                .queryGrain("trader1", "get_account bank=bank1 owner=trader1 account=partial")
+                .assertSuccess()
+                .output())
+        .contains("\"20.00\"");
+    cluster
+        .runCommand("import tickets --as warehouse1 --expect-amount 1", file)
+        .assertInvalidRequest("only to payments and deals");
+    cluster
+        .runCommand("import payments --as trader1 --expect-net 1", file)
+        .assertInvalidRequest("only to tickets and receipts");
+
+    // The rows that are on the ledger need no funds.
+    for (int rowCount : List.of(12, 20)) {
+      Files.write(Path.of(file), lines.subList(0, rowCount + 1));
+      assertThat(
+              cluster
+                  .runCommand("import payments --timeout-s 120 --as trader1", file)
+                  .assertSuccess()
+                  .output())
+          .contains("Total: USD " + rowCount + ".00");
+    }
+  }
+
+  /** Each deal passes its simulation, but a receipt can be transferred only once. */
+  @Test
+  void namesTheOutcomeOfEveryRowOfAPartialImport() throws Exception {
+    cluster
+        .invokeGrain("warehouse1", "register_site site=partial location=Iowa license=L9")
+        .assertSuccess();
+    List<String> receipts = new ArrayList<>(List.of("serial,site,holder,commodity,grade,quantity"));
+    List<String> lines = new ArrayList<>(List.of("reference,function,warehouse,serial,to"));
+    for (int index = 0; index < 150; index++) {
+      int serial = 70_000 + index % 20;
+      if (index < 20) {
+        receipts.add(serial + ",partial,trader1,corn,2,100");
+      }
+      lines.add("MOVE-" + index + ",transfer_receipt,warehouse1," + serial + ",warehouse1");
+    }
+    runImport("receipts", Files.write(directory.resolve("moved.csv"), receipts)).assertSuccess();
+    waitUntilCaughtUp();
+    String file = Files.write(directory.resolve("moves.csv"), lines).toString();
+
     JsonNode summary =
         cluster
-            .runCommand("import payments --json --timeout-s 120 --as trader1", file)
+            .runCommand("import deals --json --timeout-s 120 --as trader1", file)
             .assertFailure("further errors")
             .parseJson();
 
