@@ -15,6 +15,7 @@ import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.VerifyingKey;
 import org.wuhollow.core.transaction.IdentityLimits;
 import org.wuhollow.gateway.access.TokenStore;
+import org.wuhollow.grain.Roles;
 import org.wuhollow.protocol.Organization;
 import org.wuhollow.transport.OrganizationDirectory;
 import org.wuhollow.transport.SigningKeyFiles;
@@ -85,11 +86,13 @@ final class IdentityEnrollCommand implements Callable<Integer>, OutcomeCommand {
     }
   }
 
-  /** A role that the organization lacks has no effect, so it is a mistake. */
+  /** A role that has no effect for this organization is a mistake. */
   private void checkRoles(LedgerClient client) throws IOException {
     List<String> memberRoles = listMemberRoles(client.getConfiguration());
     for (String role : roles) {
-      if (Caller.findCustomer(List.of(role.strip())).isEmpty()
+      // Any organization can give the role trader, for its own titles and cash.
+      if (!role.strip().equals(Roles.TRADER)
+          && Caller.findCustomer(List.of(role.strip())).isEmpty()
           && !memberRoles.contains(role.strip())) {
         // The directory's updates.bin can lack the update that added the role.
         memberRoles = listMemberRoles(client.refreshConfiguration().join());
