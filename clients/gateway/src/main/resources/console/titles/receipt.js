@@ -35,9 +35,9 @@ const HISTORY_COLUMNS = [
   ["Time", (row) => formatTime(row.time)],
   ["Operation", describeRevision],
   ["By", (row) => row.organization && `${row.identity} of ${row.organization}`],
-  ["Quantity", ({ receipt }) => formatWeight(receipt.quantity, receipt.unit), "number"],
-  ["Holder", ({ receipt }) => createParty(receipt.holder, receipt.customer)],
-  ["Status", (row) => createBadge(row.receipt.status)],
+  ["Quantity", ({ receipt }) => receipt && formatWeight(receipt.quantity, receipt.unit), "number"],
+  ["Holder", ({ receipt }) => receipt && createParty(receipt.holder, receipt.customer)],
+  ["Status", ({ receipt }) => receipt && createBadge(receipt.status)],
   ["Transaction", (row) => createTransactionLink(row.transaction_id)],
 ];
 
@@ -50,7 +50,7 @@ function describeRevision({
 }) {
   return createStack(
     formatLabel(name),
-    redeemed && `Loaded out ${formatWeight(redeemed, receipt.unit)}`,
+    redeemed && receipt && `Loaded out ${formatWeight(redeemed, receipt.unit)}`,
     cancelled_offer && "This cancelled the offer",
   );
 }

@@ -1,6 +1,7 @@
 package org.wuhollow.grain;
 
 import java.util.List;
+import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.report.Report;
 import org.wuhollow.contract.report.ReportSource;
 
@@ -61,9 +62,16 @@ final class GrainReports {
     return new Report(
         name,
         List.of(parameterNames.split(" ", -1)),
-        (context, source) ->
+        (context, source) -> {
+          try {
             Request.run(
                 request -> request.returnJson(json -> handler.writeRows(request, source, json)),
-                context));
+                context);
+          } catch (IllegalArgumentException e) {
+            // Lists skip such a record. As a failure of the peer, clients would repeat the report.
+            throw new ContractRejection(
+                "the report needs a forged record (" + e.getMessage() + "); run wuhollow audit");
+          }
+        });
   }
 }

@@ -53,15 +53,17 @@ final class ReceiptReports {
           writeOrigin(state, origin, row);
           if (origin != null) {
             writeArguments(origin, row);
+          }
+          // The receipt's guards can have written a malformed value, and replaced it since.
+          Receipt after =
+              GrainState.decodeRecord(Optional.of(revision.entry()), Receipt::decode).orElse(null);
+          if (after == null) {
+            return;
+          }
+          if (origin != null) {
             GrainState.decodeRecord(
                     source.findEntryBefore(title.buildKey(), origin), Receipt::decode)
-                .ifPresent(
-                    before ->
-                        writeChange(
-                            origin.function(),
-                            before,
-                            Receipt.decode(revision.entry().value()),
-                            row));
+                .ifPresent(before -> writeChange(origin.function(), before, after, row));
           }
           row.putObject("receipt", item -> writeRevision(state, title, revision, item));
         });

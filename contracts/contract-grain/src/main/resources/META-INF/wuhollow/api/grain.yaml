@@ -835,7 +835,7 @@ schemas:
       difference: {type: string}
   Revision:
     type: object
-    required: [height, receipt]
+    required: [height]
     properties:
       redeemed: {type: string, description: The weight of this load-out.}
       cancelled_offer: {type: boolean}

@@ -2,7 +2,9 @@ package org.wuhollow.grain;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +34,7 @@ import org.wuhollow.grain.model.Receipt;
 import org.wuhollow.grain.model.Shipment;
 import org.wuhollow.grain.model.TitleStatus;
 import org.wuhollow.grain.model.Weights;
+import org.wuhollow.testsupport.ByteMutator;
 
 /**
  * One member is honest and signs nothing after the opening. All others call any function, and write
@@ -145,6 +148,36 @@ class ForgeryPropertyTest {
                   "bank cancel_reversal bank=bank owner=buyer reversal=R1"))
           .toList();
 
+  private static final List<String> LIST_REPORTS =
+      List.of(
+          "holdings",
+          "holding_totals",
+          "offers",
+          "collateral",
+          "search text=1",
+          "search text=L",
+          "search text=T",
+          "accounts",
+          "account_totals",
+          "pending_actions",
+          "loans",
+          "loan_exposure",
+          "credits",
+          "shipments",
+          "corrections",
+          "reversals",
+          "withdrawals",
+          "correspondents");
+
+  /** These can reject, since they cannot skip the record. */
+  private static final List<String> RECORD_REPORTS =
+      List.of(
+          "daily_position warehouse=elevator",
+          "receipt" + AT + 1,
+          "receipt_history" + AT + 2,
+          "provenance" + AT + 1,
+          "successors" + AT + 3);
+
   private static final List<String> WORDS =
       COMMANDS.stream()
           .flatMap(command -> Arrays.stream(command.split(" ", -1)))
@@ -204,6 +237,13 @@ class ForgeryPropertyTest {
    */
   private record Position(long cash, Map<String, String> bushelsByTitle, long issuedWeight) {}
 
+  @Test
+  void reportsGetPastMutatedRecords() {
+    for (int seed = 0; seed < ByteMutator.scaleIterationCount(2); seed++) {
+      new Run("seller", seed).runReportsOnMutatedRecords();
+    }
+  }
+
   private static final class Run extends GrainTestBase {
     private final List<Caller> callers =
         List.of(elevator, seller, buyer, bank, otherBank, port, barge);
@@ -221,11 +261,47 @@ class ForgeryPropertyTest {
       this.random = new Random(seed);
     }
 
-    void runSteps() {
+    void commitOpening() {
       harness.setMinimumPeriods(new MinimumPeriods(1, 1));
       createOpeningState();
       IntStream.rangeClosed(2, 8).forEach(serial -> issueReceipt(serial, "corn", "5000bu"));
       OPENING_COMMANDS.forEach(command -> commitWords(command.split(" ", -1)));
+    }
+
+    /** Each record has a mutated value for one round of reports, and keeps it as a revision. */
+    void runReportsOnMutatedRecords() {
+      commitOpening();
+      var mutator = new ByteMutator(random);
+      for (StateEntry entry : harness.listEntries()) {
+        byte[] value = mutator.mutateBytes(ByteString.copyFrom(entry.value())).toByteArray();
+        writeRevision(new StateEntry(entry.key(), value, entry.guards()));
+        for (Caller caller : List.of(seller, buyer, bank, elevator)) {
+          assertThat(LIST_REPORTS)
+              .allSatisfy(report -> assertThat(runReport(caller, report)).contains("rows"));
+        }
+        for (String report : RECORD_REPORTS) {
+          Throwable failure = catchThrowable(() -> runReport(seller, report));
+          if (failure != null) {
+            assertThat(failure).as(report).isInstanceOf(ContractRejection.class);
+          }
+        }
+        writeRevision(entry);
+      }
+      assertThat(runReport(seller, "receipt_history" + AT + 1)).contains("issue_receipt");
+    }
+
+    private void writeRevision(StateEntry entry) {
+      harness.putEntry(entry);
+      var write =
+          new SimulationResult.KeyAccess(
+              entry.key().getBytes(UTF_8), 1, new Change.Write(entry.value(), null));
+      reportSource.recordTransaction(
+          "transfer_receipt",
+          new SimulationResult(List.of(write), List.of(), List.of(), List.of(), new byte[0]));
+    }
+
+    void runSteps() {
+      commitOpening();
       shipToFormerMember();
       removeProtection("loan-terms/4/2/L5");
       seenEntries.addAll(harness.listEntries());

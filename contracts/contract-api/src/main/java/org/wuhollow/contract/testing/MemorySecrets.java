@@ -67,7 +67,12 @@ final class MemorySecrets {
 
     @Override
     public OptionalLong findUnits() {
-      return isAmount ? OptionalLong.of(Long.parseLong(text)) : OptionalLong.empty();
+      // A forged value is unreadable, as it is at a peer.
+      try {
+        return isAmount ? OptionalLong.of(Long.parseLong(text)) : OptionalLong.empty();
+      } catch (NumberFormatException unused) {
+        return OptionalLong.empty();
+      }
     }
 
     @Override
