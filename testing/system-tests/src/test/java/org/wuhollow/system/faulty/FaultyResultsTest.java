@@ -1,5 +1,6 @@
 package org.wuhollow.system.faulty;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +14,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +21,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.client.ErrorCode;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
@@ -30,9 +34,7 @@ import org.wuhollow.gateway.Gateway;
 import org.wuhollow.gateway.GatewaySettings;
 import org.wuhollow.node.NodeDirectory;
 import org.wuhollow.protocol.ContractDefinition;
-import org.wuhollow.protocol.OrderingServiceGrpc;
-import org.wuhollow.protocol.SubmitRequest;
-import org.wuhollow.protocol.SubmitResponse;
+import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
 import org.wuhollow.testsupport.FaultyShape;
 import org.wuhollow.testsupport.PostgresServer;
@@ -41,11 +43,28 @@ import org.wuhollow.transport.Transport;
 
 /**
  * Three members sign every {@link FaultyShape} on grain's keys, and one of them on the identity
- * contract's. All programs of the fourth member must get past them.
+ * contract's. Three sign mutations of real transactions. All programs of a correct member must get
+ * past them.
  */
 class FaultyResultsTest {
   private static final List<String> FAULTY_MEMBERS = List.of("shipper1", "warehouse1", "trader1");
   private static final int MAX_BLOCK_JSON_BYTES = 32 << 20;
+
+  private static final List<String> REPORTS =
+      List.of(
+          "holdings holder=trader1",
+          "holding_totals holder=trader1",
+          "offers party=trader1",
+          "collateral bank=bank1",
+          "search text=t",
+          "search text=first",
+          "daily_position warehouse=warehouse1",
+          "receipt_history warehouse=warehouse1 serial=1",
+          "receipt_history warehouse=warehouse1 serial=2",
+          "accounts party=trader1",
+          "loans party=trader1",
+          "credits party=trader1",
+          "pending_actions");
 
   @TempDir private Path directory;
 
@@ -53,7 +72,7 @@ class FaultyResultsTest {
   void everyConsumerOfACorrectMemberGetsPastThem() throws Exception {
     try (var server = new PostgresServer();
         var cluster = new TestCluster(directory.resolve("network"))) {
-      cluster.startCluster("--orgs", "4", "--orderers", "1").assertSuccess();
+      cluster.startCluster("--orgs", "5", "--orderers", "1").assertSuccess();
       cluster.invokeGrain("bank1", "open_account owner=bank1 account=own").assertSuccess();
       submitShapes(cluster, "identity", "client/", FAULTY_MEMBERS.subList(0, 1));
       submitShapes(cluster, "grain", "account/", FAULTY_MEMBERS);
@@ -68,7 +87,7 @@ class FaultyResultsTest {
               .asLong();
 
       assertThat(
-              readTransactions(cluster, height).stream()
+              readTransactions(cluster, "bank1", 1, height).stream()
                   .collect(groupingBy(item -> item.path("flag").asText(), counting())))
           .as("4 forged transactions are valid, and the 3 ordinary ones")
           .containsAllEntriesOf(Map.of("VALID", 7L, "MALFORMED", 12L));
@@ -102,7 +121,75 @@ class FaultyResultsTest {
           .as("the audit agrees with every flag, and blames only the forged transactions")
           .isNotEmpty()
           .allMatch(line -> line.matches("FAILURE:? block \\d+: transaction \\d+: .*"));
+
+      checkMutations(cluster, server, height + 1);
     }
+  }
+
+  private static void checkMutations(TestCluster cluster, PostgresServer server, long startHeight)
+      throws Exception {
+    long firstHeight = new MutationScenario(cluster).submitMutations(startHeight) + 1;
+    long height =
+        cluster
+            .invokeGrain("bank1", "open_account owner=trader2 account=last")
+            .assertSuccess()
+            .parseJson()
+            .path("height")
+            .asLong();
+    cluster
+        .getProcesses()
+        .waitUntilCaughtUp(cluster.getProcesses().listNodeNames(), TestCluster.TIMEOUT);
+
+    List<String> validIds =
+        readTransactions(cluster, "trader2", firstHeight, height).stream()
+            .filter(item -> item.path("flag").asText().equals("VALID"))
+            .map(item -> item.at("/content/transaction_id").asText())
+            .toList();
+    assertThat(validIds).hasSizeGreaterThan(300);
+    for (String filter : List.of("", " --party trader1")) {
+      assertThat(
+              cluster
+                  .runCommand(
+                      "events --as trader2 --after start --json --to-height " + height + filter)
+                  .assertSuccess()
+                  .output())
+          .contains("issue_receipt");
+    }
+    cluster
+        .runCommand(
+            "replicate --as trader2 --to-height " + height + " --jdbc-url",
+            server.createDatabase(""))
+        .assertSuccess();
+    for (String report : REPORTS) {
+      CommandResult result = cluster.runCommand("report --as trader2 --json grain " + report);
+      // A report can refuse a record whose forgery it has noticed.
+      if (!result.error().contains("run wuhollow audit")) {
+        result.assertSuccess();
+      }
+    }
+    assertThat(countProofs(cluster, validIds)).isPositive();
+    assertThat(
+            cluster.runCommand("audit").output().lines().filter(line -> line.startsWith("FAILURE")))
+        .as("the audit agrees with every flag, index and history")
+        .isNotEmpty()
+        .allMatch(line -> line.matches("FAILURE:? block \\d+: transaction \\d+: .*"));
+  }
+
+  /** The peers must attest a transaction, or state that it is not its function's result. */
+  private static int countProofs(TestCluster cluster, List<String> ids) throws IOException {
+    int proofCount = 0;
+    try (LedgerReader reader =
+        LedgerReader.open(cluster.getDirectory().getOrganizationPath("trader2"))) {
+      for (int index = 0; index < ids.size(); index += 4) {
+        try {
+          var _ = reader.exportTransactionProof(Hash.fromHex(ids.get(index)), TestCluster.TIMEOUT);
+          proofCount++;
+        } catch (LedgerException e) {
+          assertThat(e.getCode()).as(e.getMessage()).isEqualTo(ErrorCode.REJECTED);
+        }
+      }
+    }
+    return proofCount;
   }
 
   /** The first signer creates the transactions, and guards their keys alone. */
@@ -143,7 +230,7 @@ class FaultyResultsTest {
                 creator.loadAdminKey(),
                 proposal.encode(),
                 builder.buildResult(shape).encode());
-        submitBundle(
+        ForgedBundles.submitBundle(
             transport,
             configuration,
             ForgedBundles.endorseEntries(configuration.getNetworkId(), peerKeys, List.of(entry))
@@ -152,42 +239,18 @@ class FaultyResultsTest {
     }
   }
 
-  /** The orderer paces large transactions. */
-  private static void submitBundle(
-      Transport transport, NetworkConfiguration configuration, ByteString bundle) throws Exception {
-    var call =
-        OrderingServiceGrpc.newBlockingV2Stub(
-                transport.getChannel(configuration.getOrderers().getFirst().getId()))
-            .withDeadlineAfter(TestCluster.TIMEOUT)
-            .submit();
-    try {
-      for (long requestId = 1; ; requestId++) {
-        var _ =
-            call.write(
-                SubmitRequest.newBuilder().setRequestId(requestId).setBundle(bundle).build());
-        SubmitResponse response = call.read();
-        assertThat(response.getStatus()).isNotEqualTo(SubmitResponse.Status.INVALID);
-        if (response.getStatus() == SubmitResponse.Status.ACCEPTED) {
-          return;
-        }
-        Thread.sleep(Duration.ofMillis(response.getRetryAfterMs()));
-      }
-    } finally {
-      call.cancel("the bundle is sent", null);
-    }
-  }
-
-  private static List<JsonNode> readTransactions(TestCluster cluster, long height)
+  private static List<JsonNode> readTransactions(
+      TestCluster cluster, String member, long firstHeight, long height)
       throws IOException, InterruptedException {
     String token =
-        cluster.runCommand("token create admin --as bank1").assertSuccess().output().strip();
+        cluster.runCommand("token create admin --as " + member).assertSuccess().output().strip();
     List<JsonNode> transactions = new ArrayList<>();
     try (HttpClient http = HttpClient.newHttpClient();
         Gateway gateway =
             Gateway.start(
-                cluster.getDirectory().loadOrganization("bank1"),
+                cluster.getDirectory().loadOrganization(member),
                 new GatewaySettings(InetAddress.getLoopbackAddress(), 0, null))) {
-      for (long blockHeight = 1; blockHeight <= height; blockHeight++) {
+      for (long blockHeight = firstHeight; blockHeight <= height; blockHeight++) {
         HttpResponse<byte[]> response =
             http.send(
                 HttpRequest.newBuilder(gateway.getUri().resolve("/v1/blocks/" + blockHeight))
@@ -195,7 +258,9 @@ class FaultyResultsTest {
                     .header("Timeout-Seconds", Long.toString(TestCluster.TIMEOUT.toSeconds()))
                     .build(),
                 HttpResponse.BodyHandlers.ofByteArray());
-        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(response.statusCode())
+            .as(() -> new String(response.body(), UTF_8))
+            .isEqualTo(200);
         assertThat(response.body().length).isLessThan(MAX_BLOCK_JSON_BYTES);
         new ObjectMapper()
             .readTree(response.body())
