@@ -13,7 +13,9 @@ every 2 s. A failed read no longer closes the store, since a close that cannot f
 That was not enough: the tester's case still lost the history. RocksDB drops its unflushed writes after a failed flush, and their blocks had just gone offline.
 A store now also flushes as soon as blocks that it has passed are archived.
 
-**Cost.** A sector that stays unreadable now pauses the history, with the cause in `/status`, until the operator deletes `data/history`. The Java API has no
-subcode for a missing file, so that is read from the message.
+**Cost.** The Java API has no subcode for a missing file or a failed read, so those are read from the message.
+
+**A sector that stayed unreadable** then paused the history for good, which brought back [an earlier bug](damaged-report-index.md); a model found that with a loop device. `ReadErrorTracker` now counts read errors
+that recur for 5 s as damage, but only while all blocks and the initial state are online, so that a longer passing error costs a rebuild and no heights (`pageThatStaysUnreadableIsDamageIfAllBlocksAreOnline`).
 
 **Tests.** `HistoryRecoveryTest.storeThatCannotBeOpenedForAWhileIsKept` and `onlyCorruptionAndMissingFilesAreDamage`, and `archivedBlocksAreFlushedAtOnce`.

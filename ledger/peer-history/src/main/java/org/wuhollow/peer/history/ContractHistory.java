@@ -77,6 +77,7 @@ final class ContractHistory {
   private final int contractId;
   private final FirstStateFinder firstStates;
   private final Map<String, StoreBuilder> builders = new ConcurrentHashMap<>();
+  private final Map<String, ReadErrorTracker> readErrorsByName = new ConcurrentHashMap<>();
   private final Semaphore wakeups = new Semaphore(0);
   private final AtomicInteger waitingReaderCount = new AtomicInteger();
   private final Thread thread;
@@ -467,7 +468,7 @@ final class ContractHistory {
   /** Deletes a store that is unfinished or has another scope. */
   private void openStore(String name) throws IOException, RocksDBException {
     BatchIndexer.Scope currentScope = Objects.requireNonNull(scope);
-    Store store = Store.open(engine.get(), getDirectory(name));
+    Store store = openDatabase(name);
     Optional<StoreHead> head;
     try (StoreSnapshot snapshot = store.openSnapshot()) {
       head =
@@ -500,7 +501,7 @@ final class ContractHistory {
 
   private void createStore(String name, BaseState base) throws IOException, RocksDBException {
     try {
-      Store store = Store.open(engine.get(), getDirectory(name));
+      Store store = openDatabase(name);
       LOG.info("Building {} from the state at height {}", getDirectory(name), base.getHeight());
       builders.put(
           name,
@@ -518,6 +519,14 @@ final class ContractHistory {
       hasClosedStore = true;
       throw e;
     }
+  }
+
+  private Store openDatabase(String name) throws IOException, RocksDBException {
+    return Store.open(
+        engine.get(),
+        getDirectory(name),
+        readErrorsByName.computeIfAbsent(
+            name, _ -> new ReadErrorTracker(System::nanoTime, firstStates::hasFirstState)));
   }
 
   private void closeStore(String name) {

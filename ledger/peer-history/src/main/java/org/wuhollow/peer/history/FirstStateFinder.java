@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.UpdateRules;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
@@ -37,15 +38,16 @@ final class FirstStateFinder {
   /** Returns the state at which the contract starts, if the peer has that and the next block. */
   @Nullable BaseState findFirstState() {
     Ledger ledger = environment.ledger();
-    long firstHeight = environment.blocks().getFirstHeight();
+    if (!hasFirstState()) {
+      return null;
+    }
     if (ledger.getGenesisConfiguration().findContract(contractId) == null) {
-      long height = findInstallationHeight();
-      return firstHeight <= height ? new BaseState.Empty(height - 1) : null;
+      return new BaseState.Empty(findInstallationHeight() - 1);
     }
     ByteString hash = ledger.getGenesisConfiguration().getGenesis().getInitialStateHash();
     Path file = environment.initialStateFile();
-    if (firstHeight > 1 || hash.isEmpty()) {
-      return firstHeight > 1 ? null : new BaseState.Empty(0);
+    if (hash.isEmpty()) {
+      return new BaseState.Empty(0);
     }
     openedFile = findFileVersion();
     if (openedFile == null || openedFile.equals(damagedFile)) {
@@ -57,6 +59,16 @@ final class FirstStateFinder {
       rejectInitialState(e);
       return null;
     }
+  }
+
+  /** Returns whether {@link #findFirstState} has its inputs. Thread-safe. */
+  boolean hasFirstState() {
+    NetworkConfiguration genesis = environment.ledger().getGenesisConfiguration();
+    long firstHeight = environment.blocks().getFirstHeight();
+    return genesis.findContract(contractId) == null
+        ? firstHeight <= findInstallationHeight()
+        : firstHeight <= 1
+            && (genesis.getGenesis().getInitialStateHash().isEmpty() || findFileVersion() != null);
   }
 
   /** Moves the file aside, since the peer fetches only one that is missing. */

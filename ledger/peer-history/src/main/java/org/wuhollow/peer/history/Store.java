@@ -35,6 +35,7 @@ final class Store implements AutoCloseable {
   private final StoreEngine engine;
   private final Path directory;
   private final RocksDB database;
+  private final ReadErrorTracker readErrors;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
 
   /** Readers share it, so that the native memory outlives them. */
@@ -45,23 +46,30 @@ final class Store implements AutoCloseable {
   private volatile boolean isDamaged;
   private volatile boolean hasFailedWrite;
 
-  private Store(StoreEngine engine, Path directory, RocksDB database) {
+  private Store(StoreEngine engine, Path directory, RocksDB database, ReadErrorTracker readErrors) {
+    this.readErrors = readErrors;
     this.engine = engine;
     this.directory = directory;
     this.database = database;
   }
 
-  /** Replaces a damaged store by an empty one. */
+  /** Opens a scratch store, which its user deletes after any error. */
   static Store open(StoreEngine engine, Path directory) throws IOException, RocksDBException {
+    return open(engine, directory, new ReadErrorTracker(System::nanoTime, () -> false));
+  }
+
+  /** Replaces a damaged store by an empty one. */
+  static Store open(StoreEngine engine, Path directory, ReadErrorTracker readErrors)
+      throws IOException, RocksDBException {
     try {
-      return new Store(engine, directory, engine.openDatabase(directory));
+      return new Store(engine, directory, engine.openDatabase(directory), readErrors);
     } catch (RocksDBException e) {
-      if (!provesDamage(e)) {
+      if (!provesDamage(e) && !readErrors.recordError(e)) {
         throw e;
       }
       LOG.warn("{} is damaged, and is built again: {}", directory, e.getMessage());
       deleteDirectory(directory);
-      return new Store(engine, directory, engine.openDatabase(directory));
+      return new Store(engine, directory, engine.openDatabase(directory), readErrors);
     }
   }
 
@@ -166,7 +174,7 @@ final class Store implements AutoCloseable {
   }
 
   private RuntimeException recordReadFailure(RocksDBException cause) {
-    if (!provesDamage(cause)) {
+    if (!provesDamage(cause) && !readErrors.recordError(cause)) {
       return new HistoryUnavailableException(
           isDiskFull(cause)
               ? "the disk of " + directory + " is full"

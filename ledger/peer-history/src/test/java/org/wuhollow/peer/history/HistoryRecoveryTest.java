@@ -16,7 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -409,6 +411,29 @@ class HistoryRecoveryTest {
       var _ = store.recordFailure(new RocksDBException(new Status(code, null, message)));
 
       assertThat(store.hasFailed()).isTrue();
+      assertThat(store.isDamaged()).isEqualTo(isDamage);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true, true", "2, false, false", "1, true, false", "61, true, false"})
+  void pageThatStaysUnreadableIsDamageIfAllBlocksAreOnline(
+      long intervalSeconds, boolean canRebuild, boolean isDamage) throws Exception {
+    var nowNanos = new AtomicLong();
+    var readErrors = new ReadErrorTracker(nowNanos::get, () -> canRebuild);
+    var status =
+        new Status(
+            Status.Code.IOError,
+            null,
+            "While pread offset 0 len 4096: 000012.sst: Input/output error");
+    try (var engine = new StoreEngine(directory.resolve("engine"), 0);
+        Store store = Store.open(engine, directory.resolve("engine/store"), readErrors)) {
+      for (int attempt = 0; attempt < 4; attempt++) {
+        assertThat(store.isDamaged()).isFalse();
+        var _ = store.recordFailure(new RocksDBException(status));
+        nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(intervalSeconds));
+      }
+
       assertThat(store.isDamaged()).isEqualTo(isDamage);
     }
   }

@@ -528,23 +528,25 @@ class SynchronizerTest {
     waitUntil("the peer halts", () -> ledger.get().findHalt().isPresent());
   }
 
-  /** With 20 further own peers, this one has a delegate. All peers lag. */
+  /** Among 185 further own peers, this one has a delegate, and no orderer as a neighbor. */
   @Test
   void headThatTheOrderersStillShowIsNotAbsentAtAPeerWithADelegate() throws Exception {
     closePeer();
     Genesis.Builder genesis = TestChain.createGenesis();
-    IntStream.range(15, 35)
+    IntStream.range(15, 200)
         .forEach(id -> genesis.getConfigurationBuilder().addPeers(TestChain.createNode(id, 1)));
-    genesis.getConfigurationBuilder().setNextNodeId(35);
+    genesis.getConfigurationBuilder().setNextNodeId(200);
     chain = new TestChain(genesis.build().toByteString(), TestChain::getKey);
     scheduler = new SimulatedSyncScheduler(chain);
     network = scheduler.getNetwork();
     createPeer();
     chain.appendEmptyBlocks(300);
-    for (int nodeId = 1; nodeId < 35; nodeId++) {
+    for (int nodeId = 1; nodeId < 200; nodeId++) {
       network.getNode(nodeId).maxDeliveredHeight = 3;
       if (chain.getGenesis().findPeer(nodeId) != null) {
         showHead(nodeId, chain.getBlock(3));
+      } else {
+        network.getNode(nodeId).firstHeight = 250;
       }
     }
     synchronizer.start(HistorySource.NONE);
