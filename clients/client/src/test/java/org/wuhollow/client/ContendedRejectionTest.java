@@ -54,6 +54,9 @@ class ContendedRejectionTest extends SimulatedClientTest {
 
     assertThat(listEndorsersOfRecords()).containsOnly(List.of(1));
     assertThat(network.getPeer(21).proposalCount + network.getPeer(22).proposalCount).isEqualTo(2);
+    assertThat(network.getPeer(11).proposalCount + network.getPeer(12).proposalCount)
+        .as("the record for which the arbiter holds the keys is the one that is ordered")
+        .isEqualTo(4);
   }
 
   private List<List<Integer>> listEndorsersOfRecords() {

@@ -287,6 +287,9 @@ class ForgeryPropertyTest {
         }
         writeRevision(entry);
       }
+      StateEntry receipt = harness.findEntry(RECEIPT_KEY).orElseThrow();
+      writeRevision(new StateEntry(RECEIPT_KEY, new byte[] {9}, receipt.guards()));
+      writeRevision(receipt);
       assertThat(runReport(seller, "receipt_history" + AT + 1)).contains("issue_receipt");
     }
 

@@ -58,15 +58,13 @@ public interface StateSnapshot extends RowScanner, AutoCloseable {
   default ScanExtent scanMetadata(
       ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
     List<StateRow> scannedRows = scan(startKey, endKey, rowLimit);
+    ByteString nextKey = startKey;
     for (StateRow row : scannedRows) {
       byte[] key = row.stateKey().toByteArray();
       setEntry(rows, rows.addStateKey(key, 0, key.length), row.entry());
+      nextKey = StateKeys.createSuccessor(row.stateKey());
     }
-    return new ScanExtent(
-        scannedRows.size() < rowLimit
-            ? endKey
-            : StateKeys.createSuccessor(scannedRows.getLast().stateKey()),
-        0);
+    return new ScanExtent(scannedRows.size() < rowLimit ? endKey : nextKey, 0);
   }
 
   @Override

@@ -153,11 +153,10 @@ public final class StateModel {
             .toList();
     assertThat(snapshot.scan(start, end, rowLimit)).isEqualTo(expected);
     var batch = new ProbeBatch();
+    ByteString nextKey =
+        expected.isEmpty() ? start : StateKeys.createSuccessor(expected.getLast().stateKey());
     assertThat(snapshot.scanMetadata(start, end, rowLimit, batch).endKey())
-        .isEqualTo(
-            expected.size() < rowLimit
-                ? end
-                : StateKeys.createSuccessor(expected.getLast().stateKey()));
+        .isEqualTo(expected.size() < rowLimit ? end : nextKey);
     assertMetadata(batch, expected.stream().map(StateRow::stateKey).toList());
   }
 
