@@ -12,6 +12,9 @@ Lapses within 0.5 s count once. The SDK asks the bank of an account that its mem
 
 **Cost.** One more round trip for a cross-bank payment, and for the operations of its round that need that bank. On a quiet network, a member that abandons debits is refused a few blocks later.
 
+**Two gaps**, which a tester found on real processes. The bank was still asked for operations that had timed out while it waited. And it did not wait for a payee that was the bank of any other
+debit in the round; it now does, unless that payee itself waits. A payment with foreign debits at two banks must reserve at one of them first.
+
 **Pauses of the payer itself.** The bank cannot tell a pause of the payer's own client or orderer from an abandonment, so four of those within a minute still refused the member for up to 20 s.
 A refund for a late verdict would let a member hold funds at no cost, by always submitting late. The penalty changed instead: such a member still gets the funds that nobody waits for, as a *preemptible* reservation,
 which the next debit that needs them discards at once. A discard is always safe, so the overdraft model is unchanged.

@@ -3,6 +3,7 @@ package org.wuhollow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.wuhollow.client.FakeNetwork.createIncrement;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +45,27 @@ class ReservationOrderTest extends SimulatedClientTest {
     assertAllCommitted(network.runLoad(client, 20, 10, index -> createPayment("k" + index)), 4_500);
 
     assertThat(bankPeer.proposalCount).isEqualTo(20);
+  }
+
+  @Test
+  void reservesNothingForAnOperationThatHasTimedOutDuringThePause() {
+    network.getPeers(3).forEach(peer -> peer.resumeTimeMs = loop.getTimeMs() + 1_500);
+
+    runExpecting(Outcome.Refused.class, createPayment("k").withTimeout(Duration.ofSeconds(1)));
+    loop.advanceTime(2_000);
+
+    assertThat(bankPeer.proposalCount).isZero();
+  }
+
+  @Test
+  void waitsForAPausedPayeeThatIsTheBankOfAnotherPayment() {
+    network.getPeers(3).forEach(peer -> peer.resumeTimeMs = loop.getTimeMs() + 3_000);
+    var payment = network.submit(client, createPayment("k"));
+    var paymentAtThePayee = network.submit(client, createIncrement("other", "guard", "3"));
+    loop.advanceTime(2_900);
+    assertThat(bankPeer.proposalCount).isZero();
+
+    assertAllCommitted(List.of(loop.await(payment), loop.await(paymentAtThePayee)), 4_500);
   }
 
   @Test

@@ -207,15 +207,39 @@ final class EndorsementCollector {
    * waits for no request that can itself wait, so that there is no cycle.
    */
   private BitSet selectDebitsAwaiting(OrganizationRequest arbiter, OrganizationRequest other) {
+    BitSet indexes = selectDebitsNeeding(arbiter, other);
+    if (!indexes.isEmpty() && (isTrailing(other) || canWait(other))) {
+      indexes.clear();
+    }
+    return indexes;
+  }
+
+  private boolean canWait(OrganizationRequest request) {
+    return request.call == null
+        && foreignDebitsByArbiterId.containsKey(request.organizationId)
+        && openRequests.values().stream()
+            .anyMatch(other -> !selectDebitsNeeding(request, other).isEmpty());
+  }
+
+  /**
+   * Of two arbiters, one must reserve first. So this omits the attempts with a foreign debit at
+   * both, and those of which the other arbiter is only a witness.
+   */
+  private BitSet selectDebitsNeeding(OrganizationRequest arbiter, OrganizationRequest other) {
     BitSet indexes = new BitSet();
     BitSet debits = foreignDebitsByArbiterId.get(arbiter.organizationId);
-    if (debits != null
-        && arbiter.call == null
-        && !foreignDebitsByArbiterId.containsKey(other.organizationId)
-        && !isTrailing(other)) {
+    if (debits != null && arbiter.call == null) {
       indexes.or(debits);
       indexes.and(other.indexes);
       indexes.and(incomplete);
+      BitSet otherDebits = foreignDebitsByArbiterId.get(other.organizationId);
+      if (otherDebits != null) {
+        indexes.andNot(otherDebits);
+        for (int index : indexes.stream().toArray()) {
+          OrganizationSet required = endorsedSet.getAttempt(index).result.requiredOrganizations();
+          indexes.set(index, required.contains(other.organizationId));
+        }
+      }
     }
     return indexes;
   }
@@ -271,6 +295,17 @@ final class EndorsementCollector {
     return endorsedSet.getAttempt(index).operation.getTrace();
   }
 
+  /** An arbiter that is asked late must not reserve funds for an operation that has ended. */
+  private void dropEndedAttempts() {
+    for (OrganizationRequest request : openRequests.values()) {
+      if (request.call == null) {
+        request.indexes.stream()
+            .filter(index -> endorsedSet.getAttempt(index).operation.isDone())
+            .forEach(incomplete::clear);
+      }
+    }
+  }
+
   private void advance() {
     mismatchesByIndex.forEach(
         (index, cause) -> {
@@ -278,6 +313,7 @@ final class EndorsementCollector {
             dropAttempt(index, cause);
           }
         });
+    dropEndedAttempts();
     openRequests.values().removeIf(OrganizationRequest::cancelIfUnneeded);
     sendRequests();
     if (complete.isEmpty()) {
