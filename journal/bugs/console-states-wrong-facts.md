@@ -26,4 +26,4 @@ Each tab could leave an edited row without weights in Scale tickets; only the ne
 
 **Cost.** A warehouse's tab reads two more reports every 10 s. Sign-in takes one more query.
 
-**Test.** `staff/approvals.test.ts`, `staff/pages.test.ts`, `staff/tickets.test.ts`, `roles/treasury.test.ts` and `console-answers.test.ts`. The expiry of a request is tested with a substituted status, since it takes 72 hours.
+**Test.** `staff/approvals.test.ts`, `staff/pages.test.ts`, `staff/tickets.test.ts`, `roles/treasury.test.ts` and `console-answers.test.ts`. The console's text for an expired request is tested with a substituted status, since that takes 72 hours. `IdentityLimitsTest` lets a request with a short lifetime expire on real nodes.

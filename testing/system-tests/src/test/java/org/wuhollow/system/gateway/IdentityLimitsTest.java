@@ -3,9 +3,12 @@ package org.wuhollow.system.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +23,7 @@ import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.gateway.http.Json;
+import org.wuhollow.peer.endorse.ExpiringRequests;
 import org.wuhollow.system.CommandResult;
 import org.wuhollow.system.TestCluster;
 import org.wuhollow.transport.OrganizationDirectory;
@@ -62,6 +66,7 @@ class IdentityLimitsTest {
         approveOnceAcrossFailover();
         withdrawAuthorityInFlight();
         reuseRequestedReference();
+        renewExpiredRequest();
         changeLimits();
         listTokensAfterSignOut();
         assertRivalLearnsNothing();
@@ -249,6 +254,54 @@ class IdentityLimitsTest {
     submitCall(PAY + "20", "corrected").assertSuccess();
     postDecision(manager, id, "decline")
         .assertProblem(422, "idempotency_key_reused", "never applied");
+  }
+
+  private void renewExpiredRequest() throws Exception {
+    String id = fileExpiredRequest("300", "late");
+    assertThat(
+            manager
+                .readPath("/v1/contracts/identity/queries/get_approval?id=" + id)
+                .at("/result/status")
+                .asText())
+        .isEqualTo("expired");
+
+    postDecision(manager, id, "approve").assertProblem(403, "not_permitted", "expired");
+    assertThat(listPendingIds()).doesNotContain(id);
+    assertReceivedAmount("1140.00");
+
+    assertThat(requestApproval("300", "late")).isEqualTo(id);
+    postDecision(manager, id, "approve").assertSuccess();
+    submitCall(PAY + "300", "late").assertSuccess();
+    assertReceivedAmount("1440.00");
+  }
+
+  /** Returns once a request has been stored and has expired, which otherwise takes 72 hours. */
+  private String fileExpiredRequest(String amount, String reference) throws Exception {
+    Path trader = cluster.getDirectory().getOrganizationPath("trader1");
+    Operation payment =
+        Operation.of(
+                ClientIdentity.load(trader, "clerk"),
+                "grain",
+                "transfer_cash",
+                Splitter.on(' ')
+                    .withKeyValueSeparator('=')
+                    .split(PAY.substring(PAY.indexOf(' ') + 1) + amount))
+            .withReference(reference)
+            .withMinHeight(maxHeight.get());
+    try (LedgerClient client = LedgerClient.open(trader)) {
+      // A request that expires before its filing is executed is rejected, so the lifetime grows.
+      for (int lifetimeSeconds = 2; ; lifetimeSeconds *= 2) {
+        Instant expiry = Instant.now().plusSeconds(lifetimeSeconds);
+        var filing = ExpiringRequests.createFiling(trader, client, payment, amount + ".00", expiry);
+        Outcome outcome = client.submit(filing.operation()).join();
+        if (outcome instanceof Outcome.Committed committed) {
+          maxHeight.accumulateAndGet(committed.height(), Math::max);
+          Thread.sleep(Duration.between(Instant.now(), expiry).plusMillis(100));
+          return filing.requestId();
+        }
+        assertThat(outcome.toString()).contains("the request has expired");
+      }
+    }
   }
 
   /** A sign-out changes no file of the directory. */
