@@ -22,10 +22,6 @@ Most of these need separate machines at full size.
 ## Contracts
 
 
-## Clients
-
-- `events` of 0.3.0 keeps running without events after the activation.
-
 ## Gaps in the tests
 
 - `MembershipPartitionTest` no longer has a founder with an unordered update in `updates.bin`, and `OutdatedUpdatesFileTest` no longer heals an orderer through a moved peer.

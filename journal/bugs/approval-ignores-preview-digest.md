@@ -12,4 +12,4 @@ reports `UNAVAILABLE`. Such a request is authenticated under another derived key
 
 **Cost.** The peer and the gateway now share one binary encoding of the calls, so a digest of a 0.4.0 gateway can give 412 at a newer one.
 
-**Test.** `LimitCheckTest`, `PreviewedApprovalTest`. No test runs a peer of 0.4.0 on such a request.
+**Test.** `LimitCheckTest`, `PreviewedApprovalTest`. On real processes, a peer of 0.4.0 gave 503 for the submission, and 422 for the approval of a request that an upgraded one had stored.

@@ -13,6 +13,8 @@ voided them, so one that an own peer with the update has no verdict for can neve
 
 A change in the SDK alone would not have saved the first copy, which reached a block for all 8.
 
+Rerun on real processes with 8 callers: no block after the activation had a plain amount, none after a rotation had an outdated copy, and the slowest call took 1.1 s.
+
 **What no fix can do.** The endorsers and orderers that got the transaction while its parameter was public have seen the text, and a faulty orderer can order it.
 
 **Cost.** At such an update, every operation in flight takes a cancellation and a new attempt. Clients of 0.4.0 name no configuration, so their copies are still ordered. `SubmitRequest` has a further field.

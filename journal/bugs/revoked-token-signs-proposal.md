@@ -10,3 +10,4 @@ A second tester still got a signature under rules version 4, whose validators do
 **Cost.** One transaction for each signature. While nothing is ordered, only `config sign` can sign.
 
 **Test.** `GovernanceApiTest`, `RevocationTest.approvalLooksUpItsTokenAfterTheOrderedCancellation`.
+On real processes, under rules versions 4 and 5, a gateway that was cut off with one peer answered 503, with or without a link to the orderer, and 401 afterwards.
