@@ -26,14 +26,16 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
   No crash was seen: the JVM's limit is the heap's size, and a failed allocation of the transport [closes one connection](bugs/direct-memory-hang.md).
 - The snapshot check makes [one call per pending height](bugs/paused-sibling-stalls-snapshot-check.md), with the ledger closed. Its duration with many heads is not measured.
 - Seen once in four rounds, and its log is lost: a peer whose snapshot contradicted a head was neither ready nor halted after 120 s, and then gave no status.
+  A peer that halts while its ledger is closed exits, which explains the missing status; one more round ended so, and the 120 s did not recur.
   A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 - Seen: a restarted peer that gets all of its member's load at once [delays operations by 3 to 6 s](transitions.md) at 8,000 tx/s. It is `ready` before its code is compiled.
 - Seen: `config submit` lists every node that was ever removed. A removed peer that runs through its member's readmission refuses queries as those of another organization. A rerun showed that its status is not ready.
 - Seen: `rotate-keys --tls-root` gives no warning if `tls-ca.pem` is offline.
 - `member kubernetes` compresses `updates.bin` with a window of 32 KiB, so a network of over about 20 members still exceeds a secret after some dozens of updates.
-- `config sign` and `doctor` do not check that a member holds the private keys of its entry. `member join` with an old export can overwrite a node's newer `updates.bin`.
+- `config sign` and `doctor` do not check that a member holds the private keys of its entry.
 - A readmitted member's earlier references are free again. A gateway on read-only tokens cannot end them at a readmission.
+- With an old encryption key lost for good, a new peer sums its own blocks, and never takes a sibling's complete balance run.
 - With `expiry_window_blocks` near 100,000, a snapshot's manifest may exceed the message limit of a small heap.
 
 ## Clients and contracts

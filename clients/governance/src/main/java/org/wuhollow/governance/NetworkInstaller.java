@@ -250,10 +250,23 @@ public final class NetworkInstaller {
 
   static void writeNetworkFiles(Path directory, NetworkConfiguration configuration)
       throws IOException {
-    UpdatesFile.writeUpdates(directory, configuration);
+    if (!hasLaterUpdates(directory, configuration)) {
+      UpdatesFile.writeUpdates(directory, configuration);
+    }
     Path genesisFile = directory.resolve(GenesisFile.FILE_NAME);
     if (!Files.exists(genesisFile)) {
       PublicFiles.writeFile(genesisFile, configuration.getGenesisBytes().toByteArray());
+    }
+  }
+
+  /** A node records updates by itself, and needs them to refuse the keys that they retire. */
+  private static boolean hasLaterUpdates(Path directory, NetworkConfiguration configuration) {
+    try {
+      NetworkConfiguration known = UpdatesFile.applyUpdates(directory, configuration.rewindTo(0));
+      return known.getNumber() > configuration.getNumber()
+          && configuration.isReachedBy(known.listUpdates());
+    } catch (IOException damage) {
+      return false;
     }
   }
 

@@ -157,6 +157,24 @@ final class MemberFilesTest {
   }
 
   @Test
+  void joinWithAnOldExportKeepsTheLaterUpdatesOfANode() throws IOException {
+    Configuration.Builder next = configuration.getMessage().toBuilder();
+    next.getLimitsBuilder().setBlockTimeoutMs(100);
+    UpdatesFile.writeUpdates(
+        getFile("nodes/o1"),
+        configuration.applyUpdate(
+            UpdateProposal.create(configuration, next.build())
+                .approve("alder", member.organization().loadAdminKey())
+                .toSignedUpdate()));
+    Files.write(getFile("nodes/p1/updates.bin"), new byte[] {9, 1});
+
+    new NetworkInstaller(member).joinNetwork(publicDirectory, null);
+
+    assertThat(UpdatesFile.readConfiguration(getFile("nodes/o1")).getNumber()).isEqualTo(1);
+    assertThat(UpdatesFile.readConfiguration(getFile("nodes/p1")).getNumber()).isZero();
+  }
+
+  @Test
   void keyBackupRefusesTheMembersOwnDirectory() {
     assertThatThrownBy(() -> new EncryptionKeys(member).backUpKeys(member.getPath()))
         .hasMessageContaining("another directory");

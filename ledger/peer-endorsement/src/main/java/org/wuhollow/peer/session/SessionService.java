@@ -356,16 +356,23 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
           request,
           Failure.Code.UNAUTHORIZED,
           "a peer answers queries and reports statuses to its own organization only");
-    } else if ((request.message().hasQuery() || request.message().hasEndorse())
-        && request.session().getOrganizationId() == organizationId
-        && !ledger.hasReadLease()) {
-      // An execution returns ledger content, as a query does.
+    } else if (!ledger.hasReadLease() && returnsContent(request)) {
       handler.sendFailure(request, Failure.Code.UNAVAILABLE, LedgerView.NO_READ_LEASE_MESSAGE);
     } else if (request.message().hasCollect()) {
       forwardToCollector(request);
     } else {
       gate.admitRequest(request);
     }
+  }
+
+  /** Another organization gets the result of a proposal only if it has not named that result. */
+  private boolean returnsContent(PendingRequest request) {
+    SessionRequest message = request.message();
+    return message.hasQuery()
+        || (message.hasEndorse()
+            && (request.session().getOrganizationId() == organizationId
+                || message.getEndorse().getProposalsList().stream()
+                    .anyMatch(proposal -> proposal.getExpectedLeafHash().isEmpty())));
   }
 
   private void forwardToCollector(PendingRequest request) {

@@ -668,6 +668,28 @@ class SessionServiceTest {
   }
 
   @Test
+  void peerWithoutAReadLeaseReturnsNoResultToAnotherOrganization() throws Exception {
+    ledger.hasReadLease = false;
+    try (Transport foreignTransport =
+        new ClusterDirectory(directory)
+            .loadOrganization(configuration.getOrganizationName(2))
+            .openTransport(() -> configuration)) {
+      var session =
+          SessionServiceGrpc.newBlockingV2Stub(foreignTransport.getChannel(context.getNodeId()))
+              .withWaitForReady()
+              .openSession();
+      for (ByteString leafHash : List.of(ByteString.EMPTY, new Hash(1, 0, 0, 0).toByteString())) {
+        SessionRequest.Builder request = SessionRequest.newBuilder().setRequestId(1);
+        request.getEndorseBuilder().addProposalsBuilder().setExpectedLeafHash(leafHash);
+        session.write(request.build());
+
+        assertThat(session.read().getFailure().getMessage().contains("missed a revocation"))
+            .isEqualTo(leafHash.isEmpty());
+      }
+    }
+  }
+
+  @Test
   void peerThatCatchesUpReportsNoHeight() throws Exception {
     var request = SessionRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance());
     ledger.isReady = false;
