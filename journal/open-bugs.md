@@ -24,5 +24,4 @@ Most of these need separate machines at full size.
 
 ## Gaps in the tests
 
-- `MembershipPartitionTest` no longer has a founder with an unordered update in `updates.bin`, and `OutdatedUpdatesFileTest` no longer heals an orderer through a moved peer.
 - The [stamp of a directory](directory-stamp.md) has run only on ext4, and without a reboot.

@@ -4,7 +4,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
-- Each stream of replies to another orderer can charge 36 MiB to the server's memory budget, so several stalled orderers could evict connections on a small heap.
 - Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
   [likely cause](bugs/raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
 - The fixes against forged headers ran with lying orderers only in simulations.
@@ -15,7 +14,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Seen: a bare quorum with one slow orderer [refuses operations at peak](reference-runs-0.4.md#the-releases-figures). The recovery from a power loss got longer, perhaps through the wait for cold peers.
 - On a file system without creation times, a restore in place with `cp -a` could pass for the original. On one whose inodes change at a mount, every start looks like a copy.
 - A restart during the wait after a long outage begins that wait again. Holders of 0.4.0 report no continuous run, so they cause that wait too.
-- A peer that was added by an update that a vouch gave up can announce that update, and raise the orderers' highest head.
 - Seen once: after a step of 30 minutes on all clocks, commits returned after 20 s.
 
 ## Peers and tools

@@ -6,13 +6,14 @@
 
 **Cause.** Its announcement needs a connection, and TLS refuses an unknown member.
 
-**Fix.** A header needs no authenticated sender. While an orderer does not answer, such a peer makes a handshake each second with a self-signed certificate that contains its head and the headers of the last 15 updates.
+**Fix.** A header needs no authenticated sender. While an orderer refuses it, such a peer makes a handshake each second with a self-signed certificate that contains its head and the headers of the last 15 updates.
 The orderer refuses the certificate, and checks the headers against the orderers' keys that it knows. It then waits like for any peer's head, also after a vouch, and its log names the remedy: a current `updates.bin`.
 
 | Rejected | Why |
 |---|---|
 | Admit unknown certificates to the announcement call | Breaks the promise that a non-member cannot connect. |
 | Put the updates into the certificate | One update can exceed a handshake message. |
+| Make the handshake whenever the orderer does not answer | My first version. By reading, hundreds of peers would have kept a slow orderer, or one of 0.4.0, busy with handshakes. |
 | A message before TLS | Shows the headers to the network. |
 
 **Cost.** Anyone can make an orderer that has not caught up verify 16 headers every 50 ms, and can crowd out the real ones. An orderer that knows no signer of the head and is over 15 updates behind learns nothing.

@@ -1,6 +1,8 @@
 package org.wuhollow.transport;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
@@ -38,6 +41,17 @@ public final class HeaderCertificate {
   private static final int TIMEOUT_MS = 10_000;
 
   private HeaderCertificate() {}
+
+  /**
+   * Returns whether a call failed because TLS refused a certificate. A server that is merely slow
+   * must get no further handshakes.
+   */
+  public static boolean isRefusal(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof SSLException && !(cause instanceof SslHandshakeTimeoutException));
+  }
 
   /** Blocks until the server has refused the certificate, which holds a prefix of the headers. */
   static void presentHeaders(

@@ -3,6 +3,7 @@ package org.wuhollow.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -312,6 +313,18 @@ class TransportTest {
 
     assertThat(received.get(1, TimeUnit.MINUTES)).isEqualTo(headers.subList(0, 4));
     assertThat(server.getCounters().openedConnections().sum()).isZero();
+  }
+
+  @Test
+  void headersAreDueAfterARefusalButNotAfterAnOutage() throws Exception {
+    TlsCredential outsider =
+        CertificateAuthority.generate("east", now).issueClientCredential(now, VALIDITY);
+    assertThatThrownBy(() -> callAs(outsider)).matches(e -> !HeaderCertificate.isRefusal(e));
+
+    startServer(issueNode(north, "orderer1"));
+
+    // A reset can overtake the server's alert, so a peer repeats its call too.
+    waitUntil(() -> HeaderCertificate.isRefusal(catchThrowable(() -> callAs(outsider))));
   }
 
   @Test

@@ -2,6 +2,8 @@ package org.wuhollow.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,10 +12,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.slf4j.Logger;
@@ -24,7 +26,6 @@ import org.wuhollow.peer.commit.ChainHead;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.AnnouncementResponse;
 import org.wuhollow.protocol.replication.AnnouncementServiceGrpc;
@@ -57,9 +58,6 @@ final class UpdateAnnouncer implements AutoCloseable {
   /** Belongs to the executor. */
   private final Set<Integer> calledOrdererIds = new HashSet<>();
 
-  /** The orderers whose last call is pending or has failed. */
-  private final Set<Integer> silentOrdererIds = ConcurrentHashMap.newKeySet();
-
   private final Set<Integer> handshakeOrdererIds = ConcurrentHashMap.newKeySet();
 
   /** By configuration number. Belongs to the executor. */
@@ -81,14 +79,12 @@ final class UpdateAnnouncer implements AutoCloseable {
     // Every orderer can ask a peer that is as the genesis defines it.
     if (self != null && !self.equals(context.getGenesisConfiguration().findPeer(self.getId()))) {
       for (NodeDefinition orderer : configuration.getOrderers()) {
-        if (silentOrdererIds.contains(orderer.getId()) && mayBeRefused(configuration, self)) {
-          presentHeaders(orderer.getId());
-        }
         if (calledOrdererIds.add(orderer.getId())) {
-          silentOrdererIds.add(orderer.getId());
           runStep(
               orderer.getId(),
               () -> callOrderer(orderer.getId(), UpdateAnnouncement.getDefaultInstance()));
+        } else {
+          probeConnection(orderer.getId());
         }
       }
     }
@@ -97,22 +93,33 @@ final class UpdateAnnouncer implements AutoCloseable {
     var _ = executor.schedule(this::askOrderers, intervalMs, MILLISECONDS);
   }
 
-  private boolean mayBeRefused(NetworkConfiguration configuration, NodeDefinition self) {
-    int organizationId = self.getOrganizationId();
-    Organization founder = context.getGenesisConfiguration().findOrganization(organizationId);
-    return founder == null
-        || !founder
-            .getTlsRootsList()
-            .equals(
-                Objects.requireNonNull(configuration.findOrganization(organizationId))
-                    .getTlsRootsList());
+  /** A call that waits for its connection does not learn why it has none. */
+  private void probeConnection(int ordererId) {
+    try {
+      ManagedChannel channel = context.getTransport().getChannel(ordererId);
+      if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+        var probe =
+            AnnouncementServiceGrpc.newFutureStub(channel)
+                .withDeadlineAfter(TIMEOUT)
+                .announceUpdates(UpdateAnnouncement.getDefaultInstance());
+        probe.addListener(
+            () -> {
+              if (probe.state() == Future.State.FAILED) {
+                presentHeadersIfRefused(ordererId, probe.exceptionNow());
+              }
+            },
+            executor);
+      }
+    } catch (IllegalArgumentException e) {
+      LOG.debug("Orderer {} has left the configuration", ordererId, e);
+    }
   }
 
-  private void presentHeaders(int ordererId) {
-    List<SignedHeader> headers = listProofHeaders();
-    if (!handshakeOrdererIds.add(ordererId)) {
+  private void presentHeadersIfRefused(int ordererId, Throwable failure) {
+    if (!HeaderCertificate.isRefusal(failure) || !handshakeOrdererIds.add(ordererId)) {
       return;
     }
+    List<SignedHeader> headers = listProofHeaders();
     Thread.ofVirtual()
         .name("announcer-handshake")
         .start(
@@ -166,12 +173,12 @@ final class UpdateAnnouncer implements AutoCloseable {
 
           @Override
           public void onNext(AnnouncementResponse response) {
-            silentOrdererIds.remove(ordererId);
             knownNumber = response.getKnownConfigurationNumber();
           }
 
           @Override
           public void onError(Throwable cause) {
+            executor.execute(() -> presentHeadersIfRefused(ordererId, cause));
             onCompleted();
           }
 

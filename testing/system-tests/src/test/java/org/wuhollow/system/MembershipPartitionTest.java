@@ -63,6 +63,7 @@ import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.OrderingServiceGrpc;
 import org.wuhollow.protocol.SubmitRequest;
 import org.wuhollow.transport.Transport;
+import org.wuhollow.transport.UpdatesFile;
 
 /** Separates the leaving orderer from the joining one in the middle of a replacement. */
 class MembershipPartitionTest {
@@ -200,6 +201,31 @@ class MembershipPartitionTest {
     assertOneChain(genesis);
   }
 
+  /** The first orderer then already refuses the leaving one, and no node has the update's block. */
+  @ParameterizedTest
+  @CsvSource({"raft, 3", "bft, 4"})
+  void foundersRestartAndOrderAnUpdateThatOneHasInItsFileAlready(
+      String plugin, int ordererCount, @TempDir Path root) throws Exception {
+    ClusterDirectory cluster = generateNetwork(root, plugin, ordererCount);
+    NetworkConfiguration genesis = cluster.loadGenesisConfiguration();
+    startFounders(cluster, genesis, Set.of());
+    stopFoundingOrderers(genesis);
+    NetworkConfiguration next = prepareReplacement(cluster, genesis);
+    UpdatesFile.recordUpdates(
+        cluster.getNode(genesis.getOrderers().getFirst().getName()).path(), next);
+
+    startFoundingOrderers(cluster, genesis, Set.of());
+    startNode(cluster.getNode("replacement"), Set.of());
+    var _ =
+        OrderingServiceGrpc.newBlockingStub(openClient(cluster, genesis).getChannel(2))
+            .withWaitForReady()
+            .withDeadlineAfter(TestCluster.TIMEOUT)
+            .submitConfigurationUpdate(next.listUpdates().getFirst());
+
+    assertAllMembersOrder(next, openClient(cluster, next));
+    assertOneChain(genesis);
+  }
+
   /** A provisional marker does not count after an update. The file's first bit marks it. */
   private static boolean hasConfirmedMarker(NodeDirectory peer, NodeDefinition orderer) {
     Path file = peer.getDataDirectory().resolve("markers").resolve("orderer-" + orderer.getId());
@@ -244,6 +270,12 @@ class MembershipPartitionTest {
   private void restartFoundersBesideSilentPeers(
       ClusterDirectory cluster, NetworkConfiguration genesis, Set<Integer> oldSide)
       throws Exception {
+    stopFoundingOrderers(genesis);
+    arePeersSilent = true;
+    startFoundingOrderers(cluster, genesis, oldSide);
+  }
+
+  private void stopFoundingOrderers(NetworkConfiguration genesis) throws Exception {
     waitUntil(
         () ->
             nodes.values().stream()
@@ -251,8 +283,6 @@ class MembershipPartitionTest {
     for (NodeDefinition orderer : genesis.getOrderers()) {
       stopNode(orderer.getId());
     }
-    arePeersSilent = true;
-    startFoundingOrderers(cluster, genesis, oldSide);
   }
 
   private void stopNode(int nodeId) throws Exception {

@@ -16,6 +16,7 @@ import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.governance.Endpoint;
+import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.transport.UpdatesFile;
 
 /** An orderer and a client miss the updates that give every other node a new address. */
@@ -80,7 +81,23 @@ class OutdatedUpdatesFileTest {
         assertThat(client.submit(deposit.withTimeout(TestCluster.TIMEOUT)).join())
             .isInstanceOf(Outcome.Committed.class);
       }
+
+      assertMovedPeersSupplyTheUpdates(cedar, orderer, currentFile);
     }
+  }
+
+  private static void assertMovedPeersSupplyTheUpdates(
+      TestCluster member, Path orderer, Path currentFile) throws Exception {
+    List<String> names = List.of(orderer.getFileName().toString());
+    member.getProcesses().killNodes(names);
+    LocalFileSystem.INSTANCE.deleteRecursively(orderer.resolve("data"));
+    Files.delete(orderer.resolve(UpdatesFile.FILE_NAME));
+
+    member.getProcesses().startNodes(names, List.of());
+
+    member.getProcesses().waitUntilReady(names, TestCluster.TIMEOUT, _ -> {});
+    assertThat(UpdatesFile.readConfiguration(orderer).getHash())
+        .isEqualTo(UpdatesFile.readConfiguration(currentFile.getParent()).getHash());
   }
 
   /** Leaves {@code nodes} stopped. */

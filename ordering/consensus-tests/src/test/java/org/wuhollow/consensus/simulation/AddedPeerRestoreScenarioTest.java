@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.OrdererWait.Reason;
+import org.wuhollow.orderer.catchup.DiscardedChain;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.UpdateAnnouncement;
 import org.wuhollow.testsupport.ExpectedFailure;
@@ -186,6 +187,21 @@ class AddedPeerRestoreScenarioTest extends ScriptedScenario {
     announceUpdate(2, getHeader(UPDATE_HEIGHT + 1).toBuilder().clearSignatures().build());
     announceUpdate(3, getHeader(UPDATE_HEIGHT - 1));
     announceUpdate(4, SignedHeader.getDefaultInstance());
+
+    waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
+    assertThat(machines).allMatch(machine -> machine.getTransportConfigurationNumber() == 0);
+  }
+
+  @Test
+  void recordedDiscardSilencesThePeerOfAnUpdateThatWasGivenUp() {
+    events.runFor(60_000);
+    var discarded =
+        new DiscardedChain(UPDATE_HEIGHT - 1, Machine.WALL_CLOCK_ORIGIN_MS + events.getTimeMs());
+    machines.forEach(machine -> machine.recordDiscardedChain(discarded));
+    machines.forEach(Machine::start);
+
+    announceUpdate(ADDING_ORGANIZATION_ID, getHeader(UPDATE_HEIGHT));
+    presentHeader(getHeader(UPDATE_HEIGHT + 3));
 
     waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
     assertThat(machines).allMatch(machine -> machine.getTransportConfigurationNumber() == 0);
