@@ -16,5 +16,9 @@ each call that does not conserve cash or quantity. Its changes still count in th
 **Not changed.** A JAR that changes what a known function does still fails. The audit runs no contract, so it cannot
 tell that from a result that colluding guards forged.
 
+**A later attempt** made every violation under a JAR a warning. The expected failure passed, and so did a forged deposit under a JAR with the bundled code (`failsAForgedResultUnderAJarAndNamesBothCauses`).
+The two ledgers differ only in the JAR's hash, and members build such JARs themselves, so no list of known hashes helps. A missed forgery is worse than a false failure, so that was undone. The failure now names both causes.
+Only running the JAR on the transaction's state can tell them apart. That was not built: the audit would need the JAR, the sandbox and the endorser's handling of secrets, from which it is meant to be independent.
+
 **Tests.** `GrainJarAuditTest`, which failed before the fix. `GrainVersionsTest` keeps a new bundled function from going unchecked.
 `passesAKnownFunctionThatAnApprovedJarChanges` is expected to fail.

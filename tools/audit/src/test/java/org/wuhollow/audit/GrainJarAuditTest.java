@@ -44,6 +44,19 @@ class GrainJarAuditTest {
   @Test
   @ExpectedFailure("The audit fails a good ledger if an approved JAR changes a known function.")
   void passesAKnownFunctionThatAnApprovedJarChanges(@TempDir Path cluster) throws IOException {
+    assertThat(auditDepositOfLess(cluster).failures()).isEmpty();
+  }
+
+  /** The same blocks, if the JAR has the bundled code. */
+  @Test
+  void failsAForgedResultUnderAJarAndNamesBothCauses(@TempDir Path cluster) throws IOException {
+    assertThat(auditDepositOfLess(cluster).failures())
+        .singleElement()
+        .asString()
+        .contains("deposit_cash", "either its code does that, or the endorsers forged");
+  }
+
+  private static AuditReport auditDepositOfLess(Path cluster) throws IOException {
     var network =
         new TestNetwork(contract -> contract.setCodeHash(ByteString.copyFrom(new byte[32])));
     network.commit(BANK, "open_account account=main owner=buyer");
@@ -52,8 +65,7 @@ class GrainJarAuditTest {
     depositWithFee.writeValue("account/4/3/USD/main", IntegerValues.encode(499), null);
     var _ = network.commit(depositWithFee);
     network.storePeer(cluster, "only", 1, network.blocks);
-
-    assertThat(Auditor.audit(AuditOptions.of(cluster)).failures()).isEmpty();
+    return Auditor.audit(AuditOptions.of(cluster));
   }
 
   /** The function debits 100 minor units, and credits {@code creditedUnits}. */

@@ -43,6 +43,8 @@ import org.wuhollow.protocol.Organization;
 final class GrainInvariants implements ContractInvariants {
   private static final Set<String> IMMUTABLE_KEY_TYPES = Set.of("lot", "site", "memo");
   private static final String SUBJECT = "the grain transactions";
+  private static final String JAR_CAVEAT =
+      "; an approved JAR was in force, so either its code does that, or the endorsers forged the result";
   private static final int WEIGHT_SCALE = 3;
   private static final StateView NO_STATE = ReplayState.createEmpty();
 
@@ -151,14 +153,15 @@ final class GrainInvariants implements ContractInvariants {
             hasDisputes,
             needsState ? stateAfter : NO_STATE,
             opener);
+    boolean isJar = !contract.getCodeHash().isEmpty();
     if (needsState) {
-      reportViolation(validated, effects);
+      reportViolation(validated, effects, isJar);
     } else {
-      checks.submitCheck(() -> reportViolation(validated, effects));
+      checks.submitCheck(() -> reportViolation(validated, effects, isJar));
     }
   }
 
-  private void reportViolation(ValidatedTransaction validated, Effects effects) {
+  private void reportViolation(ValidatedTransaction validated, Effects effects, boolean isJar) {
     if (!GrainVersions.isModeled(effects.function)) {
       reportAddedFunction(validated, effects);
       return;
@@ -169,7 +172,10 @@ final class GrainInvariants implements ContractInvariants {
                 findings.addFailure(
                     validated,
                     SUBJECT,
-                    effects.function.getName() + " breaks a grain invariant: " + message));
+                    effects.function.getName()
+                        + " breaks a grain invariant: "
+                        + message
+                        + (isJar ? JAR_CAVEAT : "")));
   }
 
   /** The members approved the function's code, so whatever it does breaks no rule. */
