@@ -65,7 +65,7 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
       PlannedDeal deal, Map<String, List<ApprovalRequest>> pendingRequests, FundsCheck funds) {
     funds.addDeal(deal);
     if (isSettled(deal)) {
-      return importRow(deal);
+      return repeatRow(deal);
     }
     for (ApprovalRequest request : pendingRequests.getOrDefault(deal.reference(), List.of())) {
       // Its approval would still pay the values that this file has corrected.
@@ -87,14 +87,33 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
       // The transaction of a killed or concurrent import can have spent the funds since the
       // look-up.
       return isSettled(deal)
-          ? importRow(deal)
+          ? repeatRow(deal)
           : createFailure(deal, "", String.valueOf(e.getMessage()));
     }
   }
 
   public RowResult importRow(PlannedDeal deal) {
-    return switch (createCalls()
-        .submitOperation(createOperation(deal).withReference(deal.reference()))) {
+    return convertOutcome(deal, submitDeal(deal));
+  }
+
+  /** The reference is settled, so no spelling applies anything. An import sends 1 for 1.00. */
+  private RowResult repeatRow(PlannedDeal deal) {
+    Outcome outcome = submitDeal(deal);
+    PlannedDeal padded = DealPlan.padAmounts(deal);
+    return convertOutcome(
+        deal, isReused(outcome) && !padded.equals(deal) ? submitDeal(padded) : outcome);
+  }
+
+  private Outcome submitDeal(PlannedDeal deal) {
+    return createCalls().submitOperation(createOperation(deal).withReference(deal.reference()));
+  }
+
+  private static boolean isReused(Outcome outcome) {
+    return outcome instanceof Outcome.Failed failed && failed.code() == ErrorCode.REFERENCE_REUSED;
+  }
+
+  private static RowResult convertOutcome(PlannedDeal deal, Outcome outcome) {
+    return switch (outcome) {
       case Outcome.Committed _ -> new RowResult.Imported();
       case Outcome.AlreadyCommitted _ -> new RowResult.Present();
       case Outcome.Rejected rejected ->
@@ -103,11 +122,13 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
                   findRowNumber(deal, rejected.message()),
                   "reference",
                   "it was not applied, and needs a new reference: " + rejected.message()));
-      case Outcome.Failed failed ->
+      case Outcome.Failed failed when isReused(failed) ->
           createFailure(
               deal,
-              failed.code() == ErrorCode.REFERENCE_REUSED ? "reference" : "",
-              failed.message());
+              "reference",
+              failed.message()
+                  + "; if that is this row in another spelling, delete the row, since a new reference would apply it again");
+      case Outcome.Failed failed -> createFailure(deal, "", failed.message());
       case Outcome.Refused refused when refused.findApprovalId().isPresent() ->
           new RowResult.AwaitingApproval(
               deal.rowNumber(), deal.reference(), refused.findApprovalId().orElseThrow());

@@ -72,6 +72,22 @@ public record DealPlan(List<PlannedDeal> deals, List<RowError> errors) {
     return sums;
   }
 
+  /** Returns {@code deal} with its amounts as queries and the guide write them. */
+  static PlannedDeal padAmounts(PlannedDeal deal) {
+    return new PlannedDeal(
+        deal.reference(), deal.calls().stream().map(DealPlan::padCallAmounts).toList());
+  }
+
+  private static PlannedDeal.Call padCallAmounts(PlannedDeal.Call call) {
+    Map<String, String> arguments = new HashMap<>(call.arguments());
+    String currency = arguments.getOrDefault("currency", Money.DEFAULT_CURRENCY);
+    for (String column : MONEY_COLUMNS) {
+      arguments.computeIfPresent(
+          column, (_, amount) -> padDecimals(currency, new BigDecimal(amount)).toPlainString());
+    }
+    return new PlannedDeal.Call(call.rowNumber(), call.function(), Map.copyOf(arguments));
+  }
+
   /** Gives {@code amount} at least the decimals of its currency. */
   static BigDecimal padDecimals(String currency, BigDecimal amount) {
     return amount.setScale(Math.max(amount.scale(), Money.getScale(currency)));

@@ -162,7 +162,15 @@ final class CsvTest {
         .runCommand("import payments --as trader1 --expect-net 1", file)
         .assertInvalidRequest("only to tickets and receipts");
 
-    // The rows that are on the ledger need no funds.
+    cluster
+        .invokeGrain(
+            "trader1",
+            "transfer_cash bank=bank1 account=partial to=warehouse1 to_account=partial amount=1.00",
+            "--reference",
+            "PART-0")
+        .assertSuccess();
+    // The rows that are on the ledger need no funds, also if invoke has spelled an amount
+    // otherwise.
     for (int rowCount : List.of(12, 20)) {
       Files.write(Path.of(file), lines.subList(0, rowCount + 1));
       assertThat(
@@ -172,6 +180,10 @@ final class CsvTest {
                   .output())
           .contains("Total: USD " + rowCount + ".00");
     }
+    Files.write(Path.of(file), List.of(lines.getFirst(), lines.get(1) + ".01"));
+    cluster
+        .runCommand("import payments --timeout-s 120 --as trader1", file)
+        .assertFailure("other arguments", "a new reference would apply it again");
   }
 
   /** Each deal passes its simulation, but a receipt can be transferred only once. */
