@@ -12,3 +12,6 @@ It lists the enforcement of a loan to the bank's own customer, and names the ban
 **Cost.** One more read for each receipt of such a request.
 
 **Test.** `PendingActionsTest`: `requestsLapseWhenTheirReceiptChanges`, `shipmentRequestIsNotListedWhileItsReceiptIsMarked`, `stepIsNotListedAfterAMemberThatMustEndorseItHasLeft` and the four tests after it; `OwnCustomerLoanTest`.
+
+**Open.** A count reads at most 16,000 records of its kind, and ended disputes and enforced loans keep their terms in the index (`countIncludesADisputeAfterManyEndedOnes`). An indexer sees one record, and
+neither is rewritten at its end: the borrower guards both, and an enforcement must not need it. Without the bound, one member's disputes would slow or fail every member's report. No fix was built.

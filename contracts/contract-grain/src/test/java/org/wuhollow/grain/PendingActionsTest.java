@@ -13,6 +13,7 @@ import org.wuhollow.contract.Caller;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.LoanTerms;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class PendingActionsTest extends ReportTestBase {
   private static final String SHIP =
@@ -144,6 +145,19 @@ class PendingActionsTest extends ReportTestBase {
     for (String command : List.of("pending_actions", "loans status=disputed", "search text=L1")) {
       assertThat(listValues(barge, command, "loan")).isEmpty();
     }
+  }
+
+  /** The forged disputes stand for those of loans that have ended, whose records never change. */
+  @Test
+  @ExpectedFailure("the counts of pending_actions read only the first 16,000 records of a kind")
+  void countIncludesADisputeAfterManyEndedOnes() {
+    for (int index = 0; index < 16_000; index++) {
+      forgeRecord("dispute/4/2/E" + index, new byte[0]);
+    }
+    openLoan("L1", 2, "corn", "principal=1 maturity=" + JUNE);
+    invoke(seller, "dispute_loan bank=bank loan=L1");
+
+    assertReport(barge, "pending_actions kind=offer", "dispute=1");
   }
 
   @Test
