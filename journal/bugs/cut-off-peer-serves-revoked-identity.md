@@ -28,7 +28,7 @@ sites under load, since values are then in flight. The lease takes the head, and
 **Cost.** No reads while an own peer and more than 4 of 7 orderers (3 under `raft`) are unreachable. A peer that lags about 4 s behind a sibling refuses its member's work, where it did so at 10 s.
 Each peer asks each sibling once a second. `HeadResponse` has a further field, without which a peer of 0.4.0 only passes no lease on.
 
-**Tests.** `SynchronizerTest.readLease*` and `peerTakesOverTheReadLeaseOfASibling`, `DeliverySimulationTest.*ReadLeases*` and `SessionServiceTest`. `LaggingPeerTest.revokedIdentityReadsNothingAtACutOffPeer`
+**Tests.** `SynchronizerTest.readLease*` and `peerTakesOverTheReadLeaseOfASibling`, `DeliverySimulationTest.*ReadLeases*`, `SessionServiceTest` and `PeerNodeTest.peerWithoutItsSibling*`. `LaggingPeerTest.revokedIdentityReadsNothingAtACutOffPeer`
 has a fake peer, which now refuses as a real one does.
 
 **On real processes,** one run each: with a peer cut off together with another member's, the revoked identity's query succeeded under 0.4.0, and is now refused. Reads went on without the sibling, and without orderers.

@@ -25,6 +25,7 @@ import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.ConfigurationRequest;
 import org.wuhollow.protocol.ConfigurationResponse;
 import org.wuhollow.protocol.DeliverRequest;
+import org.wuhollow.protocol.DeliveryServiceGrpc;
 import org.wuhollow.protocol.DescribeLedgerRequest;
 import org.wuhollow.protocol.InspectionServiceGrpc;
 import org.wuhollow.protocol.LedgerDescription;
@@ -34,6 +35,8 @@ import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
 import org.wuhollow.storage.LocalFileSystem;
+import org.wuhollow.transport.OrganizationDirectory;
+import org.wuhollow.transport.Transport;
 
 /** Runs two organizations of two peers. */
 class PeerNodeTest extends PeerNetworkTestBase {
@@ -84,6 +87,34 @@ class PeerNodeTest extends PeerNetworkTestBase {
 
       assertThat(requestCount).hasPositiveValue();
       assertThat(context.getConfiguration().getNumber()).isZero();
+    }
+  }
+
+  /** The other member's peers stay reachable, so the leaf is not cut off. */
+  @Test
+  void peerWithoutItsSiblingAndTheOrdererServesNoIdentityUntilEitherReturns() throws Exception {
+    commitBlocks(1);
+    OrganizationDirectory member =
+        cluster.loadOrganization(chain.getGenesis().getOrganizationName(1));
+    try (Transport transport = member.openTransport(chain::getGenesis)) {
+      var stub =
+          DeliveryServiceGrpc.newBlockingStub(
+              member
+                  .signAdminCredential(chain.getGenesis().getNetworkId())
+                  .attachTo(transport.getChannel(leaf.getId())));
+      var request = DeliverRequest.newBuilder().setStartHeight(1).setEndHeight(1).build();
+
+      ordererServer.close();
+      stopPeer(relay);
+      waitUntil("the lease ends", () -> "read_lease".equals(getDetail(leaf, "wait_reason")));
+
+      assertThat(runningPeers.get(leaf).context().getStatus().isReady()).isFalse();
+      assertThatThrownBy(() -> stub.deliverCommitted(request).next())
+          .hasMessageContainingAll("UNAVAILABLE", "may have missed a revocation");
+
+      startPeer(relay);
+      waitUntil("the lease returns", () -> runningPeers.get(leaf).context().getStatus().isReady());
+      assertThat(stub.deliverCommitted(request).next().getBlock()).isEqualTo(chain.getBlock(1));
     }
   }
 
