@@ -22,6 +22,16 @@ Every settled reason held at its height, and the audits passed.
 A simulation showed that no reader of even two busy keys of one guard was ever served, whether it was accepted or rejected. A reader whose turn has come now places a *barrier* on all its keys, or on none.
 That stops new claims until those in flight have ended. The waiters that it overtakes get a turn before the next barrier, and an unused barrier is charged like a lapsed claim.
 
+On real processes, for 15 s each and once, on three cores: 40 callers added to 20 keys of one guard, and two others called one function without a pause.
+
+| Function | Without barriers | With them | Deltas without, with |
+|---|---|---|---|
+| Another member's rejection that scans all 20 | 0 settled, 2 refused | 25 settled | 3,512, 1,804 |
+| The guard's own | 6 settled | 46 settled | 2,758, 1,785 |
+| Another member's update of two of them | 15 committed | 10 committed | 3,288, 2,762 |
+
+The deltas alone committed 2,004 and 1,350 times in these two runs, so the noise is large. The update gains nothing: a guard compares another member's result before it queues it, so that result must first match by chance.
+
 **Remains.** There is no turn for rows that do not fit in the transaction or in half a read budget, or against insertions. Such a call can still
 end as `Refused` with `CONFLICT`, which is true, and is also the outcome of an accepted transaction that scans a hot range.
 
