@@ -173,6 +173,20 @@ record PendingAction(Kind kind, String function, Party waiter, int counterpartyI
     if (terms.status() != TermsStatus.OPEN && terms.status() != TermsStatus.UNTRACKED) {
       return List.of();
     }
+    List<PendingAction> overdueActions = listOverdueActions(id, terms);
+    if (terms.amendment().collateral().isEmpty()) {
+      return overdueActions;
+    }
+    var approval =
+        new PendingAction(
+            Kind.COLLATERAL_CHANGE, "approve_collateral_change", bank, id.borrowerId(), 0);
+    return id.bankId() == id.borrowerId()
+        ? List.of(approval)
+        : List.of(overdueActions.getFirst(), approval);
+  }
+
+  /** Returns the borrower's action, and then that of the bank if it is another member. */
+  static List<PendingAction> listOverdueActions(LoanId id, LoanTerms terms) {
     var repayment =
         new PendingAction(
             Kind.OVERDUE_LOAN,
@@ -180,20 +194,14 @@ record PendingAction(Kind kind, String function, Party waiter, int counterpartyI
             id.getBorrower(terms),
             id.bankId(),
             terms.maturityMs());
-    boolean hasAmendment = !terms.amendment().collateral().isEmpty();
-    var bankAction =
-        hasAmendment
-            ? new PendingAction(
-                Kind.COLLATERAL_CHANGE, "approve_collateral_change", bank, id.borrowerId(), 0)
-            : new PendingAction(
-                Kind.OVERDUE_LOAN,
-                "enforce_loan",
-                bank,
-                id.borrowerId(),
-                terms.computeGraceEndMs());
-    return id.bankId() != id.borrowerId()
-        ? List.of(repayment, bankAction)
-        : List.of(hasAmendment ? bankAction : repayment);
+    var enforcement =
+        new PendingAction(
+            Kind.OVERDUE_LOAN,
+            "enforce_loan",
+            Party.ofMember(id.bankId()),
+            id.borrowerId(),
+            terms.computeGraceEndMs());
+    return id.bankId() == id.borrowerId() ? List.of(repayment) : List.of(repayment, enforcement);
   }
 
   private static List<PendingAction> listCreditActions(CreditId id, CreditTerms terms) {

@@ -1,10 +1,11 @@
 package org.wuhollow.grain;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
@@ -49,13 +50,12 @@ final class PendingReport {
 
   static void listActions(Request request, ReportSource source, JsonObject json) {
     var report = new PendingReport(request, source);
-    List<TermRange> ranges =
+    Set<PendingAction.Kind> kinds =
         ReportArguments.findConstant(request, "kind", PendingAction.Kind.class)
-            .map(Stream::of)
-            .orElseGet(() -> Stream.of(PendingAction.Kind.values()))
-            .flatMap(kind -> report.listRanges(kind).stream())
-            .toList();
-    List<StateEntry> page = source.findEntriesIn(ranges, unused -> true, report.createFilter());
+            .map(EnumSet::of)
+            .orElseGet(() -> EnumSet.allOf(PendingAction.Kind.class));
+    List<StateEntry> page =
+        source.findEntriesIn(report.listRanges(kinds), unused -> true, report.createFilter(kinds));
     json.putObject(
         "counts",
         counts -> {
@@ -67,39 +67,63 @@ final class PendingReport {
         source, page, (entry, row) -> report.writeRow(report.findRow(entry).orElseThrow(), row));
   }
 
-  private List<TermRange> listRanges(PendingAction.Kind kind) {
-    return kind.listRanges(memberId, scope, request.context().getTimestampMs());
+  /** An overdue loan can be indexed under an amendment that the bank cannot approve. */
+  private List<TermRange> listRanges(Set<PendingAction.Kind> kinds) {
+    Set<PendingAction.Kind> indexedKinds = EnumSet.copyOf(kinds);
+    if (kinds.contains(PendingAction.Kind.OVERDUE_LOAN)) {
+      indexedKinds.add(PendingAction.Kind.COLLATERAL_CHANGE);
+    }
+    return indexedKinds.stream()
+        .flatMap(
+            kind -> kind.listRanges(memberId, scope, request.context().getTimestampMs()).stream())
+        .toList();
   }
 
-  private Predicate<StateEntry> createFilter() {
-    return RecordRows.skipMalformed(entry -> findRow(entry).isPresent());
+  private Predicate<StateEntry> createFilter(Set<PendingAction.Kind> kinds) {
+    return RecordRows.skipMalformed(
+        entry -> findRow(entry).filter(row -> kinds.contains(row.action().kind())).isPresent());
   }
 
   private long countActions(PendingAction.Kind kind) {
+    Predicate<StateEntry> filter = createFilter(EnumSet.of(kind));
     long count = 0;
-    for (TermRange range : listRanges(kind)) {
+    for (TermRange range : listRanges(EnumSet.of(kind))) {
       if (count < MAX_COUNT) {
         List<StateEntry> entries = source.readEntries(range, MAX_COUNT);
-        long rangeCount = countPending(entries);
+        long rangeCount = countPending(entries, filter);
         count +=
             entries.size() == MAX_COUNT && rangeCount < MAX_COUNT
-                ? countPending(source.readEntries(range, MAX_READ_COUNT))
+                ? countPending(source.readEntries(range, MAX_READ_COUNT), filter)
                 : rangeCount;
       }
     }
     return Math.min(count, MAX_COUNT);
   }
 
-  private long countPending(List<StateEntry> entries) {
-    return entries.stream().filter(createFilter()).limit(MAX_COUNT).count();
+  private static long countPending(List<StateEntry> entries, Predicate<StateEntry> filter) {
+    return entries.stream().filter(filter).limit(MAX_COUNT).count();
   }
 
   private Optional<Row> findRow(StateEntry entry) {
     return PendingAction.listActions(KeySegments.parse(entry.key()), entry.value()).stream()
         .filter(action -> action.isFor(memberId))
         .findFirst()
+        .flatMap(action -> skipBlockedAmendment(action, entry))
         .map(action -> selectOwnLoanAction(action, entry))
         .flatMap(action -> findPendingRecordKey(action, entry).map(key -> new Row(action, key)));
+  }
+
+  /** Returns the action that an amendment hides, if that is due and the bank cannot approve. */
+  private Optional<PendingAction> skipBlockedAmendment(PendingAction action, StateEntry entry) {
+    if (action.kind() != PendingAction.Kind.COLLATERAL_CHANGE) {
+      return Optional.of(action);
+    }
+    LoanId id = KeySegments.parse(entry.key()).toLoanId();
+    return isLoanPending(action, id)
+        ? Optional.of(action)
+        : Optional.of(
+                PendingAction.listOverdueActions(id, LoanTerms.decode(entry.value())).getLast())
+            .filter(overdue -> request.hasPassed(overdue.timeMs()));
   }
 
   /** A loan to the bank's own customer has one row, which is the bank's once it can enforce. */

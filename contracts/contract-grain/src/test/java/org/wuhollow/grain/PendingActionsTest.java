@@ -287,6 +287,24 @@ class PendingActionsTest extends ReportTestBase {
   }
 
   @Test
+  void amendmentThatCannotBeApprovedHidesNoEnforcement() {
+    openLoan("L1", 2, "corn", "principal=1 maturity=" + JUNE);
+    invoke(seller, "request_collateral_change bank=bank loan=L1 receipts=elevator/1");
+    harness.setTime(Instant.parse("2030-07-01T00:00:00Z"));
+    assertThat(listActions(bank)).containsExactly("approve_collateral_change");
+    assertThat(listValues(bank, "pending_actions kind=overdue_loan", "action")).isEmpty();
+
+    invoke(seller, "transfer_receipt to=buyer" + RECEIPT);
+
+    assertThat(listActions(bank)).containsExactly("enforce_loan");
+    assertThat(listValues(bank, "pending_actions kind=overdue_loan", "action"))
+        .containsExactly("enforce_loan");
+    assertThat(listValues(bank, "pending_actions kind=collateral_change", "action")).isEmpty();
+    assertReport(bank, "pending_actions", "overdue_loan=1", "collateral_change=0");
+    assertThat(listActions(seller)).containsExactly("repay_loan");
+  }
+
+  @Test
   void requestIsNotListedAfterAnotherOfItsNameHasBeenOpened() {
     requestLoan("L1", 2, "corn", "principal=1 maturity=" + JUNE);
     invoke(seller, "transfer_receipt to=buyer" + RECEIPT);

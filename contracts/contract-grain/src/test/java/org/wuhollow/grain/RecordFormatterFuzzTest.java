@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.contract.GuardRule;
 
 /** A key's guards can write any value, and an exception would end every member's event stream. */
 class RecordFormatterFuzzTest {
@@ -56,6 +57,10 @@ class RecordFormatterFuzzTest {
 
   private String drawKey(String keyType) {
     var key = new StringBuilder(keyType);
+    if (keyType.equals("ruling") && random.nextBoolean()) {
+      // No other ruling is decoded.
+      key.append("/4/2/").append(GuardRule.MAJORITY_ID);
+    }
     for (int count = random.nextInt(6); count > 0; count--) {
       key.append('/').append(SEGMENTS.get(random.nextInt(SEGMENTS.size())));
     }
