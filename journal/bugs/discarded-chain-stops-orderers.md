@@ -16,6 +16,10 @@ The time keeps the later blocks of the kept chain protected, also at one slow pe
 
 A height that is too low would hide every peer's head from an emptied orderer. So an orderer votes only once it holds that height, which it then cannot fetch, and one with a higher block from before that time does not start.
 
+**A wrong assumption.** I took every later block of the kept chain to have a later time. A tester, which is a model, showed that an update before rules version 5 repeats the previous block's, and all orderers then refused to start.
+A value from before the stop can be decided after it too. So a disk is checked only at its first start with the record, such an update never counts as discarded, and a peer with a discarded head counts as silent, not as empty.
+Restored orderers then replace such a block only after a vouch while they list its running peers.
+
 **Rejected.** Taking the time at the first start, as a peer's `halt-resolution` does: an orderer that returns a day later would ignore a day of the kept chain.
 
 **Cost.** A step in the procedure. Without it, the orderers wait as before.

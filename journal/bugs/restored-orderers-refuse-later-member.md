@@ -9,6 +9,9 @@
 **Fix.** A header needs no authenticated sender. While an orderer refuses it, such a peer makes a handshake each second with a self-signed certificate that contains its head and the headers of the last 15 updates.
 The orderer refuses the certificate, and checks the headers against the orderers' keys that it knows. It then waits like for any peer's head, also after a vouch, and its log names the remedy: a current `updates.bin`.
 
+A tester, which is a model, then forked it on real processes. A vouch drops the known heads, and the wait for unknown peers counted from the process's start, so the orderers could vote before the next handshake.
+The status also advised that vouch. Now a dropped head gets 5 s to return, and the status is `peer_blocks` while one is known (`vouchGivesANonMemberTimeToShowItsHeaderAgain`).
+
 | Rejected | Why |
 |---|---|
 | Admit unknown certificates to the announcement call | Breaks the promise that a non-member cannot connect. |

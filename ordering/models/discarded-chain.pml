@@ -7,7 +7,8 @@
  * discarded chain. A block's time is "early" if it precedes the stop.
  *
  * The recorded height can be too low by mistake. The orderer then may wait, but must not fork while
- * the kept peer has all early blocks.
+ * the kept peer has all early blocks. A kept block that is decided after the stop with an early time has
+ * the same effect. In the one case that remains, the peer counts as silent; see restored-orderers.pml.
  *
  * Parameter: MAX_HEIGHT. Mutations: NO_RECORD, IGNORE_TIME, IGNORE_WITHHELD_HEAD, NO_KEPT_HEIGHT_WAIT.
  */

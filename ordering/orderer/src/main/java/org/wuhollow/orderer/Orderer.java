@@ -193,16 +193,7 @@ public final class Orderer implements AutoCloseable {
 
   /** Must precede {@link #start}. Throws if this disk holds a block of {@code chain}. */
   public void setDiscardedChain(DiscardedChain chain) throws IOException {
-    ChainTip tip = store.getTip();
-    if (chain.containsBlock(tip.height(), tip.timeMs())) {
-      throw new IOException(
-          "the file %s discards the stored block %s, since it keeps height %s; correct the file, or move %s away"
-              .formatted(
-                  DiscardedChain.FILE_NAME,
-                  tip.height(),
-                  chain.keptHeight(),
-                  environment.dataDirectory()));
-    }
+    chain.checkDiskOnce(environment.fileSystem(), environment.dataDirectory(), store.getTip());
     survey.setDiscardedChain(chain);
   }
 

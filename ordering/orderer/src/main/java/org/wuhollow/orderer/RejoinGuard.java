@@ -179,7 +179,8 @@ final class RejoinGuard {
     wait = describeWait(verdict, silentIds);
     boolean isSurveyComplete =
         (haveAllAnswered(verdict, silentIds) || hasSurveyTimedOut(verdict))
-            && survey.getRunTimeMs() >= getAnnouncementTimeoutMs(verdict);
+            && survey.getRunTimeMs() >= getAnnouncementTimeoutMs(verdict)
+            && !survey.hasDiscardedHeadWithin(SURVEY_TIMEOUT_MS);
     if (isSurveyComplete && (hasPeerBlocks() || mayOmitWithheldBlocks(verdict))) {
       permitVoting(verdict);
     }
@@ -299,6 +300,10 @@ final class RejoinGuard {
   }
 
   private OrdererWait describeWait(DiskVerdict verdict, List<Integer> silentIds) {
+    // The other reasons would advise a vouch.
+    if (survey.isUnknownPeerAhead()) {
+      return new OrdererWait(Reason.PEER_BLOCKS, List.of());
+    }
     if (!isDiskAccepted() && !verdict.refutingHolderIds().isEmpty()) {
       return new OrdererWait(Reason.OLD_DISK, silentIds);
     }

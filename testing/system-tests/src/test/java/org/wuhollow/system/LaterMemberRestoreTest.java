@@ -47,14 +47,11 @@ class LaterMemberRestoreTest {
       Path currentFile = Files.move(updatesFile, root.resolve("current-updates"));
 
       alder.getProcesses().startNodes(List.of(ORDERER));
-      CatchUpTest.waitUntil(
-          "the orderer's log names the file",
-          () ->
-              Files.readString(orderer.resolve("logs/node.log"))
-                  .contains("A peer that cannot connect has the final block 1"));
+      waitForHeaderWarnings(orderer, 1);
       CatchUpTest.waitUntil("a wait", () -> fetchStatus(alder).details().has("wait_reason"));
       continueFromPeers(orderer);
 
+      waitForHeaderWarnings(orderer, 2);
       CatchUpTest.waitUntil(
           "a wait for the peer's blocks",
           () -> fetchStatus(alder).details().path("wait_reason").asText().equals("peer_blocks"));
@@ -66,6 +63,16 @@ class LaterMemberRestoreTest {
       CatchUpTest.waitUntil(
           "the orderer has the block", () -> Long.valueOf(1).equals(fetchStatus(alder).height()));
     }
+  }
+
+  private static void waitForHeaderWarnings(Path orderer, int count) throws Exception {
+    CatchUpTest.waitUntil(
+        count + " warnings in the orderer's log",
+        () ->
+            Files.readAllLines(orderer.resolve("logs/node.log")).stream()
+                    .filter(line -> line.contains("cannot connect has the final block 1"))
+                    .count()
+                >= count);
   }
 
   private static void continueFromPeers(Path orderer) {

@@ -132,6 +132,24 @@ class AddedPeerRestoreScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void vouchGivesANonMemberTimeToShowItsHeaderAgain() {
+    machines.forEach(Machine::restoreBackupFiles);
+    machines.forEach(Machine::start);
+    presentHeader(getHeader(UPDATE_HEIGHT + 3));
+    events.runFor(TIMEOUT_MS);
+    Reason reasonBeforeVouch = machines.getFirst().getStatus().currentWait().reason();
+
+    continueFromPeers();
+    events.runFor(4_500);
+    presentHeader(getHeader(UPDATE_HEIGHT + 3));
+
+    assertWaiting(Reason.PEER_BLOCKS, List.of());
+    assertThat(reasonBeforeVouch).isEqualTo(Reason.PEER_BLOCKS);
+    continueFromPeers();
+    waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
+  }
+
+  @Test
   void headerFromANonMemberWithOnlyTheLiarsSignaturesStopsNoOrderer() {
     SignedHeader header = getHeader(UPDATE_HEIGHT + 3);
     machines.forEach(Machine::start);

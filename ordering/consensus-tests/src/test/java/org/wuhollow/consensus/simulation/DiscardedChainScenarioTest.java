@@ -78,6 +78,24 @@ class DiscardedChainScenarioTest extends ScriptedScenario {
     assertThat(machines).allMatch(machine -> machine.getHeight() == 0);
   }
 
+  /** The recorded time is in the future here, so that the kept chain's next blocks precede it. */
+  @Test
+  void keptBlockWithAnEarlyTimeNeitherStopsARestartNorIsReplacedAfterARestore() {
+    stopTimeMs += 10 * PAUSE_MS;
+    startWithRecord(KEPT_HEIGHT);
+    machines.forEach(Machine::takeBackup);
+    orderBlocks(1);
+    stopOrderers(machines);
+    machines.forEach(Machine::start);
+    orderBlocks(1);
+
+    stopOrderers(machines);
+    machines.forEach(Machine::restoreBackup);
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.OLD_DISK, listPeerIds());
+  }
+
   @Test
   void ordererWithADiscardedBlockDoesNotStart() {
     assertThatThrownBy(() -> startWithRecord(KEPT_HEIGHT - 1))

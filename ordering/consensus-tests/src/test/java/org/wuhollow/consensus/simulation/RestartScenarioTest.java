@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererWait.Reason;
+import org.wuhollow.orderer.catchup.DiscardedChain;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
@@ -631,6 +632,29 @@ class RestartScenarioTest extends ScriptedScenario {
     peers.startAllPeers();
     continueFromPeers();
     orderBlocks(3);
+  }
+
+  @Test
+  void updateOfEarlierRulesAfterADiscardedChainIsKeptDespiteItsTime() {
+    startNetwork(Topology.createWithUpdateOfRulesVersion4());
+    events.runFor(60_000);
+    var discarded = new DiscardedChain(1, Machine.WALL_CLOCK_ORIGIN_MS + events.getTimeMs());
+    stopOrderers(machines);
+    machines.forEach(machine -> machine.recordDiscardedChain(discarded));
+    machines.forEach(Machine::start);
+    machines.forEach(Machine::takeBackup);
+    orderUpdate();
+    events.runFor(3_000);
+    stopOrderers(machines);
+    machines.getFirst().start();
+    stopOrderers(machines);
+    machines.forEach(Machine::restoreBackup);
+
+    machines.forEach(Machine::start);
+    continueFromPeers();
+
+    orderBlocks(1);
+    assertThat(machines).allMatch(machine -> machine.getEpoch() == 1);
   }
 
   @Test

@@ -81,6 +81,19 @@ record Topology(
     return topology;
   }
 
+  /** Returns four orderers, and one update of a limit. */
+  static Topology createWithUpdateOfRulesVersion4() {
+    Genesis.Builder genesis = createGenesis(4).getGenesis().toBuilder();
+    genesis.getConfigurationBuilder().setRulesVersion(4);
+    var configurations =
+        new ArrayList<>(List.of(NetworkConfiguration.fromGenesis(genesis.build().toByteString())));
+    Topology topology = new Topology(configurations, new ArrayList<>());
+    Configuration.Builder next = topology.getGenesis().getMessage().toBuilder();
+    next.getLimitsBuilder().setBlockTimeoutMs(0);
+    topology.addUpdate(next.build());
+    return topology;
+  }
+
   /** Returns seven orderers of four members, under rules version 2. */
   static Topology createWithFourOwnersOfSevenOrderers() {
     Genesis.Builder genesis = createGenesis(7).getGenesis().toBuilder();

@@ -9,6 +9,9 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.wuhollow.orderer.chain.ChainTip;
+import org.wuhollow.storage.AtomicFile;
+import org.wuhollow.storage.FileSystem;
 
 /**
  * The operators' record of a resolved fork. The headers of the discarded chain keep their valid
@@ -49,6 +52,25 @@ public record DiscardedChain(long keptHeight, long stopTimeMs) {
   private static IOException createFormatError(Path file) {
     return new IOException(
         file + " must hold the kept height and a time, such as '1234 2027-01-31T08:00:00Z'");
+  }
+
+  /**
+   * Throws if {@code tip} is a discarded block. Only a disk's first start with this record can
+   * tell, since a block that the kept chain gets later can have a time from before the stop.
+   */
+  public void checkDiskOnce(FileSystem fileSystem, Path dataDirectory, ChainTip tip)
+      throws IOException {
+    Path checkedFile =
+        dataDirectory.resolve("checked-%s-%s-%s".formatted(FILE_NAME, keptHeight, stopTimeMs));
+    if (equals(NONE) || fileSystem.exists(checkedFile)) {
+      return;
+    }
+    if (containsBlock(tip.height(), tip.timeMs())) {
+      throw new IOException(
+          "the file %s discards the stored block %s, since it keeps height %s; correct the file, or move %s away"
+              .formatted(FILE_NAME, tip.height(), keptHeight, dataDirectory));
+    }
+    new AtomicFile(fileSystem, checkedFile).write(new byte[0]);
   }
 
   /** The kept chain had no block above {@code keptHeight} until after {@code stopTimeMs}. */

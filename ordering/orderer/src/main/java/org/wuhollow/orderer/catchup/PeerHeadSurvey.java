@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -18,11 +19,13 @@ import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.codec.MalformedDataException;
 import org.wuhollow.core.config.ConfigurationException;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.core.config.UnsupportedVersionException;
 import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
+import org.wuhollow.orderer.store.ConfigurationChain;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
@@ -58,6 +61,7 @@ public final class PeerHeadSurvey {
   private long lastUpdateHeight;
   private long repeatTimeMs = Long.MAX_VALUE;
   private long startTimeMs;
+  private long discardTimeMs = Long.MIN_VALUE;
 
   /**
    * {@code latestConfiguration} can be ahead of the store. {@code onConfiguration} gets each
@@ -81,8 +85,15 @@ public final class PeerHeadSurvey {
     discardedChain = chain;
   }
 
+  /** An update of earlier rules repeats the previous block's time, also long after a stop. */
   boolean isDiscarded(BlockHeader header) {
-    return discardedChain.containsBlock(header.height(), header.timeMs());
+    ConfigurationChain configurations = store.getConfigurations();
+    return discardedChain.containsBlock(header.height(), header.timeMs())
+        && (header.kind() != BlockHeader.Kind.CONFIGURATION
+            || Objects.requireNonNullElse(
+                    configurations.findConfiguration(header.configurationNumber()),
+                    configurations.getCurrent())
+                .hasFeature(RulesFeature.TIMED_UPDATES));
   }
 
   /**
@@ -127,8 +138,23 @@ public final class PeerHeadSurvey {
     }
   }
 
+  /** Returns whether a peer that this orderer cannot ask may still show a discarded head again. */
+  public boolean hasDiscardedHeadWithin(long durationMs) {
+    return discardTimeMs > environment.scheduler().getMonotonicTimeMs() - durationMs;
+  }
+
+  /** Returns whether the highest head is from a peer that this orderer's configurations lack. */
+  public boolean isUnknownPeerAhead() {
+    return highestHead.height() > store.getHeight()
+        && !hasMissedUpdate()
+        && listPeerIdsAhead().isEmpty();
+  }
+
   /** Gives up the blocks of the peers that do not answer again. */
   public void discardHeads() {
+    if (highestHead.height() > store.getHeight()) {
+      discardTimeMs = environment.scheduler().getMonotonicTimeMs();
+    }
     heightsByPeer.clear();
     // A penalty or a pending call could outlast the time that the peers get to answer again.
     askedIds.clear();
@@ -228,7 +254,8 @@ public final class PeerHeadSurvey {
       if (isDiscarded(header)) {
         LOG.warn("Ignoring block {} of peer {}: its chain is discarded", header.height(), peerId);
         configurationNumbersByPeer.remove(peerId);
-        recordAnswer(peerId, 0);
+        // It counts as silent, since a value from before the stop can be decided after it.
+        askAgainAfter(peerId, PENALTY_MS);
         return;
       }
       for (ByteString update : updates) {
