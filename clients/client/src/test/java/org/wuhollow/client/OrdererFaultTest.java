@@ -220,7 +220,7 @@ class OrdererFaultTest extends SimulatedClientTest {
         network.runLoad(client, 10_000, 1_000, index -> createIncrement("k" + index)), 6_500);
 
     loop.advanceTime(10_000);
-    assertThat(countOrderedTransactions()).isLessThan(12_000);
+    assertThat(countOrderedTransactions()).isLessThan(11_000);
   }
 
   @Test

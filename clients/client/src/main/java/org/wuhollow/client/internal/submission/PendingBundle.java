@@ -24,9 +24,9 @@ final class PendingBundle {
   private static final long MAX_CHECK_INTERVAL_MS = 8_000;
   private static final long MAX_QUEUE_WAIT_MS = 5_000;
   // By then, the probes of a stall have got past two censors.
-  private static final long MIN_BACKLOG_STALL_MS = 2_500;
+  static final long MIN_BACKLOG_STALL_MS = 2_500;
   // An orderer answers on admission, so this need not grow with the commit latency.
-  private static final long SILENCE_TIMEOUT_MS = 500;
+  static final long SILENCE_TIMEOUT_MS = 500;
   // Validators refuse a timestamp after 6 minutes, and that refusal is not final.
   private static final long MAX_AGE_MS = 240_000;
   // A peer drops a watch that has not been repeated for a minute.
@@ -115,7 +115,7 @@ final class PendingBundle {
           handleResponse(sendNumber, response);
           if (response.getStatus() == SubmitResponse.Status.ACCEPTED
               && loop.getTimeMs() - copyTimeMs < SILENCE_TIMEOUT_MS) {
-            submitter.heldBundles.recordPromptAnswer(copyTimeMs);
+            submitter.heldBundles.recordPromptAnswer(copyTimeMs, loop.getTimeMs());
           }
         });
     scheduleCheck(submitter.getCommitTimeoutMs());
@@ -168,14 +168,18 @@ final class PendingBundle {
   void resubmitAfterFailure() {
     orderer.recordFailure();
     long silenceStartMs = loop.getTimeMs() - SILENCE_TIMEOUT_MS;
+    boolean mayBePaused =
+        orderer.isSilentSince(silenceStartMs) && !orderer.hasDisconnectedSince(sendTimeMs);
     boolean mayAllBePaused =
-        orderer.isSilentSince(silenceStartMs)
-            && !orderer.hasDisconnectedSince(sendTimeMs)
+        mayBePaused
             && topology.getHeightAdvanceTimeMs() < silenceStartMs + SILENCE_TIMEOUT_MS / 2
             && !submitter.heldBundles.hasPromptAnswerSince(silenceStartMs);
     if (mayAllBePaused && !submitter.tryStartStallProbe()) {
       submitter.heldBundles.addBundle(this);
       waitThroughStall(submitter.getCommitTimeoutMs());
+    } else if (mayBePaused && submitter.heldBundles.getResumptionDelayMs(loop.getTimeMs()) > 0) {
+      waitThroughStall(submitter.getCommitTimeoutMs());
+      handleOtherOrderersAnswer();
     } else {
       timeoutCount++;
       resubmit();
@@ -183,10 +187,10 @@ final class PendingBundle {
   }
 
   void handleOtherOrderersAnswer() {
-    if (loop.getTimeMs() - sendTimeMs > MIN_BACKLOG_STALL_MS) {
-      // Orderers that were paused together do not resume in the same millisecond.
+    long delayMs = submitter.heldBundles.getResumptionDelayMs(loop.getTimeMs());
+    if (delayMs > 0) {
       silenceTimer.cancel();
-      silenceTimer = loop.schedule(SILENCE_TIMEOUT_MS, this::resubmitIfStillSilent);
+      silenceTimer = loop.schedule(delayMs, this::resubmitIfStillSilent);
     } else {
       resubmitIfStillSilent();
     }
