@@ -74,12 +74,15 @@ public final class SandboxLauncher {
     }
     MemorySegment filter = SystemCallFilter.createProgram(arena);
     long ruleset = createRuleset(listReadablePaths(command.get(command.indexOf("-cp") + 1)));
-    limitResource(RLIMIT_NOFILE, MAX_OPEN_FILE_COUNT);
-    limitResource(RLIMIT_AS, MAX_ADDRESS_SPACE_BYTES);
     checkResult(prctl.invoke(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L));
     checkResult(syscall.invoke(LANDLOCK_RESTRICT_SELF, ruleset, 0L, 0L, 0L));
     checkResult(prctl.invoke(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, filter.address(), 0L, 0L));
-    var _ = execv.invoke(arguments.get(ADDRESS, 0), arguments);
+    // The limits come last, since this JVM may be unable to report a failure within them.
+    if (Files.isExecutable(Path.of(command.getFirst()))) {
+      limitResource(RLIMIT_NOFILE, MAX_OPEN_FILE_COUNT);
+      limitResource(RLIMIT_AS, MAX_ADDRESS_SPACE_BYTES);
+      var _ = execv.invoke(arguments.get(ADDRESS, 0), arguments);
+    }
     throw new IOException("cannot execute " + command.getFirst());
   }
 
