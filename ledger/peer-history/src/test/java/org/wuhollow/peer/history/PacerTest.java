@@ -80,6 +80,21 @@ class PacerTest {
     assertThat(simulateHistory(pacer, 0, 500)).isGreaterThan(0.8);
   }
 
+  /** The work that finds no core delays commits, which ends the credit of the idle time. */
+  @Test
+  void overloadAfterIdleTimeLeavesTheHistoryUnder200Ms() {
+    Pacer pacer = createPacer(2);
+    var _ = simulateHistory(pacer, 0, 100_000);
+
+    double sliceCount = 0;
+    for (int slice = 0; slice < 100_000; slice++) {
+      backlogNanos = queuedNanos;
+      sliceCount += simulateHistory(pacer, 2, 1);
+    }
+
+    assertThat(sliceCount * SLICE_NANOS).isPositive().isLessThan(200_000_000);
+  }
+
   private Pacer createPacer(int coreCount) {
     var ticker =
         new Ticker() {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.wuhollow.core.block.BlockHeader;
+import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.codec.MalformedDataException;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.peer.fixture.TestChain;
 import org.wuhollow.peer.fixture.TestLedger;
 import org.wuhollow.peer.fixture.TestTransaction;
+import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.StoredBlockList;
 import org.wuhollow.testsupport.ByteMutator;
 
@@ -28,10 +32,7 @@ class RecoveryFuzzTest {
         stripe.addBlocks(ledger.get().readBlock(height));
       }
     }
-    ByteMutator.Target target =
-        bytes ->
-            StripedReplay.verifyStripe(
-                BlockDownload.createRange(1, 3), StoredBlockList.parseFrom(bytes).getBlocksList());
+    ByteMutator.Target target = bytes -> verifyBlocks(StoredBlockList.parseFrom(bytes));
     target.acceptBytes(stripe.build().toByteString());
 
     assertThat(
@@ -42,5 +43,20 @@ class RecoveryFuzzTest {
                 InvalidProtocolBufferException.class,
                 MalformedDataException.class))
         .isPositive();
+  }
+
+  /**
+   * Applies the checks by which a replay blames a source: of its stripe, and of a refused block.
+   */
+  private void verifyBlocks(StoredBlockList stripe) {
+    NetworkConfiguration configuration = chain.getGenesis();
+    for (Block block :
+        StripedReplay.verifyStripe(BlockDownload.createRange(1, 3), stripe.getBlocksList())) {
+      BlockHeader header = BlockVerifier.verifyHeader(configuration, block.getSignedHeader());
+      BlockVerifier.verifyPayloads(header, block);
+      if (header.kind() == BlockHeader.Kind.CONFIGURATION) {
+        configuration = configuration.applyUpdate(block.getPayloads(0));
+      }
+    }
   }
 }

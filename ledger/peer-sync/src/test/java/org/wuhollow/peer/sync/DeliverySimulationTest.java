@@ -148,11 +148,12 @@ class DeliverySimulationTest {
     }
   }
 
-  @Test
-  void laggingPeersDoNotPileOntoAnyNode() {
+  @ParameterizedTest
+  @CsvSource({"0.44", "0.46"})
+  void laggingPeersDoNotPileOntoAnyNode(double medianSpeed) {
     DeliverySimulation network = startNetwork(60);
 
-    network.startNoise(0.44);
+    network.startNoise(medianSpeed);
     Measurement measurement = network.measureFor(90_000);
 
     assertThat(measurement.unreadyPeerCount()).isGreaterThan(100);

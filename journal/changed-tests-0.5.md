@@ -1,0 +1,65 @@
+# Changed tests of release 0.5
+
+Model-reviewed, by reading `git diff -M 45308202 b34a51dd`. The model wrote none of the changes. It ran only the cases whose numbers it gives.
+
+## Weaker
+
+| Test | Finding | State |
+|---|---|---|
+| `DeliverySimulationTest.laggingPeersDoNotPileOntoAnyNode` | Its median speed fell from 0.46 to 0.44 [after it had failed](slow-peers-and-links.md). | Restored: it runs both. At 0.44, 0.45, 0.455 and 0.46, 149, 135, 131 and 111 peers lag, and none has over 6 streams. |
+| `RecoveryFuzzTest` | The checks of signatures and payloads left `verifyStripe`, and so the fuzzed code. | Restored: each block of a mutated stripe goes through both again, with the same seed and count. |
+| The SDK's `OrdererFaultTest.doesNotMultiplyBacklogWhileAllOrderersArePaused` | New in this release. 35d7a1dc raised its limit from 11,000 to 12,000 ordered copies of 10,000 operations, without a reason. | The SDK ordered 11,454. It was then fixed, and the limit is 11,000 again. |
+| `RestartTest.quorumOutlivesTheOwnPeers…`, `MarkerHolderScenarioTest.bareQuorumWithoutThePeersOfTwoMembers…` | Weaker in availability, as the product is: a `bft` vote also waits for 2f other members. Ordering stops at the same step, but five and all running orderers need the vouch, instead of two and one. | The cost of that fix. |
+| `MembershipPartitionTest` | The founders no longer start a new network beside silent peers, since a first start waits for all. They restart beside them. The replacement's own peer is given the update. Stricter: a `bft` founder must resume without its own peer. | The cost of that fix. |
+| `ThreeMemberRestartTest`, `MarkerHolderScenarioTest.ordererWithProvisionalMarkers…`, `orderersContinueTheKeptChain…` | Expected failures that now assert the wait and its remedy, or have the operators' record in their setup. | The waits remain, as limits. |
+
+## As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| The SDK's `OrdererFaultTest` (earlier cases), `SharedDelayTest`, `ReferenceSetupTest`, `CpuBoundOverloadTest`, `ForeignResponseTest` | Stricter: new cases, and a recovery phase. `SharedDelayTest` is new, and its one changed bound fell from 4 to 2 s. |
+| `SharedOverloadTest`, `SharedValidatorModel` | Stricter: the same seed, workload and bounds, and no refusal after the overload. |
+| `CpuBoundNetwork`, `CpuBoundPeer`, the SDK's fakes and `SimulatedEventLoop` | The modelled orderers now refuse after 900 ms, and nodes report their queues, as real ones do. Costs and speeds are the same. Other additions are off by default. |
+| `ScriptedNetwork`, `SimulatedPeer`, `SimulatedPeerProcess`, `SimulatedSources`, `PeerDeliveryServiceTest`, `InMemoryFileSystem` | As strict: new interfaces, and options that are off by default. |
+| All `pom.xml` files, `.ci`, `bin/test` | Only versions, dependencies and a compiler release. No test is excluded. |
+| `OrdererBenchmark`, the chaos tool's `MarkerWriter` | As strict: a shared helper, and a record's new field. |
+| `RestartScenarioTest` | Stricter: three expected failures pass unchanged, and there are new cases. |
+| `ordering/models` | Stricter: three new models. Every earlier configuration and mutation remains, and the changes to `restart-markers.pml` and `restored-orderers.pml` need new parameters. `restored-nodes.pml` was read only in part. |
+| Promise check | Stricter: an approval that races with an enrollment is a violation again, and revocations have a check and a round. `readers.py` follows the longer cursor. The new `recorded-run.jsonl.xz` was not compared with the old one. |
+| `CommandOutcomeTest`, `CsvTest`, `DeviceKeyTest`, `ReaderAccessTest`, `ReplicaTest`, `WarmUpTest`, `IdentityLimitsTest` | Stricter: only further cases and assertions. |
+| `ScriptedNodeReaderTest` | As strict. Its scripted headers now form a chain. |
+| `DiscardedUpdateTest`, `ForkedPeerTest`, `FixtureNetwork` | As strict. Their restored or copied nodes now wait for a vouch, and the first two assert the wait's reason. No fixture starts without one any more. |
+| The system tests' `OrdererFaultTest` | Stricter: the peer must resume without a restart, and commit the replacement. The halt at a head that no vouch gave up moved to `SynchronizerTest`. |
+| `DeclaredContract`, `FixtureGenerator`, `FormatCompatibilityTest` | Stricter: there are fixtures of 0.3.0 and 0.4.0. |
+| `ConsoleTest` | As strict. The customer is enrolled without a role, as in the guide. |
+| `CustomerScenarioTest` | Changed outcome: a customer's references are apart from its member's. Both guesses of the amount still get the same answer. |
+| `WebClientsTest`, `HttpServerTest` | As strict for the new limit of 32 KiB of headers. The second checks both sides of it. |
+| `ActivationTest`, `MixedCluster`, `OpenBusiness`, `PreviousRelease`, `RollingUpgradeScenario` | Stricter: they start from 0.3.0, with every earlier step, and from 0.4.0. |
+| `PreviousGrainJarTest` | Stricter, for both releases. It skips the JARs that a JAR nests, whose timestamps differ. |
+
+Of the other modules' unit tests, the model read only the removed lines, and gives no verdict. It did not read new test files, or the browser scripts.
+
+## The changes from c411805a to c606ba26
+
+The model read every hunk with a removed line in all modules' tests, checks and models. Those above are not repeated. All others are as strict or stricter, except for these.
+
+| Test | Finding |
+|---|---|
+| `LaggingPeerTest.revokedIdentityReadsNothingAtACutOffPeer` | Weaker than the expected failure that it was: its fake peer now refuses, so it tests only the SDK. `SynchronizerTest` tests the peer's lease, which leaves up to 5 s. |
+| `RejectionRecordTest.rejectionStandsOnlyIf…` | It expects the flag of rules version 5 for a failed delta, and has no case of version 4. `ValidityRulesTest` has both. |
+| `ValidatorFuzzTest` | Stricter by rules version 5. There, any conflict satisfies the assertion that a delta has failed. |
+| `LoanRepaymentsTest`, `SortedRunStateStoreTest` | Three expected failures are deleted. `GrainLoansViewTest` and `DeletedKeysTest` replace them, and were not read. |
+| `FaultyMemberTest`, `CorrectionOperationsTest`, `CsvTest`, `ReportEventProofTest`, `DealPlanTest`, `ForkedPeerTest` | Changed outcomes or arguments, which follow fixes. The assertions are as specific. |
+
+## What was weaker in release 0.4
+
+[That release's review](changed-tests-0.4.md) left these.
+
+| Test | State |
+|---|---|
+| Promise check, `approvals` | Strict again. |
+| Promise check, the model of loans | Its three cases are what [the manual](../docs/reference/loans.md#disputes) specifies. |
+| `PacerTest` | Restored: a new case lets the queued work delay commits, and allows the history under 0.2 s of an overload after idle time. |
+| `BlockTimeTest` | Still weaker, [by design](block-time.md): without reports from peers, orderers whose clocks step date no block for 50 s, where they used to date it rightly. |
+| `InstalledContractTest` | Still weaker: each pool has its own bound, and that of functions is 4 from 16 cores on. A total of 2 would need the reports in the functions' pool. |
+| `LayeringTest` | Unchanged, so still weaker by three dependencies, each confined to one package. |
