@@ -109,7 +109,22 @@ final class IndexRun implements Closeable {
     }
   }
 
+  /** Marks the run as damaged if its file lacks pages. */
+  void checkSize() throws IOException {
+    if (file.countPages() < countPages()) {
+      try {
+        var _ = readPages(file.countPages(), 1);
+      } catch (DamagedRunException _) {
+        // The read has marked the run for a repair.
+      }
+    }
+  }
+
+  /** Does nothing for a damaged run, whose header may claim a filter that the file lacks. */
   void loadFilter() {
+    if (isDamaged()) {
+      return;
+    }
     var loaded = new KeyFilter(header.filterCapacity());
     try {
       PageCursor pages = new PageCursor(header.getFirstFilterPage(), countPages());

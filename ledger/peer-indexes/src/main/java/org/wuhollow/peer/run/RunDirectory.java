@@ -351,7 +351,9 @@ public final class RunDirectory<E extends RunEntry<E>> implements Closeable {
       if (!header.owner().equals(owner)) {
         throw new DamagedRunException(file, "it belongs to another network or organization");
       }
-      return new IndexRun(file, header);
+      var run = new IndexRun(file, header);
+      run.checkSize();
+      return run;
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
