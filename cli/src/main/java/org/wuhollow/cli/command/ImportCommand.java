@@ -113,7 +113,7 @@ final class ImportCommand implements Callable<Integer>, OutcomeCommand {
         errors.addAll(plan.errors());
         amountsByCurrency = errors.isEmpty() ? plan.sumAmountsByCurrency() : Map.of();
         var pendingRequests = ledger.fetchPendingRequests();
-        FundsCheck funds = ledger.createFundsCheck();
+        FundsCheck funds = ledger.createFundsCheck(reader);
         importRows(
             rowCount,
             plan.deals(),

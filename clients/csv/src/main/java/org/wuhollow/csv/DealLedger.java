@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,9 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.Query;
+import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.client.reader.ReportPage;
+import org.wuhollow.client.reader.ReportQuery;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.core.transaction.OperationResults;
 import org.wuhollow.grain.GrainContract;
@@ -44,7 +48,7 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
   }
 
   /** Returns a check that {@link #compareRow} fills. */
-  public FundsCheck createFundsCheck() {
+  public FundsCheck createFundsCheck(LedgerReader reader) {
     String customer =
         identity.name().equals(ClientIdentity.ADMIN_NAME)
             ? ""
@@ -56,6 +60,7 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
                 .orElse("");
     return new FundsCheck(
         (function, arguments) -> runQuery(GrainContract.NAME, function, arguments),
+        () -> fetchCorrespondents(reader),
         client.getOrganizationId(),
         customer);
   }
@@ -141,14 +146,35 @@ public record DealLedger(LedgerClient client, ClientIdentity identity, Duration 
     };
   }
 
+  private List<JsonNode> fetchCorrespondents(LedgerReader reader) {
+    ReportQuery query =
+        ReportQuery.of(GrainContract.NAME, "correspondents", Map.of())
+            .withMinHeight(client.getHeight())
+            .withTimeout(timeout);
+    List<JsonNode> rows = new ArrayList<>();
+    ReportPage page;
+    do {
+      page = reader.runReport(query);
+      parseJson(page.json()).path("rows").forEach(rows::add);
+      query = query.withCursor(page.nextCursor());
+    } while (!page.isLast());
+    return rows;
+  }
+
+  private static JsonNode parseJson(String text) {
+    try {
+      return JSON.readTree(text);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private Optional<JsonNode> runQuery(
       String contract, String function, Map<String, String> arguments) {
     Query query = Query.of(identity, contract, function, arguments).withTimeout(timeout);
     try {
       return Optional.of(
-          JSON.readTree(createCalls().awaitRead(() -> client.evaluate(query)).getText()));
-    } catch (JsonProcessingException e) {
-      throw new UncheckedIOException(e);
+          parseJson(createCalls().awaitRead(() -> client.evaluate(query)).getText()));
     } catch (LedgerException e) {
       if (!isRefusal(e)) {
         throw e;

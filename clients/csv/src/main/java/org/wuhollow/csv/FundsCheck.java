@@ -1,6 +1,7 @@
 package org.wuhollow.csv;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -8,12 +9,16 @@ import com.google.common.util.concurrent.UncheckedExecutionException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.wuhollow.grain.model.Money;
 
 /**
@@ -27,20 +32,66 @@ public final class FundsCheck {
   }
 
   /** {@code description} is the same for every spelling of the account. */
-  private record Balance(String description, String currency, BigDecimal amount) {}
+  private record Balance(
+      String description, String bank, String owner, String currency, BigDecimal amount) {}
 
-  /** The most that a deal has taken from an account, which it reaches in {@code call}. */
-  private record Outflow(Balance balance, BigDecimal amount, PlannedDeal.Call call) {}
+  /** A debit of an account, or if {@code amount} is negative a credit. */
+  private record Leg(Balance balance, BigDecimal amount) {}
+
+  /**
+   * What a deal takes from an account.
+   *
+   * @param peak the most at any step, which it reaches in {@code call}
+   */
+  private record Outflow(Balance balance, BigDecimal net, BigDecimal peak, PlannedDeal.Call call) {
+    Outflow append(Outflow next) {
+      BigDecimal nextPeak = net.add(next.peak);
+      return new Outflow(
+          balance,
+          net.add(next.net),
+          peak.max(nextPeak),
+          nextPeak.compareTo(peak) > 0 ? next.call : call);
+    }
+  }
+
+  /** What deals need in their worst order: all they keep, and the most that one of them returns. */
+  private record Need(BigDecimal kept, BigDecimal returned) {
+    static Need of(Outflow outflow) {
+      BigDecimal kept = outflow.net().max(BigDecimal.ZERO);
+      return new Need(kept, outflow.peak().subtract(kept).max(BigDecimal.ZERO));
+    }
+
+    Need add(Need other) {
+      return new Need(kept.add(other.kept), returned.max(other.returned));
+    }
+
+    BigDecimal computeTotal() {
+      return kept.add(returned);
+    }
+  }
 
   private final Queries queries;
+
+  /** Keeps a failure too, or each waiting row would repeat the report in turn. */
+  private final Supplier<CompletableFuture<List<JsonNode>>> correspondents;
+
   private final String ownerId;
   private final String confinedCustomer;
   private final LoadingCache<Map<String, String>, Optional<Balance>> balancesByArguments =
       CacheBuilder.newBuilder().build(CacheLoader.from(this::fetchBalance));
   private final Map<String, List<Outflow>> outflowsByReference = new ConcurrentHashMap<>();
 
-  /** {@code confinedCustomer} is empty unless the identity is confined. */
-  FundsCheck(Queries queries, int ownerId, String confinedCustomer) {
+  /**
+   * @param correspondents returns the rows of that report for the member, which only a bank needs
+   * @param confinedCustomer empty unless the identity is confined
+   */
+  FundsCheck(
+      Queries queries,
+      Supplier<List<JsonNode>> correspondents,
+      int ownerId,
+      String confinedCustomer) {
+    this.correspondents =
+        Suppliers.memoize(() -> CompletableFuture.supplyAsync(correspondents, Runnable::run))::get;
     this.queries = queries;
     this.ownerId = Integer.toString(ownerId);
     this.confinedCustomer = confinedCustomer;
@@ -51,29 +102,13 @@ public final class FundsCheck {
    * later balance could lack what an earlier run's transaction has paid for this deal meanwhile.
    */
   void addDeal(PlannedDeal deal) {
-    Map<String, BigDecimal> netDebits = new HashMap<>();
     Map<String, Outflow> outflows = new HashMap<>();
     for (PlannedDeal.Call call : deal.calls()) {
-      Balance debited = findDebitedBalance(call).orElse(null);
-      if (debited == null) {
-        continue;
-      }
-      BigDecimal amount = new BigDecimal(call.arguments().get(getAmountColumn(call)));
-      var outflow =
-          new Outflow(
-              debited, netDebits.merge(debited.description(), amount, BigDecimal::add), call);
-      if (outflow.amount().signum() > 0) {
+      for (Leg leg : listLegs(call, deal.calls().size() > 1)) {
         outflows.merge(
-            debited.description(),
-            outflow,
-            (earlier, later) -> later.amount().compareTo(earlier.amount()) > 0 ? later : earlier);
-      }
-      // Only a later row of the same deal is sure to find this credit.
-      if (!call.equals(deal.calls().getLast())) {
-        findCreditedBalance(call)
-            .ifPresent(
-                credited ->
-                    netDebits.merge(credited.description(), amount.negate(), BigDecimal::add));
+            leg.balance().description(),
+            new Outflow(leg.balance(), leg.amount(), leg.amount(), call),
+            Outflow::append);
       }
     }
     outflowsByReference.put(deal.reference(), List.copyOf(outflows.values()));
@@ -87,24 +122,24 @@ public final class FundsCheck {
         newDeals.stream()
             .flatMap(deal -> outflowsByReference.getOrDefault(deal.reference(), List.of()).stream())
             .toList();
-    Map<String, BigDecimal> totals = new HashMap<>();
-    List<Outflow> firstUncovered = new ArrayList<>();
-    Set<String> shortAccounts = new HashSet<>();
+    Map<String, Need> needs = new HashMap<>();
+    Map<String, Outflow> firstUncovered = new LinkedHashMap<>();
     for (Outflow outflow : outflows) {
       Balance balance = outflow.balance();
-      if (totals
-                  .merge(balance.description(), outflow.amount(), BigDecimal::add)
-                  .compareTo(balance.amount())
-              > 0
-          && shortAccounts.add(balance.description())) {
-        firstUncovered.add(outflow);
+      if (needs
+              .merge(balance.description(), Need.of(outflow), Need::add)
+              .computeTotal()
+              .compareTo(balance.amount())
+          > 0) {
+        firstUncovered.putIfAbsent(balance.description(), outflow);
       }
     }
-    return firstUncovered.stream()
+    return firstUncovered.entrySet().stream()
         .map(
-            outflow ->
+            entry ->
                 createError(
-                    outflow, totals.getOrDefault(outflow.balance().description(), BigDecimal.ZERO)))
+                    entry.getValue(),
+                    Objects.requireNonNull(needs.get(entry.getKey())).computeTotal()))
         .toList();
   }
 
@@ -119,6 +154,66 @@ public final class FundsCheck {
                 balance.currency(),
                 balance.description(),
                 balance.amount().toPlainString()));
+  }
+
+  /** Returns those of readable accounts, in the order of the contract. */
+  private List<Leg> listLegs(PlannedDeal.Call call, boolean includesPayee) {
+    Balance payer = findDebitedBalance(call).orElse(null);
+    if (payer == null) {
+      return List.of();
+    }
+    BigDecimal amount = new BigDecimal(call.arguments().get(getAmountColumn(call)));
+    List<Leg> legs = new ArrayList<>(List.of(new Leg(payer, amount)));
+    findCorrespondent(call, payer)
+        .ifPresent(
+            agreement -> {
+              findBalance(
+                      call, payer.bank(), payer.bank(), "", agreement.path("bank_account").asText())
+                  .ifPresent(balance -> legs.add(new Leg(balance, amount.negate())));
+              findBalance(
+                      call,
+                      agreement.path("correspondent").asText(),
+                      payer.bank(),
+                      "",
+                      agreement.path("account").asText())
+                  .ifPresent(balance -> legs.add(new Leg(balance, amount)));
+            });
+    if (includesPayee) {
+      findCreditedBalance(call).ifPresent(balance -> legs.add(new Leg(balance, amount.negate())));
+    }
+    return legs;
+  }
+
+  /** Only the two banks can read the accounts of their agreement. */
+  private Optional<JsonNode> findCorrespondent(PlannedDeal.Call call, Balance payer) {
+    boolean isPayersBank = payer.bank().equals(payer.owner());
+    Optional<String> payeeBank =
+        call.function().equals("settle_trade")
+            ? findOfferBank(call.arguments())
+            : Optional.ofNullable(call.arguments().get("to_bank"));
+    return payeeBank
+        .filter(
+            bank ->
+                confinedCustomer.isEmpty()
+                    && !bank.equals(payer.bank())
+                    && (isPayersBank || bank.equals(payer.owner())))
+        .flatMap(
+            bank ->
+                listCorrespondents().stream()
+                    .filter(
+                        row ->
+                            row.path("bank").asText().equals(payer.bank())
+                                && row.path("correspondent").asText().equals(bank)
+                                && row.path("currency").asText().equals(payer.currency()))
+                    .findFirst());
+  }
+
+  private List<JsonNode> listCorrespondents() {
+    try {
+      return correspondents.get().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   private Optional<Balance> findDebitedBalance(PlannedDeal.Call call) {
@@ -194,6 +289,8 @@ public final class FundsCheck {
             account ->
                 new Balance(
                     describeAccount(account),
+                    account.path("bank").asText(),
+                    account.path("owner").asText(),
                     account.path("currency").asText(),
                     new BigDecimal(account.path("balance").asText())));
   }

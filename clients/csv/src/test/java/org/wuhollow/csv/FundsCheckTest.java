@@ -28,6 +28,7 @@ final class FundsCheckTest {
   private final Caller bank = harness.addOrganization("bank", "bank");
   private final Caller trader = harness.addOrganization("trader", "trader");
   private final Caller elevator = harness.addOrganization("elevator", "warehouse");
+  private Caller importer = trader;
   private String confinedCustomer = "";
 
   @BeforeEach
@@ -101,9 +102,54 @@ final class FundsCheckTest {
         .isEmpty();
   }
 
+  @Test
+  void bankCoversItsPaymentsAtAnotherBankFromItsCorrespondentAccount() {
+    Caller otherBank = harness.addOrganization("other", "bank");
+    invoke(otherBank, "open_account account=nostro owner=bank");
+    invoke(otherBank, "deposit_cash account=nostro owner=bank amount=25");
+    invoke(bank, "open_account account=main owner=bank");
+    invoke(bank, "deposit_cash account=main owner=bank amount=10");
+    invoke(bank, "set_correspondent bank=other account=nostro bank_account=main limit=99");
+    importer = bank;
+    // The account "main" pays itself, as the agreement's bank_account.
+    String payment = PAY + " to_bank=other amount=10";
+
+    assertThat(findErrors(payment, payment)).isEmpty();
+    assertThat(findErrors(payment, payment, payment))
+        .singleElement()
+        .asString()
+        .contains("row 3", "30.00 USD", "account nostro of bank at other");
+  }
+
+  private List<JsonNode> listCorrespondents() {
+    return harness.listEntries().stream()
+        .filter(entry -> entry.key().startsWith("correspondent/"))
+        .map(
+            entry ->
+                new GrainContract()
+                    .getRecordFormatter()
+                    .formatValue(entry.key(), entry.value(), id -> id == 1 ? "bank" : "other")
+                    .orElseThrow())
+        .map(FundsCheckTest::parseJson)
+        .toList();
+  }
+
+  private static JsonNode parseJson(String text) {
+    try {
+      return new ObjectMapper().readTree(text);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Semicolons separate the calls of a deal. */
   private List<String> findErrors(String... deals) {
-    var check = new FundsCheck(this::runQuery, trader.organization().id(), confinedCustomer);
+    var check =
+        new FundsCheck(
+            this::runQuery,
+            this::listCorrespondents,
+            importer.organization().id(),
+            confinedCustomer);
     List<PlannedDeal> planned = new ArrayList<>();
     int rowNumber = 0;
     for (String deal : deals) {
@@ -129,16 +175,13 @@ final class FundsCheckTest {
   private Optional<JsonNode> runQuery(String function, Map<String, String> arguments) {
     try {
       return Optional.of(
-          new ObjectMapper()
-              .readTree(
-                  harness.query(
-                      trader,
-                      function,
-                      arguments.entrySet().stream().map(Object::toString).toArray(String[]::new))));
+          parseJson(
+              harness.query(
+                  importer,
+                  function,
+                  arguments.entrySet().stream().map(Object::toString).toArray(String[]::new))));
     } catch (ContractRejection _) {
       return Optional.empty();
-    } catch (JsonProcessingException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
