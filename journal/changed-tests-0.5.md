@@ -63,3 +63,19 @@ The model read every hunk with a removed line in all modules' tests, checks and 
 | `BlockTimeTest` | Still weaker, [by design](block-time.md): without reports from peers, orderers whose clocks step date no block for 50 s, where they used to date it rightly. |
 | `InstalledContractTest` | Still weaker: each pool has its own bound, and that of functions is 4 from 16 cores on. A total of 2 would need the reports in the functions' pool. |
 | `LayeringTest` | Unchanged, so still weaker by three dependencies, each confined to one package. |
+| The [checker of reads](read-fault-tests.md) | It is not in the repository. The promise check already failed a leak, but it too accepted `null` for another member's public balance. Now that is a difference, in queries until an upgrade's last update, and in reports until its first. |
+
+The first attempt required every public amount until the last update. In an upgrade from 0.3.0, the report `accounts` then had about 1,200 such balances as `null`, while `get_account` showed them.
+That run was cut off before its checks, so the new rule has only a unit test, and a count of that run's answers: none of about 6,000 balances that it covers was `null`.
+
+## Reproductions that could no longer set up their faults
+
+Adapted copies ran on real processes. They are not in the repository.
+
+| Case | Adaptation | Result |
+|---|---|---|
+| [A snapshot keeps forked blocks](bugs/snapshot-keeps-forked-blocks.md) | A vouch makes the fork, as in `ForkedPeerTest`. | The peer halts. Without the checks of the chain, it called a confirmed deposit expired. |
+| A bank rewrites a loan's record | A dispute replaces the tender. | It commits at the first call, among 11,000 valid rewrites. |
+| A removed warehouse's receipts | The proof is of the report `receipt`, since `search` has none. | Passes. |
+| [Flipped bits in an index](bugs/damaged-report-index.md) | They are in the history's files. | The history is rebuilt, and no answer is wrong. |
+| An unreadable last or middle page of an index | The same, with a real EIO. | **Both failed:** after the fix for a shortage of descriptors, the peer stayed ready and never rebuilt its history. They pass since cc4ebfaa. |

@@ -14,6 +14,7 @@ from promise_check.ledger import Entry, Ledger
 from promise_check.markers import MarkerScanner, compute_marker_readers
 from promise_check.network import BANK, CLERK, CONFINED_IDENTITY, MEMBERS, format_cents, parse_cents
 from promise_check.records import Json, Record, get_position, load_records
+from promise_check.views import compare_query, compare_report
 
 SERIALIZED_RECORDS = pickle.dumps(load_records(Path(__file__).with_name("recorded-run.jsonl.xz")))
 
@@ -350,6 +351,27 @@ class CheckTest(unittest.TestCase):
                 run = Run()
                 mutate(run)
                 self.assertIsNotNone(next(CHECKS[name](Ledger(run.records)), None))
+
+    def test_null_for_a_public_balance_is_a_difference(self) -> None:
+        ledger = Run().ledger
+        query = next(
+            query
+            for query in ledger.list_successes("query")
+            if query.name == "get_account" and query.identity != CONFINED_IDENTITY
+            if query.body["result"]["balance"] is None
+        )
+        page = next(
+            page
+            for page in ledger.list_successes("report")
+            if page.name == "accounts" and "cursor" not in page.arguments
+            if any(row["balance"] is None for row in page.body["rows"])
+        )
+
+        ledger.activation.body["height"] = max(ledger.blocks)
+        self.assertEqual(1, len(list(compare_query(ledger, query))))
+        self.assertEqual([], list(compare_report(ledger, [page])))
+        ledger.first_update_height = page.height + 1
+        self.assertNotEqual([], list(compare_report(ledger, [page])))
 
     def test_scanner_finds_each_encoding_at_each_alignment(self) -> None:
         cents = 2**45 + 300

@@ -67,6 +67,9 @@ class Ledger:
         # The last read of each block counts, since it follows all faults.
         self.blocks = {block.height: block.body for block in self.list_successes("block")}
         self.activation = self.list_records("activation")[0]
+        self.first_update_height = min(
+            (height for height, block in self.blocks.items() if block["configuration"]), default=0
+        )
         self.store = Store()
         self.entries: list[Entry] = []
         self.holders: dict[str, Entry] = {}  # By key. The workload's keys are globally unique.

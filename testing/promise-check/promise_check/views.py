@@ -7,7 +7,7 @@ from typing import Any
 from .ledger import Entry, Ledger
 from .markers import SECRET_PARAMETERS
 from .model import Amount, Loan, Posting, Receipt, Transaction
-from .network import BANK, CONFINED_IDENTITY, Account, parse_cents
+from .network import BANK, CONFINED_IDENTITY, MEMBERS, Account, parse_cents
 from .records import END_OF_BLOCK, Json, Record
 
 # These statuses depend on the reader's clock.
@@ -43,8 +43,9 @@ def compare_values(expected: Any, actual: Any, viewer: str, path: str = "") -> I
         yield Difference(f"{path} is {actual}, expected {expected}")
 
 
-def describe_account(state: Transaction, account: Account) -> Json:
-    readers = frozenset((account.bank, account.owner))
+def describe_account(state: Transaction, account: Account, hides_public_balance: bool) -> Json:
+    is_shown_to_all = not state.is_activated and not hides_public_balance
+    readers = frozenset(MEMBERS if is_shown_to_all else (account.bank, account.owner))
     balance = Amount(state.get_value("balance", account), readers, state.is_activated)
     return account._asdict() | {"balance": balance}
 
@@ -81,7 +82,7 @@ def compare_query(ledger: Ledger, query: Record) -> Iterator[Difference]:
     state, arguments = ledger.get_state(query.height), query.arguments
     expected = None
     if query.name == "get_account" and state.get_value("balance", Account(**arguments)) is not None:
-        expected = describe_account(state, Account(**arguments))
+        expected = describe_account(state, Account(**arguments), hides_public_balance=False)
         expected["frozen"] = state.get_value("freeze", Account(**arguments)) or None
     elif query.name == "get_receipt" and (value := state.get_value("receipt", arguments["serial"])):
         expected = describe_receipt(arguments["serial"], value)
@@ -111,8 +112,8 @@ def describe_statement(ledger: Ledger, account: Account, height: int) -> list[Js
     return rows[::-1]
 
 
-def describe_unordered_rows(state: Transaction, report: Record) -> list[Json]:
-    arguments = report.arguments
+def describe_unordered_rows(ledger: Ledger, height: int, report: Record) -> list[Json]:
+    state, arguments = ledger.get_state(height), report.arguments
     if report.name == "holdings":
         return [
             describe_receipt(serial, receipt)
@@ -125,8 +126,9 @@ def describe_unordered_rows(state: Transaction, report: Record) -> list[Json]:
             for name, loan in list_values(state, "loan")
             if loan.borrower == arguments["party"] and loan.status == "open"
         ]
+    # Reports hide others' balances from an upgrade's first update on, and queries from its last.
     return [
-        describe_account(state, account)
+        describe_account(state, account, hides_public_balance=height >= ledger.first_update_height)
         for account, _ in list_values(state, "balance")
         if report.name == "state" or BANK in (account.bank, account.owner)
     ]
@@ -148,7 +150,7 @@ def compare_report(ledger: Ledger, pages: list[Record]) -> Iterator[Difference]:
         expected = describe_statement(ledger, account, height)[: None if is_complete else len(rows)]
     else:
         names = set(map(get_row_name, rows))
-        expected = describe_unordered_rows(ledger.get_state(height), first)
+        expected = describe_unordered_rows(ledger, height, first)
         expected = [row for row in expected if is_complete or get_row_name(row) in names]
         expected, rows = sorted(expected, key=get_row_name), sorted(rows, key=get_row_name)
     yield from compare_values(expected, rows, get_viewer(first), "rows")
