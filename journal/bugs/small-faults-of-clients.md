@@ -8,6 +8,7 @@
 | `list_approvals` failed if a decided request's block was offline | It asked who had taken the reference, and needs only to know that it is taken. | It asks the index alone. | `LimitCheckTest.listOmitsARequestWhoseDecisionIsInAnOfflineBlock`, `CustomerReferencesTest` |
 | A renewal without an ID token ended the session | Only ID tokens were read. | A signed access token serves. An opaque one cannot, since gateways keep no session. | `OpenIdProviderTest` |
 | A gateway answered 400 if its only peer's clock was off | A refusal by all peers was taken as proof that the client's clock is wrong. The token check then also took it for a refusal of the request, and let reads pass. | It is `UNAVAILABLE`. A client with a wrong clock now waits for its retries. | `FaultyMemberTest.clockSkewAtAllPeersIsNoErrorOfTheRequest` |
+| A signer's own exception held up the other identities of its bundle | Only `SignerException` was expected. | `SigningKey` wraps the others. | `SignerFaultTest.anyExceptionOfASignerRefusesOnlyItsOperations` |
 | `bench` offered nothing once its member had no receipt | The arrival went to a holder for which no host acted. | A host without any receipt reports its share as refused. | `GeneratorTest.soleHostThatHasTransferredAllItsReceiptsReportsRefusals` |
 | `identity enroll` accepted a misspelled role | Any text is a role, but only the organization's have an effect. | The command refuses others. | `BadInputTest.misspelledRoleIsRefused` |
 | A report's unknown parameter exited with 1 | The peer's refusal was no usage error. | It exits with 2. | `ReportEventProofTest` |

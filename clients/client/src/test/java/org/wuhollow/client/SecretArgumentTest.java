@@ -143,10 +143,13 @@ class SecretArgumentTest extends SimulatedClientTest {
                 next ->
                     next.getOrganizationsBuilder(1)
                         .addEncryptionKeys(EncryptionKey.generate().getPublicKey())));
+    List<ByteString> earlierBundles = new ArrayList<>();
+    loop.schedule(199, () -> earlierBundles.addAll(listReceivedBundles()));
     loop.schedule(3_000, () -> ledger.setStalled(false));
 
     assertThat(runExpecting(Outcome.Committed.class, PAYMENT).orderedAttemptCount()).isEqualTo(2);
 
+    assertThat(listReceivedBundles()).containsOnlyOnce(earlierBundles.getFirst());
     assertThat(ledger.verdicts.values())
         .extracting(TransactionStatus::getFlag)
         .containsExactlyInAnyOrder(ValidityFlag.CANCELLED, ValidityFlag.VALID);

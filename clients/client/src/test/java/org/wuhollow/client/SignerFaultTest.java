@@ -30,6 +30,7 @@ class SignerFaultTest extends SimulatedClientTest {
   private static final class FakeDevice implements Signer {
     private final SigningKey key = FakeNetwork.IDENTITY.signingKey();
     boolean isAvailable = true;
+    RuntimeException failure = new SignerException("the device is removed");
 
     @Override
     public VerifyingKey getVerifyingKey() {
@@ -39,7 +40,7 @@ class SignerFaultTest extends SimulatedClientTest {
     @Override
     public byte[] signMessage(byte[] message) {
       if (!isAvailable) {
-        throw new SignerException("the device is removed");
+        throw failure;
       }
       byte[] encoded = key.toPkcs8();
       byte[] seed =
@@ -70,6 +71,12 @@ class SignerFaultTest extends SimulatedClientTest {
     device.isAvailable = true;
     runExpecting(Outcome.Committed.class, createOperation("a0"));
     assertThat(ledger.getCounter("a0").value()).isEqualTo(1);
+  }
+
+  @Test
+  void anyExceptionOfASignerRefusesOnlyItsOperations() {
+    device.failure = new IllegalStateException("the device is removed");
+    refusesOnlyTheOperationsOfTheFailedDevice(10);
   }
 
   @Test

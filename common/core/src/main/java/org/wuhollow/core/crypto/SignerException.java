@@ -7,4 +7,8 @@ public final class SignerException extends RuntimeException {
   public SignerException(String message) {
     super(message);
   }
+
+  SignerException(RuntimeException cause) {
+    super(cause.getMessage() == null ? cause.toString() : cause.getMessage(), cause);
+  }
 }

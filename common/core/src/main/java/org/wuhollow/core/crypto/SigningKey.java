@@ -56,7 +56,14 @@ public final class SigningKey {
 
   /** Throws {@link SignerException} if the key's device is unavailable. */
   public ByteString sign(SignatureDomain domain, Hash networkId, ByteString payload) {
-    return UnsafeByteOperations.unsafeWrap(
-        signer.signMessage(domain.createMessage(networkId, payload)));
+    byte[] message = domain.createMessage(networkId, payload);
+    try {
+      return UnsafeByteOperations.unsafeWrap(signer.signMessage(message));
+    } catch (SignerException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // An application's signer can pass on the exception of its device's library.
+      throw new SignerException(e);
+    }
   }
 }
