@@ -138,11 +138,13 @@ class SecretArgumentTest extends SimulatedClientTest {
     ledger.setStalled(true);
     loop.schedule(
         200,
-        () ->
-            network.changeConfiguration(
-                next ->
-                    next.getOrganizationsBuilder(1)
-                        .addEncryptionKeys(EncryptionKey.generate().getPublicKey())));
+        () -> {
+          network.changeConfiguration(
+              next ->
+                  next.getOrganizationsBuilder(1)
+                      .addEncryptionKeys(EncryptionKey.generate().getPublicKey()));
+          var _ = client.refreshConfiguration();
+        });
     List<ByteString> earlierBundles = new ArrayList<>();
     loop.schedule(199, () -> earlierBundles.addAll(listReceivedBundles()));
     loop.schedule(3_000, () -> ledger.setStalled(false));
