@@ -6,4 +6,6 @@
 
 **Fix.** That half of the digest covers the configuration's number, and so every present and future setting. After any update, an operation whose effects derive from its ID or time needs a new preview.
 
-**Test.** `PreviewConditionTest`.
+A second tester found that the other half had the members' version, which is no effect. Any member's key rotation therefore failed every previewed approval request. That half no longer has it.
+
+**Test.** `PreviewConditionTest`, `LimitCheckTest.keyRotationLeavesAPreviewedRequestApprovable`.

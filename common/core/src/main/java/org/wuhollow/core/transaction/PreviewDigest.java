@@ -87,7 +87,7 @@ public final class PreviewDigest {
             result.secrets().isEmpty() ? result.returnValue() : encodeSecrets(result),
             result.kind(),
             TimeBounds.UNBOUNDED,
-            result.membersVersion(),
+            /* membersVersion= */ 0,
             ResultSecrets.NONE));
   }
 

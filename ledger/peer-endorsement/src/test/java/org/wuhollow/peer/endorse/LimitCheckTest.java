@@ -500,6 +500,15 @@ class LimitCheckTest {
   }
 
   @Test
+  void keyRotationLeavesAPreviewedRequestApprovable() {
+    String id = filePreviewedCall(PAY + "300", previewCall(PAY + "300"));
+
+    network.addEncryptionKey();
+
+    approveRequest("1/admin", id, "r", PAY + "300");
+  }
+
+  @Test
   void laterPreviewReplacesThatOfARequestButARepeatWithoutOneDoesNot() {
     String id = fileOffer(previewOffer());
     network.commitCalls("1/admin", OFFER);
@@ -599,21 +608,31 @@ class LimitCheckTest {
   }
 
   private String previewOffer() {
+    return previewCall(OFFER);
+  }
+
+  private String previewCall(String call) {
     Map<String, String> arguments =
-        Splitter.on(' ').withKeyValueSeparator('=').split(OFFER.substring(OFFER.indexOf(' ') + 1));
+        Splitter.on(' ').withKeyValueSeparator('=').split(call.substring(call.indexOf(' ') + 1));
     return new PreviewDigest(
-            List.of(new PreviewDigest.Call("grain", "offer_trade", arguments, false)))
+            List.of(
+                new PreviewDigest.Call(
+                    "grain", call.substring(0, call.indexOf(' ')), arguments, false)))
         .computeDigest(
-            network.runCalls(CLERK, "", signed -> signed.setIsSimulation(true), OFFER).result(), 0);
+            network.runCalls(CLERK, "", signed -> signed.setIsSimulation(true), call).result(), 0);
   }
 
   private String fileOffer(String previewDigest) {
+    return filePreviewedCall(OFFER, previewDigest);
+  }
+
+  private String filePreviewedCall(String call, String previewDigest) {
     RequestFailure refusal =
         catchThrowableOfType(
             RequestFailure.class,
             () ->
                 network.runCalls(
-                    CLERK, "r", signed -> signed.setPreviewDigest(previewDigest), OFFER));
+                    CLERK, "r", signed -> signed.setPreviewDigest(previewDigest), call));
     ApprovalNotice notice =
         ApprovalNotice.parseMessage(refusal.getFailure().getMessage()).orElseThrow(() -> refusal);
     assertThat(refusal.getFailure().getBindsPreview()).isTrue();
