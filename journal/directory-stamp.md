@@ -19,6 +19,8 @@ All verdicts are by reasoning; `DirectoryStampTest` runs the chosen one on the l
 
 A holder deletes copied markers, in place of flagging them. They could still refute a vouch, but a lost marker is a state that the models and 0.4.0 already know.
 
+On loop devices with ext4, XFS and Btrfs, `DirectoryStamp` took a directory for the original after an unmount and a mount, and for a copy after `cp -a` to a new directory or over the old one. No machine was rebooted.
+
 Data of 0.4.0 has no stamp. Its files count only if they were written after their creation; [my first rule](bugs/backups-of-the-previous-release-pass-for-originals.md) was weaker.
 
 ## Snapshots

@@ -18,7 +18,7 @@ earlier measurements. The status is that of release 0.3.0. A test marked (EF) ha
 | 10 | Revocation and succession | Tokens and certificates are fixed. Impossible to fix, by argument: a successor with a majority can seize a healthy member. | [bug-revoked-access-returns](bugs/revoked-access-returns.md), [bug-leaked-tls-keys](bugs/leaked-tls-keys.md), [bug-governance-limits](bugs/governance-limits.md) |
 | 11 | A missed epoch needs a vouch | Fixed, except for an orderer that the update added or that has no foreign marker peers | [bug-missed-update-and-lost-disk](bugs/missed-update-and-lost-disk.md), [bug-missed-peer-replacement](bugs/missed-peer-replacement.md) |
 | 12 | A live quorum stalls without marker peers | Narrowed. A fix of the rest allows a fork or another halt, by `marker-limits.pml`. | [bug-marker-peers-down](bugs/marker-peers-down.md) |
-| 13 | No unattended restart | Fixed if peers fail first. Without a read quorum of peers: impossible to fix after a power loss, and open if the own peers ran throughout. A fix of that case caused a fork and was undone. | [bug-stale-suspension-records](bugs/stale-suspension-records.md), [bug-three-member-restart](bugs/three-member-restart.md), `ThreeMemberRestartTest` (EF) |
+| 13 | No unattended restart | Fixed if peers fail first. Without a read quorum of peers: impossible to fix after a power loss, and either the start or a vote must wait if the own peers ran throughout. A fix of that case caused a fork and was undone. | [bug-stale-suspension-records](bugs/stale-suspension-records.md), [bug-three-member-restart](bugs/three-member-restart.md), `ThreeMemberRestartTest` (EF) |
 | 14 | Direct memory is exhausted | Fixed | [bug-direct-memory-hang](bugs/direct-memory-hang.md), [bug-large-responses](bugs/large-responses.md), [bug-direct-memory-in-a-small-heap](bugs/direct-memory-in-a-small-heap.md) |
 | 15 | `raft` elections have no backoff | Fixed. CPU starvation was not run again. | [bug-slow-fsync-prevents-elections](bugs/slow-fsync-prevents-elections.md), [bug-raft-backoff-resets-too-early](bugs/raft-backoff-resets-too-early.md) |
 | 16 | A failed truncation is ignored | Fixed | [bug-raft-failed-truncation](bugs/raft-failed-truncation.md) |
@@ -103,7 +103,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | A concurrent `member sync`; a hidden recovery key; `doctor`'s network ID | Fixed (read) | `MemberFilesTest`, `ChecksTest` |
 | Orderers: forged blocks with an outdated `updates.bin`; an unwitnessed repair; an unknown format | Fixed | [bug-orderer-trusts-too-few-signers](bugs/orderer-trusts-too-few-signers.md) |
 | Orderers: a wait for a lost one's height; errors in the log at a replacement | Fixed | [bug-lost-orderers-height](bugs/lost-orderers-height.md), [bug-removed-orderer-logs-errors](bugs/removed-orderer-logs-errors.md) |
-| Orderers: a peer shows the longer, discarded chain | Open. An emptied orderer cannot tell the chains apart, so the operator would have to name the kept block. | `RestartScenarioTest` (EF), [bug-discarded-chain-stops-orderers](bugs/discarded-chain-stops-orderers.md) |
+| Orderers: a peer shows the longer, discarded chain | Fixed: the operators record the kept height. | `DiscardedChainScenarioTest`, [bug-discarded-chain-stops-orderers](bugs/discarded-chain-stops-orderers.md) |
 | Orderers: damage around the pruning point; a hung disk when idle; `raft` elections with slow disks | Fixed | [bug-damaged-header-stays](bugs/damaged-header-stays.md), [bug-idle-orderer-misses-hung-disk](bugs/idle-orderer-misses-hung-disk.md), [bug-idle-time-resets-slowness-backoff](bugs/idle-time-resets-slowness-backoff.md) |
 | Three of four `bft` orderers wait after the upgrade from 0.2.0 | A necessary wait, reproduced by stopping the peers first. 0.2.0 then suspended its markers and voted without any, so nothing confirms the disks. A vouch ended the wait. Three runs with active markers resumed, and so did this release after the same stops. |  |
 | Orderers: a stalled catch-up ignores the peers; a slow start after a truncation | Fixed | [bug-lagging-orderer-ignores-peers](bugs/lagging-orderer-ignores-peers.md), [bug-truncated-headers-delay-start](bugs/truncated-headers-delay-start.md) |
@@ -154,7 +154,7 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | The grace period of `raft` survives idle time | Speed only, by reading: it delays the replacement of a slow leader by at most 128 s, and not that of a dead one | docs/reference/raft.md |
 | A rival's flood of rejected calls cut a holder's rate from 28 to 6 a second | Speed only. That run was not repeated; in three like it with an installed contract, no change of the key was refused. | [bug-scanning-rejection-gets-no-turn](bugs/scanning-rejection-gets-no-turn.md) |
 | A peer that missed an enrollment ends event streams | Fixed | [bug-lagging-peer-ends-event-stream](bugs/lagging-peer-ends-event-stream.md) |
-| A restarted quorum halts after one orderer missed a change of its own peers | Open. A fix allowed a fork and was undone. | `RestartScenarioTest` (EF), [bug-holder-missed-own-peer-change](bugs/holder-missed-own-peer-change.md) |
+| A restarted quorum halts after one orderer missed a change of its own peers | Fixed under `bft`. Under `raft` the wait stays, since a fix allowed a fork. | `RestartScenarioTest`, [bug-holder-missed-own-peer-change](bugs/holder-missed-own-peer-change.md) |
 | A lagging own peer fails `proof export` | Fixed | [bug-lagging-relay-fails-proof-export](bugs/lagging-relay-fails-proof-export.md) |
 | Stock lists the current sites at an earlier height | Fixed | [bug-console-sites-ignore-height](bugs/console-sites-ignore-height.md) |
 | The console's filters omit former members | Fixed | [bug-console-filters-omit-former-members](bugs/console-filters-omit-former-members.md) |

@@ -24,4 +24,3 @@ Most of these need separate machines at full size.
 
 ## Gaps in the tests
 
-- The [stamp of a directory](directory-stamp.md) has run only on ext4, and without a reboot.

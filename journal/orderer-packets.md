@@ -89,3 +89,8 @@ that has no reply. Half of 0.4.0's packets therefore need 20 blocks a second, wh
 | Acknowledgements only for overdue batches | A tenth of the process | The burst limit, the stall detection and the test for a slow leader all read the certification time. |
 | The offset file is synced later | Half the fsyncs, and 6 ms | [Damage would pass as a torn tail](bugs/damage-passes-as-torn-tail.md) again. |
 | The leader proposes before its own sync | 4 ms | Only f correct orderers would hold a prepared entry. |
+
+## The replies' memory
+
+A stalled stream of replies charges up to 36 MiB to the server's budget, so we suspected that it could evict other connections. By reading, it is no bug: the budget evicts the largest lease of the largest account
+(`BudgetTest.evictsTheLargestLeaseOfTheLargestAccountOnce`), which is that stream unless another holds more, and its orderer then reconnects. No run has stalled several orderers on a small heap.

@@ -25,4 +25,5 @@ This also ends the wait after [a missed change of the own peers](holder-missed-o
 - Networks with fewer than 2f + 2 members have no foreign peers, and still wait.
 
 **Tests.** `MarkerHolderScenarioTest` (`quorumResumesWithoutTwoOrderersAndThePeersOfAnyMember`, which was expected to fail, and the two after it), `MarkerQuorumsTest`, `MarkerWriteQuorumTest`.
+One run on real processes resumed with five of seven orderers, and without the only peer of one of them.
 `restart-markers.pml` holds with `MEMBER_WRITES` in 586,033 states, and fails under `NO_MEMBER_WAIT` or with one reader fewer.

@@ -11,6 +11,7 @@ The orderer refuses the certificate, and checks the headers against the orderers
 
 A tester, which is a model, then forked it on real processes. A vouch drops the known heads, and the wait for unknown peers counted from the process's start, so the orderers could vote before the next handshake.
 The status also advised that vouch. Now a dropped head gets 5 s to return, and the status is `peer_blocks` while one is known (`vouchGivesANonMemberTimeToShowItsHeaderAgain`).
+The tester's case, with the peer paused for 3 s, then waited in 4 of 4 rounds.
 
 | Rejected | Why |
 |---|---|

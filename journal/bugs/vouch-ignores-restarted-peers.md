@@ -15,6 +15,9 @@ A second tester forked the chain with peers of 0.4.0, which still refuse. The or
 That left a restored `updates.bin`: the orderer could not verify the head, and so took the running peer for a silent one. Now such a peer counts as ahead. The orderer fetches
 its blocks, which contain the updates, and a vouch for the peers waits for them. The head also binds the orderer at once if more than f of the known orderers have signed it.
 
+On real processes with peers of 0.4.0, three `raft` orderers became current at height 1 of 7 before these two fixes, with or without the update in their `updates.bin`. After them, the run without it continued at height 8,
+and so did one under `bft` with current peers.
+
 An unsigned head can be invented. So intact disks wait for it only until its blocks have been overdue for 15 s. After `--continue-from-peers` the wait has no limit,
 because a correct peer can have those blocks offline; the operator must disconnect a peer that lies.
 
