@@ -80,9 +80,8 @@ class GatewayScenarioTest {
         .isEqualTo("22362.50");
     assertThat(shipper.readGrain("reports/offers?at=" + Instant.now()).path("rows")).isNotEmpty();
     JsonNode earlier = shipper.readGrain("reports/offers?at=2020-11-30T17:00:00-06:00");
-    // The cluster's first block is a configuration update, which has the time of the genesis.
-    assertThat(bank.readPath("/v1/blocks/" + earlier.path("height").asText()).path("time").asText())
-        .isEqualTo(Instant.EPOCH.toString());
+    // The cluster's first block is a configuration update, which has its own, later time.
+    assertThat(earlier.path("height").asText()).isEqualTo("0");
     assertThat(earlier.path("rows")).isEmpty();
 
     String settlement =
