@@ -12,7 +12,7 @@
 | `bench` offered nothing once its member had no receipt | The arrival went to a holder for which no host acted. | A host without any receipt reports its share as refused. | `GeneratorTest.soleHostThatHasTransferredAllItsReceiptsReportsRefusals` |
 | `identity enroll` accepted a misspelled role | Any text is a role, but only the organization's have an effect. | The command refuses others. | `BadInputTest.misspelledRoleIsRefused` |
 | A report's unknown parameter exited with 1 | The peer's refusal was no usage error. | It exits with 2. | `ReportEventProofTest` |
-| The guide's report at height 5 could be empty | A retry takes a block. | It derives the height from the purchase. | The guide's test |
+| The guide's report at height 5 could be empty | A retry takes a block. | It derives the height from the purchase. | None; not rerun |
 
 Two leads were outdated. `events --cursor-file` syncs a regular file before each cursor (`StandardOutput.awaitDelivery`).
 `GET /v1/blocks/H` decodes only the transactions of its page (`BlockViewTest.decodesOnlyTheTransactionsThatAreRead`).
