@@ -4,8 +4,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
-- Seen once: with 1.5 cores for 18 processes, a bare `raft` quorum reached term 55 without a commit. The
-  [likely cause](bugs/raft-backoff-resets-too-early.md) is fixed, but that run was not repeated.
 - The fixes against forged headers ran with lying orderers only in simulations.
 - A restarted bare quorum may [also wait](bugs/holder-missed-own-peer-change.md) if only an intermediate
   missed epoch had other foreign peers, or if a marker's owner is down throughout its holder's catch-up.

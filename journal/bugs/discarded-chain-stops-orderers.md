@@ -19,6 +19,7 @@ A height that is too low would hide every peer's head from an emptied orderer. S
 **A wrong assumption.** I took every later block of the kept chain to have a later time. A tester, which is a model, showed that an update before rules version 5 repeats the previous block's, and all orderers then refused to start.
 A value from before the stop can be decided after it too. So a disk is checked only at its first start with the record, such an update never counts as discarded, and a peer with a discarded head counts as silent, not as empty.
 Restored orderers then replace such a block only after a vouch while they list its running peers.
+A second tester found that an emptied orderer of an upgraded network took every update for one of the genesis's rules, and fetched the discarded chain. It now finds the activation in its `updates.bin` (`emptiedOrderersOfAnUpgradedNetwork*`).
 
 **Rejected.** Taking the time at the first start, as a peer's `halt-resolution` does: an orderer that returns a day later would ignore a day of the kept chain.
 

@@ -13,6 +13,9 @@ A tester, which is a model, then forked it on real processes. A vouch drops the 
 The status also advised that vouch. Now a dropped head gets 5 s to return, and the status is `peer_blocks` while one is known (`vouchGivesANonMemberTimeToShowItsHeaderAgain`).
 The tester's case, with the peer paused for 3 s, then waited in 4 of 4 rounds.
 
+A second tester forked it with an orderer whose restored certificate was of a retired root: the peer ended the handshake before it sent the headers. For this handshake alone, it now also accepts
+a certificate that an earlier configuration did (`headersArePresentedToANodeWithACertificateOfARetiredRoot`). The holder of such a key can so learn those headers. An expired certificate is still refused.
+
 | Rejected | Why |
 |---|---|
 | Admit unknown certificates to the announcement call | Breaks the promise that a non-member cannot connect. |

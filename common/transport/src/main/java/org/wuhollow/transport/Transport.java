@@ -28,8 +28,11 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
+import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
 
 /**
@@ -175,10 +178,54 @@ public final class Transport implements AutoCloseable {
     return openChannel(getNode(nodeId), windowBytes);
   }
 
-  /** Shows {@code headers} to a node that refuses the own certificate. Blocks until it has them. */
+  /**
+   * Shows {@code headers} to a node that cannot connect, and blocks until it has them. A restored
+   * node can have a certificate that only an earlier configuration accepts, which suffices here.
+   */
   public void presentHeaders(int nodeId, List<SignedHeader> headers) throws IOException {
-    HeaderCertificate.presentHeaders(
-        resolveAddress(getNode(nodeId)), createTrustManager(nodeId), headers, clock.instant());
+    HostAndPort address = resolveAddress(getNode(nodeId));
+    try {
+      HeaderCertificate.presentHeaders(
+          address, createTrustManager(nodeId), headers, clock.instant());
+    } catch (SSLHandshakeException refusal) {
+      for (NetworkConfiguration earlier : listTrustChanges(nodeId).reversed()) {
+        var trustManager =
+            new MemberTrustManager(
+                new CertificateVerifier(() -> earlier, clock), nodeId, headerListener::get);
+        try {
+          HeaderCertificate.presentHeaders(address, trustManager, headers, clock.instant());
+          return;
+        } catch (SSLHandshakeException e) {
+          refusal.addSuppressed(e);
+        }
+      }
+      throw refusal;
+    }
+  }
+
+  /** Returns each configuration whose next update changed which certificates an orderer can use. */
+  private List<NetworkConfiguration> listTrustChanges(int ordererId) {
+    NetworkConfiguration latest = getConfiguration();
+    List<NetworkConfiguration> configurations = new ArrayList<>();
+    NetworkConfiguration previous = NetworkConfiguration.fromGenesis(latest.getGenesisBytes());
+    for (SignedConfigurationUpdate update : latest.listUpdates()) {
+      NetworkConfiguration next = previous.applyUpdate(update);
+      List<?> trust = describeTrust(previous, ordererId);
+      if (!trust.isEmpty() && !trust.equals(describeTrust(next, ordererId))) {
+        configurations.add(previous);
+      }
+      previous = next;
+    }
+    return configurations;
+  }
+
+  private static List<?> describeTrust(NetworkConfiguration configuration, int ordererId) {
+    NodeDefinition orderer = configuration.findOrderer(ordererId);
+    Organization owner =
+        orderer == null ? null : configuration.findOrganization(orderer.getOrganizationId());
+    return orderer == null || owner == null
+        ? List.of()
+        : List.of(orderer.getSigningKey(), owner.getTlsRootsList(), owner.getRevokedTlsKeysList());
   }
 
   /** {@code listener} gets what any caller of {@link #presentHeaders} sends, on an event loop. */

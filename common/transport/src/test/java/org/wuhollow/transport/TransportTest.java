@@ -328,6 +328,20 @@ class TransportTest {
   }
 
   @Test
+  void headersArePresentedToANodeWithACertificateOfARetiredRoot() throws Exception {
+    startServer(issueNode(north, "orderer1"));
+    var received = new CompletableFuture<List<SignedHeader>>();
+    transports.getLast().setHeaderListener(received::complete);
+    replaceRoot(0, CertificateAuthority.generate("north", now));
+    List<SignedHeader> headers =
+        List.of(SignedHeader.newBuilder().setHeader(ByteString.copyFromUtf8("head")).build());
+
+    openTransport(issueNode(south, "south-peer1")).presentHeaders(1, headers);
+
+    assertThat(received.get(1, TimeUnit.MINUTES)).isEqualTo(headers);
+  }
+
+  @Test
   void headersArePresentedOnlyToTheExpectedNode() throws IOException {
     startServer(issueNode(north, "north-peer1"));
     Transport client = openTransport(issueNode(south, "south-peer1"));

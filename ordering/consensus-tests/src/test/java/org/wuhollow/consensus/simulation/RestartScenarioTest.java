@@ -658,6 +658,28 @@ class RestartScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void emptiedOrderersOfAnUpgradedNetworkIgnoreADiscardedUpdate() {
+    long keptHeight = 3;
+    startNetwork(Topology.createWithUpdateAfterAnActivation());
+    topology.updates().forEach(_ -> orderUpdate());
+    stopOrderers(machines);
+    events.runFor(60_000);
+    var discarded =
+        new DiscardedChain(keptHeight, Machine.WALL_CLOCK_ORIGIN_MS + events.getTimeMs());
+    listPeerIds().stream().skip(1).forEach(id -> peers.setMaxHeight(id, keptHeight));
+    for (Machine machine : machines) {
+      machine.eraseDisk();
+      machine.recordConfiguration(topology.configurations().get(2));
+      machine.recordDiscardedChain(discarded);
+    }
+
+    machines.forEach(Machine::start);
+
+    events.runFor(TIMEOUT_MS);
+    assertThat(machines).allMatch(machine -> machine.getHeight() == keptHeight);
+  }
+
+  @Test
   void viewsOutlastSlowDisks() {
     startNetwork(4, Topology.Change.NONE);
     machines.forEach(machine -> machine.delayDisk(12_000, FOREVER_MS));

@@ -94,6 +94,16 @@ record Topology(
     return topology;
   }
 
+  /** Returns four orderers, of which the second of three updates activates rules version 5. */
+  static Topology createWithUpdateAfterAnActivation() {
+    Topology topology = createWithUpdateOfRulesVersion4();
+    Configuration.Builder next = topology.configurations().getLast().getMessage().toBuilder();
+    topology.addUpdate(next.setRulesVersion(5).build());
+    next.getLimitsBuilder().setBlockTimeoutMs(50);
+    topology.addUpdate(next.build());
+    return topology;
+  }
+
   /** Returns seven orderers of four members, under rules version 2. */
   static Topology createWithFourOwnersOfSevenOrderers() {
     Genesis.Builder genesis = createGenesis(7).getGenesis().toBuilder();

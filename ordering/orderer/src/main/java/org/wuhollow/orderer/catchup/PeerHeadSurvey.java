@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -25,7 +24,6 @@ import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
-import org.wuhollow.orderer.store.ConfigurationChain;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
@@ -61,6 +59,7 @@ public final class PeerHeadSurvey {
   private long lastUpdateHeight;
   private long repeatTimeMs = Long.MAX_VALUE;
   private long startTimeMs;
+  private long firstTimedEpoch = Long.MAX_VALUE;
   private long discardTimeMs = Long.MIN_VALUE;
 
   /**
@@ -87,13 +86,25 @@ public final class PeerHeadSurvey {
 
   /** An update of earlier rules repeats the previous block's time, also long after a stop. */
   boolean isDiscarded(BlockHeader header) {
-    ConfigurationChain configurations = store.getConfigurations();
     return discardedChain.containsBlock(header.height(), header.timeMs())
         && (header.kind() != BlockHeader.Kind.CONFIGURATION
-            || Objects.requireNonNullElse(
-                    configurations.findConfiguration(header.configurationNumber()),
-                    configurations.getCurrent())
-                .hasFeature(RulesFeature.TIMED_UPDATES));
+            || header.configurationNumber() >= findFirstTimedEpoch());
+  }
+
+  /** Returns the first known epoch whose update has its own time. An emptied store lacks it. */
+  private long findFirstTimedEpoch() {
+    NetworkConfiguration latest =
+        hasMissedUpdate() ? latestConfiguration.get() : store.getConfigurations().getCurrent();
+    if (firstTimedEpoch == Long.MAX_VALUE && latest.hasFeature(RulesFeature.TIMED_UPDATES)) {
+      NetworkConfiguration configuration = environment.genesisConfiguration();
+      for (SignedConfigurationUpdate update : latest.listUpdates()) {
+        if (!configuration.hasFeature(RulesFeature.TIMED_UPDATES)) {
+          configuration = configuration.applyUpdate(update);
+        }
+      }
+      firstTimedEpoch = configuration.getNumber();
+    }
+    return firstTimedEpoch;
   }
 
   /**
