@@ -4,6 +4,7 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
+- Seen in two of four runs at full size, and not in the latest: after a power loss, orderers limit a correct lane for some seconds.
 - The fixes against forged headers ran with lying orderers only in simulations.
 - A restarted bare quorum may [also wait](bugs/holder-missed-own-peer-change.md) if only an intermediate
   missed epoch had other foreign peers, or if a marker's owner is down throughout its holder's catch-up.
@@ -15,6 +16,7 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Seen once: after a step of 30 minutes on all clocks, commits returned after 20 s.
 
 ## Peers and tools
+- `CatchUpPlanner.planSnapshot` ignores whether a replay is possible. A peer a little over one expiry window behind, whose next blocks are offline everywhere, could stay unready on an idle network.
 - Seen: a cluster without a warm-up carries [40% of 0.3.0's rate](../docs/reference/performance-single-machine.md#capacity-of-a-new-cluster), and 500,000 signers overload it. Endorsement and the compiler are most of the gap.
 - Seen: the history of a 2-core peer that loses a fifth of a core to its host falls behind at 12,000 tx/s. By reading, its pacer also ignores the processes of installed contracts.
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
@@ -35,6 +37,7 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - With `expiry_window_blocks` near 100,000, a snapshot's manifest may exceed the message limit of a small heap.
 
 ## Clients and contracts
+- A collector does not check its memory limit after an execution. The queue reports of an installed contract could hold back grain's backlog.
 - Seen: during `--drain-delay-s`, a gateway ends event streams.
 - Seen in overload with restarts: "the peer cannot tell the balance", while its `/status` names no cause.
 - Operations that wait for a silent member count towards a client's bound of result bytes, so large ones can refuse unrelated operations.
@@ -48,6 +51,7 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Seen: a proof cannot disclose a permit's secret argument by name.
 
 ## History and replicas
+- A fallback history stops when a default peer is ready, even if that peer's history is still importing or paused. No peer of the later runs at full size took a snapshot, so the history's continuation after one has not run there.
 - Seen twice: on cores that the host starved, a history fell behind at peak, and reports took 8 and 27 s. Whether the pacing by idle time is worse there than that of 0.4.0 is unknown.
 - Seen: `pending_actions` 10 million transactions back takes [up to 1.6 s](history-cost.md#the-cursor). [A change against it](history-cost.md#empty-ranges) has shown no gain yet, and needs a run at full size. The history's present limits were not measured in overload, or on one core.
 - The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that.

@@ -84,3 +84,15 @@ With 240 members, six peers refused nearly everything that was refused by a peer
 A transaction took 899 bytes. In the first 20 s, the clients' first handshakes with all 240 peers delayed operations by up to 17 s.
 
 With 60 members, twelve peers were killed for 5 s. **Ten were not ready 55 s after their start**, when the load ended. Each needed about 10 to 14 s to open its ledger, and the slowest replayed 20 to 29 blocks a second, against 25 live, while compiling took a quarter of the core.
+
+### The reference setup at b34a51dd
+
+This commit has the [read lease](../docs/reference/peer.md#read-lease), and `bft` votes that wait for other members' markers. One run each, on one set of machines.
+The manual has [the outages](../docs/reference/performance.md#outages-and-pauses) and [the reports](../docs/reference/performance.md#reports-at-peak).
+
+- **The cost of the markers.** The p99 of the median second at peak was 351 to 374 ms, against 373 to 399 for whole runs of 160d1743 on other machines. So no cost shows, but nothing was alternated. A vote's marker took 11 ms.
+- **The read lease** refused nothing that the reports list, also in overload and after the power loss.
+- **After the power loss,** the orderers listened after about 5 s, had confirmed their disks after 8, and were current after 11. No lane was limited. Until second 25, the peers' machines were 85 to 95% busy.
+  So the waits are now the smaller part: the target needs peers whose code is compiled 10 s after their start. In the run of 160d1743, the orderers had confirmed their disks after 11 s, two absent leaders took 2 s, and the first view another 2.
+- **Histories.** A history needs about half a core at peak, and its store's compaction up to as much again. The slowest machines left theirs a quarter of a core. I had read the median lag of 13 blocks as success, and missed that.
+- **A mistake:** the times of reports at peak came from commands, whose JVM takes 4 to 7 s to start on a busy generator. The gateways that would have measured them started only in the overload.

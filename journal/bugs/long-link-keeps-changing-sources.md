@@ -11,3 +11,5 @@
 **Cost.** With round trips above 75 ms to both nodes, a new source that withholds blocks is left after four of them.
 
 **Test.** `SourceSelectorTest.newSourceGetsTheTimeToConnectThatItsReplacementWouldNeed`. The drain's timeout has only the tester's script.
+
+**Result.** One run of the tester's script, on busy cores: at most 2.2 s with a round trip of 0.3 s, and 2.0 s with 0.6 s. **With 1.2 s, it still stalled for 42 s**, and handshakes ended after 6 s without an answer. That cause is not isolated, and may be the script's proxy.
