@@ -90,6 +90,8 @@ With 60 members, twelve peers were killed for 5 s. **Ten were not ready 55 s aft
 This commit has the [read lease](../docs/reference/peer.md#read-lease), and `bft` votes that wait for other members' markers. One run each, on one set of machines.
 The manual has [the outages](../docs/reference/performance.md#outages-and-pauses) and [the reports](../docs/reference/performance.md#reports-at-peak).
 
+All three runs passed the audit. The audited peer of the `raft` run kept a history, and lost power once. The cluster took 160 core-hours.
+
 - **The cost of the markers.** The p99 of the median second at peak was 351 to 374 ms, against 373 to 399 for whole runs of 160d1743 on other machines. So no cost shows, but nothing was alternated. A vote's marker took 11 ms.
 - **The read lease** refused nothing that the reports list, also in overload and after the power loss.
 - **After the power loss,** the orderers listened after about 5 s, had confirmed their disks after 8, and were current after 11. No lane was limited. Until second 25, the peers' machines were 85 to 95% busy.
