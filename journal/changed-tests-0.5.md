@@ -39,9 +39,9 @@ Model-reviewed, by reading `git diff -M 45308202 b34a51dd`. The model wrote none
 
 Of the other modules' unit tests, the model read only the removed lines, and gives no verdict. It did not read new test files, or the browser scripts.
 
-## The changes from c411805a to c606ba26
+## The changes from c411805a to 5a872ad2
 
-The model read every hunk with a removed line in all modules' tests, checks and models. Those above are not repeated. All others are as strict or stricter, except for these.
+The model read every hunk with a removed line in all modules' tests, checks and models. Those above are not repeated. The model wrote the restorations in this file's tables, so it has not reviewed those. All others are as strict or stricter, except for these.
 
 | Test | Finding |
 |---|---|
@@ -49,7 +49,8 @@ The model read every hunk with a removed line in all modules' tests, checks and 
 | `RejectionRecordTest.rejectionStandsOnlyIf…` | It expects the flag of rules version 5 for a failed delta, and has no case of version 4. `ValidityRulesTest` has both. |
 | `ValidatorFuzzTest` | Stricter by rules version 5. There, any conflict satisfies the assertion that a delta has failed. |
 | `LoanRepaymentsTest`, `SortedRunStateStoreTest` | Three expected failures are deleted. `GrainLoansViewTest` and `DeletedKeysTest` replace them, and were not read. |
-| `FaultyMemberTest`, `CorrectionOperationsTest`, `CsvTest`, `ReportEventProofTest`, `DealPlanTest`, `ForkedPeerTest` | Changed outcomes or arguments, which follow fixes. The assertions are as specific. |
+| `SecretArgumentTest.transactionFromBeforeAKeyRotation…` | New in this release. It gained an assertion, but its client is now told of the rotation, so a client that learns of one by itself has no case. |
+| `GatewayScenarioTest`, `FaultyMemberTest`, `CorrectionOperationsTest`, `CsvTest`, `ReportEventProofTest`, `DealPlanTest`, `ForkedPeerTest` | Changed outcomes or arguments, which follow fixes. The assertions are as specific. |
 
 ## What was weaker in release 0.4
 
