@@ -80,3 +80,17 @@ Adapted copies ran on real processes. They are not in the repository.
 | A removed warehouse's receipts | The proof is of the report `receipt`, since `search` has none. | Passes. |
 | [Flipped bits in an index](bugs/damaged-report-index.md) | They are in the history's files. | The history is rebuilt, and no answer is wrong. |
 | An unreadable last or middle page of an index | The same, with a real EIO. | **Both failed:** after the fix for a shortage of descriptors, the peer stayed ready and never rebuilt its history. They pass since cc4ebfaa. |
+
+## A second review, at f20e7969
+
+Model-reviewed against 45308202, by a model that wrote none of the changes and ran nothing. It did not compare `recorded-run.jsonl.xz`.
+
+| Test | Verdict |
+|---|---|
+| `DeliverySimulationTest`; the promise check's `views.py`, `ledger.py`, `test_checks.py`, `limits.py`, `operation.py` and `rounds.py` | Stricter. |
+| `RecoveryFuzzTest` | As strict. It calls the checks itself, so `StripedReplay.acceptBlock` is not fuzzed. |
+| `PacerTest` | Looser in three rows, which required a share of zero: that was [the bug](bugs/history-stops-despite-idle-cpu.md). The new bound of 200 ms holds only if overload causes a backlog. |
+| `GrainLoansViewTest` | Stricter than the two expected failures that it replaces. |
+| `DeletedKeysTest` | Narrower than the expected failure that it replaced, which is now back unchanged. |
+| `SignerFaultTest`, `ReferenceRunFuzzTest`, `OrdererNodeTest`, `PausedStreamRevocationTest`, `FailedMemberTest` | Stricter. |
+| `FinalityLatencies`, `WideAreaCluster`, `SimulatedPeers`, `InMemoryFile`, `SimulatedRun`, `run-orderer-faults` | As strict. |

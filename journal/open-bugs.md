@@ -5,7 +5,7 @@ Testers, which are models, found these in 0.4.0 unless stated. "By reading" mean
 
 ## Load
 
-These are a lack of speed. Benchmarks show them, mostly on separate machines, and the README lists the first four.
+These are a lack of speed. Benchmarks show them, mostly on separate machines, and the README lists the worst.
 
 - After a power loss at peak, [refusals end 28 s after the start](../docs/reference/performance.md#outages-and-pauses).
 - Cold nodes carry 40% of 0.3.0's rate, and are `ready` while they still delay operations by seconds.

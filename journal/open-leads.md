@@ -4,6 +4,9 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
+- Seen in one of two runs: an emptied orderer without the `updates.bin` that activates rules version 5 fetched a discarded chain, despite `discarded-chain`.
+- Untried, around the headers that a later member's peer shows: `discardHeadOfEndedEpoch` may race as the vouch did; a founder's peer shows none after a rotation of its TLS root; the restored orderers may have moved.
+  `listTrustChanges` replays every update at each failed handshake.
 - Seen in two of four runs at full size, and not in the latest: after a power loss, orderers limit a correct lane for some seconds.
 - The fixes against forged headers ran with lying orderers only in simulations.
 - A restarted bare quorum may [also wait](bugs/holder-missed-own-peer-change.md) if only an intermediate
@@ -37,6 +40,8 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - With `expiry_window_blocks` near 100,000, a snapshot's manifest may exceed the message limit of a small heap.
 
 ## Clients and contracts
+- A bank's import reads the report `correspondents` without retries, so a lagging history may fail it.
+- Seen: between the first and the last update of an upgrade from 0.3.0, the report `accounts` shows others' public balances as `null`, while `get_account` shows them. Under grain 3, `pending_actions` counts a `dispute` that no function decides.
 - A collector does not check its memory limit after an execution. The queue reports of an installed contract could hold back grain's backlog.
 - Seen: during `--drain-delay-s`, a gateway ends event streams.
 - Seen in overload with restarts: "the peer cannot tell the balance", while its `/status` names no cause.

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.core.config.OrganizationSet;
+import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.peer.state.ChangeBatch;
 import org.wuhollow.peer.state.ProbeBatch;
 import org.wuhollow.peer.state.StateChange;
@@ -39,6 +42,7 @@ import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.testsupport.ByteMutator;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class SortedRunStateStoreTest {
@@ -99,6 +103,42 @@ class SortedRunStateStoreTest {
         Thread.sleep(5);
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure("Deleted keys escape the read budget, and slow every call that scans them.")
+  void repeatedScanDoesNotPassOverDeletedKeys() throws IOException {
+    var largeFactory =
+        new SortedRunStateStoreFactory(
+            fileSystem, DIRECTORY, 1L << 30, 1L << 30, StateModel::decodeSavepoint);
+    int deletedCount = 100_000;
+    try (StateStore store = largeFactory.create(_ -> {}, StateModel.encodeSavepoint(0))) {
+      store.apply(
+          ChangeBatch.copyOf(
+              IntStream.range(0, deletedCount)
+                  .mapToObj(i -> new StateChange(createKey(i), null))
+                  .toList()),
+          StateModel.encodeSavepoint(1));
+      try (StateSnapshot snapshot = store.createSnapshot()) {
+        ByteString endKey = StateKeys.createUpperBound(0xff);
+
+        assertThat(measureScanNanos(snapshot, ByteString.EMPTY, endKey))
+            .isLessThan(10 * measureScanNanos(snapshot, endKey, endKey));
+      }
+    }
+  }
+
+  /** Returns the least CPU time of several scans, which does not depend on the machine's load. */
+  private static long measureScanNanos(
+      StateSnapshot snapshot, ByteString startKey, ByteString endKey) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long minNanos = Long.MAX_VALUE;
+    for (int i = 0; i < 20; i++) {
+      long startNanos = threads.getCurrentThreadCpuTime();
+      var _ = snapshot.scan(startKey, endKey, 1);
+      minNanos = Math.min(minNanos, threads.getCurrentThreadCpuTime() - startNanos);
+    }
+    return minNanos;
   }
 
   @Test
