@@ -94,3 +94,8 @@ Model-reviewed against 45308202, by a model that wrote none of the changes and r
 | `DeletedKeysTest` | Narrower than the expected failure that it replaced, which is now back unchanged. |
 | `SignerFaultTest`, `ReferenceRunFuzzTest`, `OrdererNodeTest`, `PausedStreamRevocationTest`, `FailedMemberTest` | Stricter. |
 | `FinalityLatencies`, `WideAreaCluster`, `SimulatedPeers`, `InMemoryFile`, `SimulatedRun`, `run-orderer-faults` | As strict. |
+
+## Not reviewed
+
+`MembershipPartitionTest.foundersRestartAndOrderAnUpdateThatOneHasInItsFileAlready`, which is new, timed out in one of two full runs. Its setup waited for the leaving orderer, which the leader refuses by design.
+It now waits for all founders but one. Its assertions are unchanged.

@@ -19,6 +19,7 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Seen once: after a step of 30 minutes on all clocks, commits returned after 20 s.
 
 ## Peers and tools
+- Seen once, in one of two full runs: `CatchUpTest` read a damaged archived block correctly, but the peer logged no repair. Its logs are lost, and the cause is unknown.
 - `CatchUpPlanner.planSnapshot` ignores whether a replay is possible. A peer a little over one expiry window behind, whose next blocks are offline everywhere, could stay unready on an idle network.
 - Seen: a cluster without a warm-up carries [40% of 0.3.0's rate](../docs/reference/performance-single-machine.md#capacity-of-a-new-cluster), and 500,000 signers overload it. Endorsement and the compiler are most of the gap.
 - Seen: the history of a 2-core peer that loses a fifth of a core to its host falls behind at 12,000 tx/s. By reading, its pacer also ignores the processes of installed contracts.

@@ -214,7 +214,15 @@ class MembershipPartitionTest {
     UpdatesFile.recordUpdates(
         cluster.getNode(genesis.getOrderers().getFirst().getName()).path(), next);
 
-    startFoundingOrderers(cluster, genesis, Set.of());
+    for (NodeDefinition orderer : genesis.getOrderers()) {
+      startNode(cluster.getNode(orderer.getName()), Set.of());
+    }
+    // The leaving orderer cannot become current while the one that refuses it leads.
+    long stayingCount = genesis.getOrderers().size() - 1;
+    waitUntil(
+        () ->
+            nodes.values().stream().filter(node -> node.getStatus().isCurrent()).count()
+                >= stayingCount);
     startNode(cluster.getNode("replacement"), Set.of());
     var _ =
         OrderingServiceGrpc.newBlockingStub(openClient(cluster, genesis).getChannel(2))
