@@ -218,7 +218,7 @@ class MembershipPartitionTest {
       startNode(cluster.getNode(orderer.getName()), Set.of());
     }
     // The leaving orderer cannot become current while the one that refuses it leads.
-    long stayingCount = genesis.getOrderers().size() - 1;
+    int stayingCount = genesis.getOrderers().size() - 1;
     waitUntil(
         () ->
             nodes.values().stream().filter(node -> node.getStatus().isCurrent()).count()
