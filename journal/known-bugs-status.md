@@ -171,3 +171,5 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | `backup` keeps a damaged header of a sealed segment | Fixed | [bug-backup-keeps-damaged-segment-header](bugs/backup-keeps-damaged-segment-header.md) |
 | A peer that has missed a revocation serves its older blocks | Impossible to fix while a peer answers reads without a quorum. It has no block from after the revocation. | [bug-denied-stream-reads-lagging-peer](bugs/denied-stream-reads-lagging-peer.md) |
 | `events` of an earlier release keeps running after the activation | Cannot be fixed from this release, by reading. That code ends a stream only at a denial by a peer whose head it can read, and peers refuse it the head, so that its gateways become unready. It prints the cause, and its cursor passes no event. | docs/reference/upgrade.md |
+| A bank's import reads `correspondents` without retries | Refuted by reading: the reader repeats a report until its timeout, also at a lagging history. | `PeerCaller.callPeer` |
+| A gateway ends event streams during `--drain-delay-s` | Fixed (read) | [bug-stop-truncates-accepted-responses](bugs/stop-truncates-accepted-responses.md) |

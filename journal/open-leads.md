@@ -41,12 +41,9 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - With `expiry_window_blocks` near 100,000, a snapshot's manifest may exceed the message limit of a small heap.
 
 ## Clients and contracts
-- A bank's import reads the report `correspondents` without retries, so a lagging history may fail it.
 - Seen: between the first and the last update of an upgrade from 0.3.0, the report `accounts` shows others' public balances as `null`, while `get_account` shows them. Under grain 3, `pending_actions` counts a `dispute` that no function decides.
-- A collector does not check its memory limit after an execution. The queue reports of an installed contract could hold back grain's backlog.
-- Seen: during `--drain-delay-s`, a gateway ends event streams.
+- The queue reports of an installed contract could hold back grain's backlog.
 - Seen in overload with restarts: "the peer cannot tell the balance", while its `/status` names no cause.
-- Operations that wait for a silent member count towards a client's bound of result bytes, so large ones can refuse unrelated operations.
 - `BaseLag` can rise repeatedly if the peers' capacity is near 500 tx/s. A client's check of a collector's stall probes only one other peer.
 - Authority keys change without an event.
 - After the reuse of a name, grain's event `customer` matches the newcomer's filters.

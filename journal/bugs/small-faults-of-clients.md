@@ -12,6 +12,9 @@
 | `bench` offered nothing once its member had no receipt | The arrival went to a holder for which no host acted. | A host without any receipt reports its share as refused. | `GeneratorTest.soleHostThatHasTransferredAllItsReceiptsReportsRefusals` |
 | `identity enroll` accepted a misspelled role | Any text is a role, but only the organization's have an effect. | The command refuses others. | `BadInputTest.misspelledRoleIsRefused` |
 | A report's unknown parameter exited with 1 | The peer's refusal was no usage error. | It exits with 2. | `ReportEventProofTest` |
+| `state` printed nothing until its timeout at peers of 0.3.0 | It took a missing method for a passing failure. | It fails once every own peer has said so, and names the release. | `ScriptedNodeReaderTest.stateNamesTheReleaseIfNoPeerHasTheCall` |
+| `status` exited with 0 for a cancelled reference, against the guide's table | That table is for `invoke`. | The guide says so. Scripts rely on the code, so it stays. | None |
+| A read-only `--dir` was called a full disk | One text served all write errors. | It names `--config-dir`. | `FailureTextTest` |
 | The guide's report at height 5 could be empty | A retry takes a block. | It derives the height from the purchase. | None; not rerun |
 
 Two leads were outdated. `events --cursor-file` syncs a regular file before each cursor (`StandardOutput.awaitDelivery`).

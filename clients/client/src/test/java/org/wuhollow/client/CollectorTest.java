@@ -385,6 +385,30 @@ class CollectorTest extends SimulatedClientTest {
   }
 
   @Test
+  void resultsAreBoundedInBytesWhenTheyArriveAfterAllRequests() {
+    network.getOrderers().forEach(FakeOrderer::censor);
+    network.getPeers(1).forEach(peer -> peer.executionTimeMs = 150);
+    int valueBytes = 60_000;
+    // The collector counts three copies of a result.
+    int maxCount = (int) (Runtime.getRuntime().maxMemory() / 8 / (3L * valueBytes));
+    int countBefore = collector.collectedCount;
+    List<CompletableFuture<Completion>> futures = new ArrayList<>();
+    for (int index = 0; index < maxCount + 200; index++) {
+      Operation operation = createIncrement("large" + index, "value_bytes", "" + valueBytes);
+      futures.add(network.submit(clients.get(index % CLIENT_COUNT), operation));
+    }
+    loop.advanceTime(900);
+
+    assertThat(collector.collectedCount - countBefore).isGreaterThanOrEqualTo(futures.size());
+    assertThat(futures.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join))
+        .hasSizeBetween(199, futures.size() / 2)
+        .allMatch(
+            item ->
+                item.outcome() instanceof Outcome.Refused refused
+                    && refused.code() == ErrorCode.OVERLOADED);
+  }
+
+  @Test
   void largeClientKeepsItsOwnBundles() {
     network.runLoad(clients.getFirst(), 4_000, 4_000, index -> createIncrement("large" + index));
     int countBefore = collector.collectedCount;

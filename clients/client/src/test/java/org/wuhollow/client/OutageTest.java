@@ -65,6 +65,27 @@ class OutageTest extends SimulatedClientTest {
   }
 
   @Test
+  void resultsThatWaitForSilentMembersLeaveMemoryForOtherOperations() {
+    network.getPeers(2).forEach(peer -> peer.isPaused = true);
+    network.getPeers(3).forEach(peer -> peer.isPaused = true);
+    int valueBytes = 60_000;
+    long maxResultBytes = Math.min(Runtime.getRuntime().maxMemory() / 4, 512 << 20);
+    List<CompletableFuture<FakeNetwork.Completion>> otherFutures = new ArrayList<>();
+    for (int index = 0; index < maxResultBytes / (3L * valueBytes) + 500; index++) {
+      Operation large =
+          createIncrement(
+              "k" + index, "guard", "" + (2 + index % 2), "value_bytes", "" + valueBytes);
+      var _ = network.submit(client, large);
+      if (index % 50 == 0) {
+        otherFutures.add(network.submit(client, createIncrement("o" + index, "guard", "4")));
+      }
+      loop.advanceTime(1);
+    }
+
+    assertAllCommitted(otherFutures.stream().map(loop::await).toList(), 2_000);
+  }
+
+  @Test
   void watchIsRenewedWhileAllOrderersRefuse() {
     network.getOrderers().forEach(FakeOrderer::kill);
     var _ = network.submit(client, createIncrement("a").withTimeout(Duration.ofMinutes(3)));

@@ -52,6 +52,7 @@ import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.client.reader.NodeHead;
 import org.wuhollow.client.reader.ProofVerifier;
 import org.wuhollow.client.reader.ReportQuery;
+import org.wuhollow.client.reader.StateQuery;
 import org.wuhollow.core.block.Batches;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.config.NetworkConfiguration;
@@ -131,6 +132,15 @@ final class ScriptedNodeReaderTest {
   void closeNodes() {
     reader.close();
     nodes.forEach(NodeContext::close);
+  }
+
+  @Test
+  void stateNamesTheReleaseIfNoPeerHasTheCall() throws IOException {
+    startNode("bank1-peer1", createHeadService(encodeHeader(1)));
+    startNode("bank1-peer2", createHeadService(encodeHeader(1)));
+
+    assertThatThrownBy(() -> reader.readState(StateQuery.of("grain").withHeight(1)))
+        .hasMessageStartingWith("every peer of the organization runs a release before 0.4.0");
   }
 
   @Test

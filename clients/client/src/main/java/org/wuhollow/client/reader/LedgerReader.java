@@ -3,6 +3,7 @@ package org.wuhollow.client.reader;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -282,13 +283,27 @@ public final class LedgerReader implements AutoCloseable {
 
   /** Returns a page of a contract's state at a height. Pages can be read in parallel. */
   public StateScanResponse scanState(StateScanRequest request, Duration callTimeout) {
+    Set<NodeDefinition> earlierPeers = new HashSet<>();
     StateScanResponse page =
         caller.callHistoryPeer(
             caller.getOrganizationId(),
             callTimeout,
             ignored -> {},
-            (unusedPeer, channel, timeout) ->
-                PeerCaller.createStub(channel, timeout).scanState(request));
+            (peer, channel, timeout) -> {
+              try {
+                return PeerCaller.createStub(channel, timeout).scanState(request);
+              } catch (StatusRuntimeException e) {
+                if (e.getStatus().getCode() == Status.Code.UNIMPLEMENTED
+                    && earlierPeers.add(peer)
+                    && earlierPeers.containsAll(caller.listPeers(caller.getOrganizationId()))) {
+                  throw new LedgerException(
+                      ErrorCode.UNAVAILABLE,
+                      "every peer of the organization runs a release before 0.4.0, which cannot"
+                          + " read the state; upgrade one of them");
+                }
+                throw e;
+              }
+            });
     caller.recordHeight(request.getHeight());
     return page;
   }

@@ -53,6 +53,7 @@ public final class PeerGroup {
   private long outageProbeTimeMs;
   private long preferenceEndMs;
   private long stallRecoveryEndMs;
+  private long awaitedResultBytes;
   private boolean hasExactReaders;
 
   PeerGroup(
@@ -99,6 +100,15 @@ public final class PeerGroup {
   /** Returns the limit on the proposals that a client of another organization has open here. */
   public GradientLimit getEndorsementLimit() {
     return endorsementLimit;
+  }
+
+  /** Returns the memory of the results that wait for this organization's endorsement. */
+  public long getAwaitedResultBytes() {
+    return awaitedResultBytes;
+  }
+
+  public void addAwaitedResultBytes(long byteCount) {
+    awaitedResultBytes += byteCount;
   }
 
   /** Returns the time that the peers report for their queues of requests and of blocks. */

@@ -392,11 +392,18 @@ public final class Collector implements AutoCloseable {
     @Override
     public void onExecuted(Attempt attempt) {
       var operation = (RemoteOperation) attempt.operation;
-      if (!operation.isDone()) {
+      if (load.getFreeBytes() == 0) {
+        retry(operation, createLimitCause());
+      } else if (!operation.isDone()) {
         load.changeState(operation, OperationState.ENDORSING, false);
         load.setRetainedBytes(operation, attempt.estimateRetainedBytes());
         refuseIfOverdue(operation, topology.getOrganizationId());
       }
+    }
+
+    @Override
+    public long getFreeResultBytes() {
+      return load.getFreeBytes();
     }
 
     @Override

@@ -80,13 +80,17 @@ final class CollectorLoad implements Peer.Listener {
     operation.retainedBytes = byteCount;
   }
 
+  long getFreeBytes() {
+    return Math.max(0, MAX_RETAINED_BYTES - retainedBytes);
+  }
+
   void recordRequest() {
     requestRate.add(1, loop.getTimeMs());
   }
 
   boolean admitsRequest(CollectorSession session) {
     return operationCount < MAX_OPERATION_COUNT
-        && retainedBytes < MAX_RETAINED_BYTES
+        && getFreeBytes() > 0
         && (limit.getInFlightCount() < MAX_LIMIT_FACTOR * limit.getLimit()
             || session.inFlightCount < computeCredit());
   }

@@ -96,8 +96,12 @@ final class EndorsementCollector {
         continue;
       }
       WitnessSelector.Endorsers endorsers = selector.selectEndorsers(attempt, 0);
-      if (endorsers.overload() != null) {
-        listener.retry(attempt.operation, endorsers.overload());
+      RetryCause overload =
+          endorsers.overload() != null
+              ? endorsers.overload()
+              : checkMemoryShares(attempt, endorsers.foreignIds());
+      if (overload != null) {
+        listener.retry(attempt.operation, overload);
         continue;
       }
       if (hasReservation(attempt) && !prepareReservations(index, endorsers.foreignIds())) {
@@ -108,11 +112,11 @@ final class EndorsementCollector {
         leadingIds.add(Collections.min(endorsers.foreignIds()));
         trailingIds.addAll(endorsers.foreignIds());
       }
+      long retainedBytes = attempt.estimateRetainedBytes();
       for (int id : endorsers.foreignIds()) {
         openRequests
             .computeIfAbsent(id, key -> new OrganizationRequest(key, executionHeight))
-            .indexes
-            .set(index);
+            .addAttempt(index, retainedBytes);
       }
       missingEndorsementCounts[index] = 1 + endorsers.foreignIds().size();
       incomplete.set(index);
@@ -121,6 +125,28 @@ final class EndorsementCollector {
       }
     }
     sendRequests();
+  }
+
+  /**
+   * The results that wait for one organization may take as much memory as is still free. So silent
+   * organizations, however many, leave some for the operations that do not need them. Returns null
+   * if no required organization exceeds that share.
+   */
+  private @Nullable RetryCause checkMemoryShares(Attempt attempt, List<Integer> foreignIds) {
+    for (int id : foreignIds) {
+      PeerGroup group = topology.getGroup(id);
+      if (group.getAwaitedResultBytes() > listener.getFreeResultBytes()
+          && attempt.result.requiredOrganizations().contains(id)) {
+        String message =
+            "the results that wait for organization "
+                + group.getName()
+                + " hold its share of the client's memory, "
+                + group.getAwaitedResultBytes()
+                + " bytes";
+        return new RetryCause(RetryCause.Kind.LIMIT_REACHED, message, id);
+      }
+    }
+    return null;
   }
 
   /**
@@ -381,11 +407,23 @@ final class EndorsementCollector {
     private @Nullable PeerCall call;
     private int startInFlightCount;
     private long sendTimeMs;
+    private long resultBytes;
 
     OrganizationRequest(int organizationId, long executionHeight) {
       this.organizationId = organizationId;
       this.executionHeight = executionHeight;
       this.group = topology.getGroup(organizationId);
+    }
+
+    void addAttempt(int index, long retainedBytes) {
+      indexes.set(index);
+      resultBytes += retainedBytes;
+      group.addAwaitedResultBytes(retainedBytes);
+    }
+
+    private void releaseResultBytes() {
+      group.addAwaitedResultBytes(-resultBytes);
+      resultBytes = 0;
     }
 
     void send() {
@@ -434,6 +472,7 @@ final class EndorsementCollector {
 
     private void closeRequest() {
       openRequests.remove(organizationId);
+      releaseResultBytes();
       group.getEndorsementLimit().release(indexes.cardinality());
       traceCall();
       int hedgeCount = call == null ? 0 : call.getHedgeCount();
@@ -444,6 +483,9 @@ final class EndorsementCollector {
 
     boolean cancelIfUnneeded() {
       boolean isUnneeded = !indexes.intersects(incomplete);
+      if (isUnneeded) {
+        releaseResultBytes();
+      }
       if (isUnneeded && call != null) {
         call.cancel();
         group.getEndorsementLimit().release(indexes.cardinality());

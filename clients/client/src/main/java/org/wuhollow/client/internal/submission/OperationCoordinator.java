@@ -512,6 +512,11 @@ public final class OperationCoordinator {
     }
 
     @Override
+    public long getFreeResultBytes() {
+      return Math.max(0, MAX_RESULT_BYTES - resultBytes);
+    }
+
+    @Override
     public void onDelay(RoundOperation operation, RetryCause cause) {
       ((MutableOperation) operation).lastCause = cause;
       refuseIfOverdue((MutableOperation) operation, topology.getGroup(cause.organizationId()));

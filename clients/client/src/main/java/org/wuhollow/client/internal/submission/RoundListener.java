@@ -13,6 +13,9 @@ interface RoundListener {
   /** The client's own organization has endorsed a result. */
   void onExecuted(Attempt attempt);
 
+  /** Returns how many bytes further results may retain, or 0. */
+  long getFreeResultBytes();
+
   /** Another organization could not verify {@code authorization}. A retry follows. */
   void onDelegationRefused(RoundOperation operation, Authorization authorization);
 
