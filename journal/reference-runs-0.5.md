@@ -98,3 +98,8 @@ All three runs passed the audit. The audited peer of the `raft` run kept a histo
   So the waits are now the smaller part: the target needs peers whose code is compiled 10 s after their start. In the run of 160d1743, the orderers had confirmed their disks after 11 s, two absent leaders took 2 s, and the first view another 2.
 - **Histories.** A history needs about half a core at peak, and its store's compaction up to as much again. The slowest machines left theirs a quarter of a core. I had read the median lag of 13 blocks as success, and missed that.
 - **A mistake:** the times of reports at peak came from commands, whose JVM takes 4 to 7 s to start on a busy generator. The gateways that would have measured them started only in the overload.
+
+## Faults during overload
+
+**Question.** Does the network stay right, and recover, when peers and the leader fail during overload? Does a history of 40 million keys continue after its peer's snapshot, and how long does a current report take at peak?
+Do a thousand clients still have an operation refused after a pause of the orderers? The state's size, the 2-core machines and the round trips decide these, so the reference setup is the smallest cluster that answers them.
