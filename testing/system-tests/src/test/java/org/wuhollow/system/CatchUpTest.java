@@ -195,10 +195,16 @@ class CatchUpTest {
       segment.write(new byte[64]);
     }
 
-    waitUntil("block 1 is served again", () -> readBlock("bank1-peer1", 1).equals(expected));
-
+    // Only a read from the disk finds the damage. Until the load has evicted block 1 from the
+    // peer's cache of recent blocks, the reads come from there.
     waitUntil(
-        "the repair is logged", () -> readLog("bank1-peer1").contains("Repaired blocks 1 to"));
+        "the repair is logged",
+        () -> {
+          assertThat(readBlock("bank1-peer1", 1)).isEqualTo(expected);
+          return readLog("bank1-peer1").contains("Repaired blocks 1 to");
+        });
+
+    waitUntil("block 1 is served again", () -> readBlock("bank1-peer1", 1).equals(expected));
   }
 
   private void restoreFromBackup() throws Exception {
