@@ -46,10 +46,10 @@ The model read every hunk with a removed line in all modules' tests, checks and 
 | Test | Finding |
 |---|---|
 | `LaggingPeerTest.revokedIdentityReadsNothingAtACutOffPeer` | Weaker than the expected failure that it was: its fake peer now refuses, so it tests only the SDK. `SynchronizerTest` tests the peer's lease, which leaves up to 5 s. |
-| `RejectionRecordTest.rejectionStandsOnlyIf…` | It expects the flag of rules version 5 for a failed delta, and has no case of version 4. `ValidityRulesTest` has both. |
+| `RejectionRecordTest.rejectionStandsOnlyIf…` | It expects the flag of rules version 5 for a failed delta, and had no case of version 4. That is restored. |
 | `ValidatorFuzzTest` | Stricter by rules version 5. There, any conflict satisfies the assertion that a delta has failed. |
 | `LoanRepaymentsTest`, `SortedRunStateStoreTest` | Three expected failures are deleted. `GrainLoansViewTest` and `DeletedKeysTest` replace them, and were not read. |
-| `SecretArgumentTest.transactionFromBeforeAKeyRotation…` | New in this release. It gained an assertion, but its client is now told of the rotation, so a client that learns of one by itself has no case. |
+| `SecretArgumentTest.transactionFromBeforeAKeyRotation…` | New in this release. It gained an assertion, but its client is now told of the rotation, so a client that learns of one by itself had no case. That is restored. |
 | `GatewayScenarioTest`, `FaultyMemberTest`, `CorrectionOperationsTest`, `CsvTest`, `ReportEventProofTest`, `DealPlanTest`, `ForkedPeerTest` | Changed outcomes or arguments, which follow fixes. The assertions are as specific. |
 
 ## What was weaker in release 0.4
@@ -95,7 +95,25 @@ Model-reviewed against 45308202, by a model that wrote none of the changes and r
 | `SignerFaultTest`, `ReferenceRunFuzzTest`, `OrdererNodeTest`, `PausedStreamRevocationTest`, `FailedMemberTest` | Stricter. |
 | `FinalityLatencies`, `WideAreaCluster`, `SimulatedPeers`, `InMemoryFile`, `SimulatedRun`, `run-orderer-faults` | As strict. |
 
-## Not reviewed
+## A third review, at da637cb4
 
-`MembershipPartitionTest.foundersRestartAndOrderAnUpdateThatOneHasInItsFileAlready`, which is new, timed out in one of two full runs. Its setup waited for the leaving orderer, which the leader refuses by design.
-It now waits for all founders but one. Its assertions are unchanged.
+Model-reviewed against 45308202, by a model that wrote none of the changes before that commit.
+
+| Test | Verdict |
+|---|---|
+| `HistoryRecoveryTest` | Stricter. The removed lines moved unchanged into a helper, and the case of a damaged initial state now goes on to the repair. |
+| The SDK's `FaultyMemberTest` | Changed outcome, which follows [a fix](bugs/small-faults-of-clients.md): a clock skew at all own peers is `UNAVAILABLE`. It is as specific, and now requires a commit once a clock is right. |
+| `ReportEventProofTest` | Stricter. Two refusals exit with 2 instead of 1, with the same messages, and there are two further cases. |
+| `MembershipPartitionTest.foundersRestartAndOrderAnUpdateThatOneHasInItsFileAlready` | New in this release, and weaker after da637cb4. See below. |
+
+That test had timed out once, since it waited for the leaving orderer, which the first orderer refuses. da637cb4 waited for any founders but one instead.
+In 13 of 20 runs, the one left out was the first orderer, whose restart is the test's subject. By reading, it could also have been the second, which then refuses the update as `UNAVAILABLE`.
+
+The reviewer made these changes, which no other model has reviewed.
+
+| Test | Change |
+|---|---|
+| `MembershipPartitionTest` | It waits for all founders but the leaving one, or for all but the first if the leaving one leads. It passed 20 runs: 14 under `raft`, all led by the second orderer, and 6 under `bft`, led by the first or the leaving one. |
+| `RejectionRecordTest.rejectionStandsOnlyIf…` | It runs under rules versions 4 and 5. |
+| `SecretArgumentTest` | A further case has a client that is not told of the rotation. No block may have its first bundle. |
+| `ConfidentialGrainInvariantsTest.findsAWrongWrapOfOneReader` | The finding must name the transaction's creator. |

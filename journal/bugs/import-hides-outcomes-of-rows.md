@@ -4,4 +4,4 @@ Found by a tester, which is a model. Of 400 payments, 250 were rejected and need
 
 **Fix.** `--json` has every error, and then also `applied_rows`.
 
-**Test.** `CsvTest.namesEveryRowOfAFileThatItsAccountCoversInPart`.
+**Test.** `CsvTest.namesTheOutcomeOfEveryRowOfAPartialImport`.

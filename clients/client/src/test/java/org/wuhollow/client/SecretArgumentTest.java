@@ -158,6 +158,33 @@ class SecretArgumentTest extends SimulatedClientTest {
   }
 
   @Test
+  void clientThatMissedAKeyRotationCancelsItsTransactionWithoutOrderingIt() {
+    makeParameterSecret();
+    loop.await(client.refreshConfiguration());
+    ledger.setStalled(true);
+    loop.schedule(
+        200,
+        () ->
+            network.changeConfiguration(
+                next ->
+                    next.getOrganizationsBuilder(1)
+                        .addEncryptionKeys(EncryptionKey.generate().getPublicKey())));
+    List<ByteString> earlierBundles = new ArrayList<>();
+    loop.schedule(199, () -> earlierBundles.addAll(listReceivedBundles()));
+    loop.schedule(3_000, () -> ledger.setStalled(false));
+
+    assertThat(runExpecting(Outcome.Committed.class, PAYMENT).orderedAttemptCount()).isEqualTo(2);
+
+    assertThat(ledger.orderedBundles)
+        .map(Bundle::encode)
+        .isNotEmpty()
+        .doesNotContain(earlierBundles.getFirst());
+    assertThat(ledger.verdicts.values())
+        .extracting(TransactionStatus::getFlag)
+        .containsExactlyInAnyOrder(ValidityFlag.CANCELLED, ValidityFlag.VALID);
+  }
+
+  @Test
   void cancellationHoldsNoText() {
     makeParameterSecret();
     ledger.setStalled(true);

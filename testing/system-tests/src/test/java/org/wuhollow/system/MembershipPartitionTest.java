@@ -49,6 +49,7 @@ import org.wuhollow.node.generator.FreePorts;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.orderer.OrdererWait;
+import org.wuhollow.orderer.consensus.ConsensusStatus;
 import org.wuhollow.orderer.marker.MarkerState;
 import org.wuhollow.orderer.node.OrdererNode;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
@@ -217,12 +218,7 @@ class MembershipPartitionTest {
     for (NodeDefinition orderer : genesis.getOrderers()) {
       startNode(cluster.getNode(orderer.getName()), Set.of());
     }
-    // The leaving orderer cannot become current while the one that refuses it leads.
-    int stayingCount = genesis.getOrderers().size() - 1;
-    waitUntil(
-        () ->
-            nodes.values().stream().filter(node -> node.getStatus().isCurrent()).count()
-                >= stayingCount);
+    waitUntil(() -> areReachableFoundersCurrent(genesis));
     startNode(cluster.getNode("replacement"), Set.of());
     var _ =
         OrderingServiceGrpc.newBlockingStub(openClient(cluster, genesis).getChannel(2))
@@ -232,6 +228,17 @@ class MembershipPartitionTest {
 
     assertAllMembersOrder(next, openClient(cluster, next));
     assertOneChain(genesis);
+  }
+
+  /** The first and the leaving orderer have no connection, so neither can follow the other. */
+  private boolean areReachableFoundersCurrent(NetworkConfiguration genesis) {
+    int firstId = genesis.getOrderers().getFirst().getId();
+    int leavingId = genesis.getOrderers().getLast().getId();
+    ConsensusStatus consensus = Objects.requireNonNull(nodes.get(2)).getStatus().consensus();
+    int excludedId = consensus != null && consensus.leaderId() == leavingId ? firstId : leavingId;
+    return nodes.entrySet().stream()
+        .allMatch(
+            entry -> entry.getKey() == excludedId || entry.getValue().getStatus().isCurrent());
   }
 
   /** A provisional marker does not count after an update. The file's first bit marks it. */

@@ -178,7 +178,10 @@ class ConfidentialGrainInvariantsTest extends GrainInvariantsTest {
             ByteString.copyFrom(envelope)));
     network.secrets.storePrivateKey(cluster, SELLER);
     network.secrets.storePrivateKey(cluster, BANK);
-    assertViolation(draft, "organization 4 cannot decrypt");
+    assertViolation(
+        draft,
+        "organization 4 cannot decrypt a secret that names it as a reader, in a transaction of organization "
+            + BUYER);
   }
 
   @Test

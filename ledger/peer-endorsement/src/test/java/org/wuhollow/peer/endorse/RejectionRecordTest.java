@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
@@ -43,7 +45,7 @@ import org.wuhollow.protocol.ValidityFlag;
  * The endorser's record of a rejection, as the peer's and the audit's validators judge it later.
  */
 class RejectionRecordTest {
-  private final TestChain chain = new TestChain();
+  private TestChain chain = new TestChain();
   private TestLedger ledger;
   private int transactionCount;
   private int endorserId = 1;
@@ -251,8 +253,14 @@ class RejectionRecordTest {
         .containsExactly(REJECTED);
   }
 
-  @Test
-  void rejectionStandsOnlyIfItHoldsAtTheEndOfItsBlock() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"4, DELTA_OUT_OF_BOUNDS", "5, READ_CONFLICT"})
+  void rejectionStandsOnlyIfItHoldsAtTheEndOfItsBlock(int rulesVersion, ValidityFlag boundsFlag)
+      throws Exception {
+    ledger.close();
+    chain = TestChain.createWithRulesVersion(rulesVersion);
+    transactionCount = 0;
+    openLedger();
     TestTransaction read = endorseRejection(false, context -> context.get("open/balance"));
 
     assertThat(
@@ -274,7 +282,7 @@ class RejectionRecordTest {
             READ_CONFLICT,
             READ_CONFLICT,
             REJECTED,
-            READ_CONFLICT,
+            boundsFlag,
             VALID);
     assertThat(ledger.getStatus(read).getFlag()).isEqualTo(READ_CONFLICT);
     assertThat(ledger.commit(createTransaction().setReference("r1"))).containsExactly(VALID);
