@@ -4,9 +4,8 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
-- Seen in one of two runs: an emptied orderer without the `updates.bin` that activates rules version 5 fetched a discarded chain, despite `discarded-chain`.
-- Untried, around the headers that a later member's peer shows: `discardHeadOfEndedEpoch` may race as the vouch did; a founder's peer shows none after a rotation of its TLS root; the restored orderers may have moved.
-  `listTrustChanges` replays every update at each failed handshake.
+- `discarded-chain` holds no hash. So an emptied orderer can fetch a discarded chain from a peer that was not emptied, if that chain is no longer than the kept one, or the peer shows a false head.
+- A later member's peer shows its headers only at an orderer's latest address, and a restored orderer may listen at an earlier one.
 - Seen in two of four runs at full size, and not in the latest: after a power loss, orderers limit a correct lane for some seconds.
 - The fixes against forged headers ran with lying orderers only in simulations.
 - A restarted bare quorum may [also wait](bugs/holder-missed-own-peer-change.md) if only an intermediate
@@ -50,7 +49,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - No report shows which loans to a bank's own customer still need `protect_loan`.
 - Seen: while a replica's peer runs 0.4.0, a former member's rows stay under the newcomer's name. Records of a key that is lost for good slow the healing of others.
 - Seen once: with the payee's bank paused, 2 of 217 uncovered payments ended unsettled after 16 attempts, before their timeout.
-- A backup of 0.4.0 that `rsync` without `-t` writes over a stamped directory, within 60 s of the orderer's stop, passes for the original.
 - Seen: a proof cannot disclose a permit's secret argument by name.
 
 ## History and replicas

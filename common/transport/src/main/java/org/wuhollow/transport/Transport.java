@@ -31,8 +31,6 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.NodeDefinition;
-import org.wuhollow.protocol.Organization;
-import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.SignedHeader;
 
 /**
@@ -61,6 +59,7 @@ public final class Transport implements AutoCloseable {
   private final TrafficCounters counters = new TrafficCounters();
   private final TrafficTracing tracing = new TrafficTracing(counters);
   private final AddressOverrides addressOverrides = AddressOverrides.readEnvironment();
+  private final TrustHistory trustHistory = new TrustHistory();
   private final Clock clock;
   private final CertificateVerifier verifier;
   private final ReloadingKeyManager keyManager;
@@ -188,7 +187,8 @@ public final class Transport implements AutoCloseable {
       HeaderCertificate.presentHeaders(
           address, createTrustManager(nodeId), headers, clock.instant());
     } catch (SSLHandshakeException refusal) {
-      for (NetworkConfiguration earlier : listTrustChanges(nodeId).reversed()) {
+      for (NetworkConfiguration earlier :
+          trustHistory.listTrustChanges(getConfiguration(), nodeId).reversed()) {
         var trustManager =
             new MemberTrustManager(
                 new CertificateVerifier(() -> earlier, clock), nodeId, headerListener::get);
@@ -201,31 +201,6 @@ public final class Transport implements AutoCloseable {
       }
       throw refusal;
     }
-  }
-
-  /** Returns each configuration whose next update changed which certificates an orderer can use. */
-  private List<NetworkConfiguration> listTrustChanges(int ordererId) {
-    NetworkConfiguration latest = getConfiguration();
-    List<NetworkConfiguration> configurations = new ArrayList<>();
-    NetworkConfiguration previous = NetworkConfiguration.fromGenesis(latest.getGenesisBytes());
-    for (SignedConfigurationUpdate update : latest.listUpdates()) {
-      NetworkConfiguration next = previous.applyUpdate(update);
-      List<?> trust = describeTrust(previous, ordererId);
-      if (!trust.isEmpty() && !trust.equals(describeTrust(next, ordererId))) {
-        configurations.add(previous);
-      }
-      previous = next;
-    }
-    return configurations;
-  }
-
-  private static List<?> describeTrust(NetworkConfiguration configuration, int ordererId) {
-    NodeDefinition orderer = configuration.findOrderer(ordererId);
-    Organization owner =
-        orderer == null ? null : configuration.findOrganization(orderer.getOrganizationId());
-    return orderer == null || owner == null
-        ? List.of()
-        : List.of(orderer.getSigningKey(), owner.getTlsRootsList(), owner.getRevokedTlsKeysList());
   }
 
   /** {@code listener} gets what any caller of {@link #presentHeaders} sends, on an event loop. */

@@ -342,6 +342,20 @@ class TransportTest {
   }
 
   @Test
+  void trustChangesAreReplayedOnceForEachConfiguration() throws Exception {
+    var history = new TrustHistory();
+    Transport transport = openTransport(issueNode(south, "south-peer1"));
+    assertThat(history.listTrustChanges(transport.getConfiguration(), 1)).isEmpty();
+    replaceRoot(0, CertificateAuthority.generate("north", now));
+
+    var changes = history.listTrustChanges(transport.getConfiguration(), 1);
+
+    assertThat(changes).hasSize(1);
+    assertThat(history.listTrustChanges(transport.getConfiguration(), 1).getFirst())
+        .isSameAs(changes.getFirst());
+  }
+
+  @Test
   void headersArePresentedOnlyToTheExpectedNode() throws IOException {
     startServer(issueNode(north, "north-peer1"));
     Transport client = openTransport(issueNode(south, "south-peer1"));

@@ -26,6 +26,7 @@ import org.wuhollow.peer.commit.ChainHead;
 import org.wuhollow.peer.commit.Ledger;
 import org.wuhollow.peer.concurrent.Threads;
 import org.wuhollow.protocol.NodeDefinition;
+import org.wuhollow.protocol.Organization;
 import org.wuhollow.protocol.SignedHeader;
 import org.wuhollow.protocol.replication.AnnouncementResponse;
 import org.wuhollow.protocol.replication.AnnouncementServiceGrpc;
@@ -36,7 +37,7 @@ import org.wuhollow.transport.HeaderCertificate;
  * Sends configuration updates to the orderers that lack them. An orderer that is restored from
  * before this peer was added or moved cannot ask it for its head, and would replace its blocks. One
  * from before this peer's organization joined even refuses its certificate, and gets final headers
- * in a {@link HeaderCertificate} instead.
+ * in a {@link HeaderCertificate} instead. So does one from before a change of either's TLS roots.
  */
 final class UpdateAnnouncer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UpdateAnnouncer.class);
@@ -76,9 +77,13 @@ final class UpdateAnnouncer implements AutoCloseable {
   private void askOrderers() {
     NetworkConfiguration configuration = ledger.getConfiguration();
     NodeDefinition self = configuration.findPeer(context.getNodeId());
-    // Every orderer can ask a peer that is as the genesis defines it.
-    if (self != null && !self.equals(context.getGenesisConfiguration().findPeer(self.getId()))) {
+    if (self != null) {
+      boolean isSelfUnchanged = isAsInGenesis(self, configuration);
       for (NodeDefinition orderer : configuration.getOrderers()) {
+        // The orderer can then ask this peer, whatever the age of its backup.
+        if (isSelfUnchanged && isAsInGenesis(orderer, configuration)) {
+          continue;
+        }
         if (calledOrdererIds.add(orderer.getId())) {
           runStep(
               orderer.getId(),
@@ -91,6 +96,19 @@ final class UpdateAnnouncer implements AutoCloseable {
     long intervalMs =
         Math.max(MIN_INTERVAL_MS, INTERVAL_PER_PEER_MS * configuration.getPeers().size());
     var _ = executor.schedule(this::askOrderers, intervalMs, MILLISECONDS);
+  }
+
+  /** Compares the definition of {@code node}, and which certificates its owner may use. */
+  private boolean isAsInGenesis(NodeDefinition node, NetworkConfiguration configuration) {
+    NetworkConfiguration genesis = context.getGenesisConfiguration();
+    Organization owner = configuration.findOrganization(node.getOrganizationId());
+    Organization founder = genesis.findOrganization(node.getOrganizationId());
+    return (node.equals(genesis.findPeer(node.getId()))
+            || node.equals(genesis.findOrderer(node.getId())))
+        && owner != null
+        && founder != null
+        && owner.getTlsRootsList().equals(founder.getTlsRootsList())
+        && owner.getRevokedTlsKeysList().equals(founder.getRevokedTlsKeysList());
   }
 
   /** A call that waits for its connection does not learn why it has none. */

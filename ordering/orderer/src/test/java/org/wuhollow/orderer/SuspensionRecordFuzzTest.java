@@ -16,8 +16,8 @@ import org.wuhollow.testsupport.ByteMutator;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class SuspensionRecordFuzzTest {
-  /** Empty, confirmed markers of the orderers 2, 3 and 4. */
-  private static final String MARKERS_HEX = "03020000030000040000";
+  /** Empty, confirmed markers of the orderers 2, 3 and 4, and the stamp flag. */
+  private static final String MARKERS_HEX = "0302000003000004000001";
 
   @ParameterizedTest
   @CsvSource({"marking_orderers, 03020304", "orderer_markers, " + MARKERS_HEX})
@@ -43,6 +43,6 @@ class SuspensionRecordFuzzTest {
                   ByteString.copyFrom(new AtomicFile(disk, path).read().orElseThrow()));
             });
 
-    assertThat(keptContents).contains(ByteString.fromHex("00"), ByteString.fromHex(MARKERS_HEX));
+    assertThat(keptContents).contains(ByteString.fromHex("0001"), ByteString.fromHex(MARKERS_HEX));
   }
 }

@@ -65,6 +65,47 @@ class LaterMemberRestoreTest {
     }
   }
 
+  /** The running peer is as the genesis defines it, but refuses the orderer's old certificate. */
+  @Test
+  void ordererOfARetiredRootWaitsForTheBlocksOfAFoundersPeer(@TempDir Path root) throws Exception {
+    try (var consortium = new Consortium(root)) {
+      consortium.createMember("alder", ORDERER, "alder-peer1");
+      consortium.createMember("birch", "birch-peer1");
+      consortium.createMember("cedar", "cedar-peer1");
+      consortium.agreeOnNetwork("name: test\nordering: raft\n", GovernanceTest.OPENING_CALLS);
+      consortium.signAndJoin();
+      consortium.startMembers("alder", "birch", "cedar");
+      TestCluster alder = consortium.getMember("alder");
+      Path orderer = alder.getDirectory().getNode(ORDERER).path();
+      Path credentialFile = alder.getDirectory().getNode(ORDERER).getCredentialFile();
+      byte[] oldCredential = Files.readAllBytes(credentialFile);
+      consortium.applyChange("rotate-keys --tls-root", "alder", "birch");
+      consortium.applyChange("retire-tls-roots alder", "alder", "birch");
+      TestCluster birch = consortium.getMember("birch");
+      CatchUpTest.waitUntil(
+          "the peer has both updates",
+          () ->
+              Long.valueOf(2)
+                  .equals(
+                      birch
+                          .getProcesses()
+                          .fetchStatus(List.of("birch-peer1"))
+                          .getFirst()
+                          .height()));
+      alder.getProcesses().killNodes(List.of(ORDERER, "alder-peer1"));
+      consortium.getMember("cedar").getProcesses().killNodes(List.of("cedar-peer1"));
+      LocalFileSystem.INSTANCE.deleteRecursively(orderer.resolve("data"));
+      Files.delete(orderer.resolve(UpdatesFile.FILE_NAME));
+      Files.write(credentialFile, oldCredential);
+
+      alder.getProcesses().startNodes(List.of(ORDERER));
+
+      CatchUpTest.waitUntil(
+          "a wait for the peer's blocks",
+          () -> fetchStatus(alder).details().path("wait_reason").asText().equals("peer_blocks"));
+    }
+  }
+
   private static void waitForHeaderWarnings(Path orderer, int count) throws Exception {
     CatchUpTest.waitUntil(
         count + " warnings in the orderer's log",

@@ -150,6 +150,21 @@ class AddedPeerRestoreScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void headerFromANonMemberOutlastsAFetchedUpdate() {
+    listPeerIds().forEach(id -> peers.setMaxHeight(id, UPDATE_HEIGHT));
+    peers.stopPeer(addedPeerId, FOREVER_MS);
+    machines.forEach(Machine::start);
+    continueFromPeers();
+
+    presentHeader(getHeader(UPDATE_HEIGHT + 3));
+
+    assertWaiting(Reason.PEER_BLOCKS, List.of());
+    assertThat(machines).allMatch(machine -> machine.getHeight() == UPDATE_HEIGHT);
+    continueFromPeers();
+    waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
+  }
+
+  @Test
   void headerFromANonMemberWithOnlyTheLiarsSignaturesStopsNoOrderer() {
     SignedHeader header = getHeader(UPDATE_HEIGHT + 3);
     machines.forEach(Machine::start);

@@ -679,6 +679,51 @@ class RestartScenarioTest extends ScriptedScenario {
     assertThat(machines).allMatch(machine -> machine.getHeight() == keptHeight);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptiedOrderersThatKnowNoActivationFetchNoDiscardedBlock(boolean areUpdatesWithheld) {
+    startNetwork(Topology.createWithUpdateAfterAnActivation());
+    topology.updates().forEach(_ -> orderUpdate());
+    peers.setWithholdsUpdates(areUpdatesWithheld);
+
+    startEmptiedOrderersAfterAFork(/* keptHeight= */ 3);
+
+    assertThat(machines).allMatch(machine -> machine.getHeight() == 3);
+    assertThat(machines).allMatch(machine -> machine.getTransportConfigurationNumber() == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peerWithAnEarlyUpdateOfEarlierRulesSuppliesNoTransaction(boolean isKeptChainServed) {
+    startNetwork(Topology.createWithUpdateOfRulesVersion4());
+    orderBlocks(3);
+    orderUpdate();
+    if (!isKeptChainServed) {
+      listPeerIds().stream().skip(1).forEach(id -> peers.stopPeer(id, FOREVER_MS));
+    }
+
+    startEmptiedOrderersAfterAFork(/* keptHeight= */ 2);
+
+    assertThat(machines).allMatch(machine -> machine.getHeight() == (isKeptChainServed ? 2 : 0));
+    assertThat(machines).noneMatch(Machine::isCurrent);
+  }
+
+  /** Only the first peer has the blocks above {@code keptHeight}. All updates.bin are deleted. */
+  private void startEmptiedOrderersAfterAFork(long keptHeight) {
+    stopOrderers(machines);
+    events.runFor(60_000);
+    var discarded =
+        new DiscardedChain(keptHeight, Machine.WALL_CLOCK_ORIGIN_MS + events.getTimeMs());
+    listPeerIds().stream().skip(1).forEach(id -> peers.setMaxHeight(id, keptHeight));
+    for (Machine machine : machines) {
+      machine.eraseDisk();
+      machine.recordConfiguration(topology.getGenesis());
+      machine.recordDiscardedChain(discarded);
+    }
+    machines.forEach(Machine::start);
+    events.runFor(TIMEOUT_MS);
+  }
+
   @Test
   void viewsOutlastSlowDisks() {
     startNetwork(4, Topology.Change.NONE);

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererWait;
 import org.wuhollow.orderer.OrdererWait.Reason;
+import org.wuhollow.storage.AtomicFile;
 import org.wuhollow.storage.DirectoryStamp;
 import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
@@ -287,6 +290,56 @@ class RestoredMarkersScenarioTest extends ScriptedScenario {
     machines.forEach(Machine::start);
 
     assertWaiting(Reason.MARKER_PEERS, List.of(silentPeerId));
+  }
+
+  /** As by rsync without -t, right after the stop. With --checksum, it skips the equal probe. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupWhoseNewFilesReplaceAllButTheStampIsACopy(boolean isProbeReplaced) throws IOException {
+    voteWithoutPeersAfterBackups();
+    for (Machine machine : machines) {
+      machine.restoreBackup();
+      writeRegistryOfEarlierRelease(machine.getDisk());
+      writeProbe(machine.getDisk(), isProbeReplaced ? Instant.EPOCH : getStampTime(machine));
+    }
+
+    machines.forEach(Machine::start);
+
+    assertWaiting(Reason.MARKER_PEERS, List.of(silentPeerId));
+  }
+
+  @Test
+  void shortRunOfAReleaseWithoutStampsIsNoCopy() throws IOException {
+    startNetwork(4, Topology.Change.NONE);
+    stopOrderers(machines);
+    stopOwnPeers(4);
+    events.runFor(20_000);
+    for (Machine machine : machines) {
+      writeRegistryOfEarlierRelease(machine.getDisk());
+      writeProbe(machine.getDisk(), getWallTime());
+    }
+
+    startOrderers(1, 2, 3);
+
+    orderBlocks(3);
+  }
+
+  private static Instant getStampTime(Machine machine) throws IOException {
+    return Instant.ofEpochMilli(
+        DirectoryStamp.open(machine.getDisk(), Path.of("/data"), 0).getUseTimeMs());
+  }
+
+  /** Release 0.4.0 writes nothing after the list of entries. */
+  private static void writeRegistryOfEarlierRelease(InMemoryFileSystem disk) {
+    var file = new AtomicFile(disk, Path.of("/data/orderer_markers"));
+    var reader = new ByteReader(file.read().orElseThrow());
+    for (int count = reader.readCount(); count > 0; count--) {
+      var _ = List.of(reader.readInt(), reader.readBytes());
+      if (reader.readByte() != 0) {
+        var _ = reader.readBytes();
+      }
+    }
+    file.writeWithMetadata(_ -> Arrays.copyOf(reader.getArray(), reader.getPosition()));
   }
 
   private Instant getWallTime() {

@@ -62,11 +62,18 @@ public final class AnnouncementVerifier {
       BlockHeader header = BlockHeader.decode(announcement.getHeader().getHeader());
       // The store has another block at that height, so the update is of a discarded chain.
       if (header.height() <= store.getHeight()
-          || survey.isDiscarded(header)
+          || survey.isDiscarded(header, known)
           || (needsUpdateHeader && header.configurationNumber() != known.getNumber())) {
         return known;
       }
-      NetworkConfiguration announced = verifyUpdates(announcement, header, known);
+      NetworkConfiguration signing = verifyUpdates(announcement, header, known);
+      if (survey.isDiscarded(header, signing)) {
+        return known;
+      }
+      NetworkConfiguration announced =
+          header.kind() == BlockHeader.Kind.CONFIGURATION
+              ? signing.applyUpdate(announcement.getUpdatesList().getLast())
+              : signing;
       survey.raiseHighestHead(announcement.getHeader(), header.configurationNumber());
       return announced;
     } catch (MalformedDataException | ConfigurationException | UnsupportedVersionException e) {
@@ -87,11 +94,13 @@ public final class AnnouncementVerifier {
     }
     long previousHeight = Math.max(store.getHeight(), survey.getHighestHead().height());
     try {
-      for (SignedHeader header : headers) {
-        if (BlockHeader.decode(header.getHeader()).height() > previousHeight) {
-          nextHeaderTimeMs = nowMs + HEADER_INTERVAL_MS;
-          survey.acceptLaterHead(header, known);
-        }
+      List<SignedHeader> higherHeaders =
+          headers.stream()
+              .filter(header -> BlockHeader.decode(header.getHeader()).height() > previousHeight)
+              .toList();
+      if (!higherHeaders.isEmpty()) {
+        nextHeaderTimeMs = nowMs + HEADER_INTERVAL_MS;
+        survey.acceptLaterHeaders(higherHeaders, known);
       }
     } catch (MalformedDataException | UnsupportedVersionException e) {
       LOG.debug("Ignoring the headers of a non-member", e);
@@ -105,6 +114,7 @@ public final class AnnouncementVerifier {
     }
   }
 
+  /** Returns the configuration whose orderers have signed {@code header}. */
   private NetworkConfiguration verifyUpdates(
       UpdateAnnouncement announcement, BlockHeader header, NetworkConfiguration known) {
     List<ByteString> updates = announcement.getUpdatesList();
@@ -123,6 +133,6 @@ public final class AnnouncementVerifier {
       configuration = configuration.applyUpdate(update);
     }
     environment.signer().verifyFinalHeader(configuration, announcement.getHeader());
-    return isUpdateBlock ? configuration.applyUpdate(updates.getLast()) : configuration;
+    return configuration;
   }
 }

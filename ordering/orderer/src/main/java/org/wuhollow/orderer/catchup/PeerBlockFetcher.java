@@ -81,7 +81,10 @@ public final class PeerBlockFetcher {
             .setStartHeight(store.getHeight() + 1)
             .setEndHeight(endHeight)
             .build(),
-        block -> applyBlock.test(peerId, block) && !store.isBacklogged(),
+        block ->
+            survey.acceptsBlock(peerId, block)
+                && applyBlock.test(peerId, block)
+                && !store.isBacklogged(),
         () -> finishRange(endHeight));
   }
 

@@ -24,6 +24,7 @@ import org.wuhollow.core.crypto.SignatureDomain;
 import org.wuhollow.orderer.chain.ChainTip;
 import org.wuhollow.orderer.runtime.OrdererEnvironment;
 import org.wuhollow.orderer.store.BlockStore;
+import org.wuhollow.protocol.Block;
 import org.wuhollow.protocol.HeadResponse;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
@@ -53,6 +54,13 @@ public final class PeerHeadSurvey {
   private final NavigableMap<Integer, Long> configurationNumbersByPeer = new TreeMap<>();
   private final Set<Integer> answeredIds = new HashSet<>();
   private final Set<Integer> askedIds = new HashSet<>();
+
+  /** The peers whose heads {@link #discardedChain} contains. Only an update can still count. */
+  private final Set<Integer> earlyUpdatePeerIds = new HashSet<>();
+
+  /** The headers with which {@link #acceptLaterHeaders} last raised the highest head. */
+  private List<SignedHeader> laterHeaders = List.of();
+
   private DiscardedChain discardedChain = DiscardedChain.NONE;
   private ChainTip highestHead;
   private long highestHeadEpoch;
@@ -84,17 +92,40 @@ public final class PeerHeadSurvey {
     discardedChain = chain;
   }
 
-  /** An update of earlier rules repeats the previous block's time, also long after a stop. */
-  boolean isDiscarded(BlockHeader header) {
+  /**
+   * An update of earlier rules repeats the previous block's time, also long after a stop. {@code
+   * known} can show the rules version that an emptied orderer's own configurations lack.
+   */
+  boolean isDiscarded(BlockHeader header, NetworkConfiguration known) {
     return discardedChain.containsBlock(header.height(), header.timeMs())
         && (header.kind() != BlockHeader.Kind.CONFIGURATION
-            || header.configurationNumber() >= findFirstTimedEpoch());
+            || header.configurationNumber() >= findFirstTimedEpoch()
+            || (header.configurationNumber() >= known.getNumber()
+                && known.hasFeature(RulesFeature.TIMED_UPDATES)));
+  }
+
+  /**
+   * A head that is an early update can be of either chain, and the chains can differ from any
+   * height on. So its peer supplies only what the kept chain could have added without a later time:
+   * updates above the kept height, once the head's rules version is verified.
+   */
+  boolean acceptsBlock(int peerId, Block block) {
+    if (!earlyUpdatePeerIds.contains(peerId)) {
+      return true;
+    }
+    try {
+      BlockHeader header = BlockHeader.decode(block.getSignedHeader().getHeader());
+      return answeredIds.contains(peerId)
+          && header.kind() == BlockHeader.Kind.CONFIGURATION
+          && header.height() > discardedChain.keptHeight();
+    } catch (MalformedDataException | UnsupportedVersionException e) {
+      return false;
+    }
   }
 
   /** Returns the first known epoch whose update has its own time. An emptied store lacks it. */
   private long findFirstTimedEpoch() {
-    NetworkConfiguration latest =
-        hasMissedUpdate() ? latestConfiguration.get() : store.getConfigurations().getCurrent();
+    NetworkConfiguration latest = getLatestConfiguration();
     if (firstTimedEpoch == Long.MAX_VALUE && latest.hasFeature(RulesFeature.TIMED_UPDATES)) {
       NetworkConfiguration configuration = environment.genesisConfiguration();
       for (SignedConfigurationUpdate update : latest.listUpdates()) {
@@ -140,13 +171,22 @@ public final class PeerHeadSurvey {
     }
   }
 
-  /** Asks again if the highest head is a forged block of an epoch that has ended below it. */
+  /**
+   * Asks again if the highest head may be a forged block of an epoch that has ended below it. The
+   * new epoch's keys then verify the later headers, whose peer may not be able to show them again.
+   */
   public void discardHeadOfEndedEpoch() {
+    List<SignedHeader> headers = laterHeaders;
     if (highestHead.height() > store.getHeight()
         && highestHeadEpoch < store.getConfigurations().getCurrent().getNumber()) {
       discardHeads();
       restartSurvey();
     }
+    acceptLaterHeaders(headers, getLatestConfiguration());
+  }
+
+  private NetworkConfiguration getLatestConfiguration() {
+    return hasMissedUpdate() ? latestConfiguration.get() : store.getConfigurations().getCurrent();
   }
 
   /** Returns whether a peer that this orderer cannot ask may still show a discarded head again. */
@@ -167,6 +207,7 @@ public final class PeerHeadSurvey {
       discardTimeMs = environment.scheduler().getMonotonicTimeMs();
     }
     heightsByPeer.clear();
+    laterHeaders = List.of();
     // A penalty or a pending call could outlast the time that the peers get to answer again.
     askedIds.clear();
     highestHead = store.getTip();
@@ -249,6 +290,7 @@ public final class PeerHeadSurvey {
     }
     configurationNumbersByPeer.put(peerId, response.getKnownConfigurationNumber());
     heightsByPeer.remove(peerId);
+    earlyUpdatePeerIds.remove(peerId);
     if (response.hasHead()) {
       verifyHead(peerId, response.getHead(), store.getConfigurations().getCurrent(), List.of());
     } else {
@@ -262,23 +304,30 @@ public final class PeerHeadSurvey {
     try {
       NetworkConfiguration configuration = known;
       BlockHeader header = BlockHeader.decode(head.getHeader());
-      if (isDiscarded(header)) {
-        LOG.warn("Ignoring block {} of peer {}: its chain is discarded", header.height(), peerId);
-        configurationNumbersByPeer.remove(peerId);
-        // It counts as silent, since a value from before the stop can be decided after it.
-        askAgainAfter(peerId, PENALTY_MS);
-        return;
-      }
       for (ByteString update : updates) {
         if (configuration.getNumber() < header.configurationNumber()) {
           configuration = configuration.applyUpdate(update);
         }
       }
+      if (discardedChain.containsBlock(header.height(), header.timeMs())) {
+        earlyUpdatePeerIds.add(peerId);
+      }
+      if (isDiscarded(header, configuration)) {
+        LOG.warn("Ignoring block {} of peer {}: its chain is discarded", header.height(), peerId);
+        configurationNumbersByPeer.remove(peerId);
+        heightsByPeer.remove(peerId);
+        // It counts as silent, since a value from before the stop can be decided after it.
+        askAgainAfter(peerId, PENALTY_MS);
+        return;
+      }
       if (header.height() <= store.getHeight()) {
         recordAnswer(peerId, header.height());
       } else if (configuration.getNumber() < header.configurationNumber()) {
         heightsByPeer.put(peerId, header.height());
-        acceptLaterHead(head, configuration);
+        // The peer's updates can still show that an early update is discarded.
+        if (!earlyUpdatePeerIds.contains(peerId)) {
+          acceptLaterHeaders(List.of(head), configuration);
+        }
         fetchUpdates(peerId, head, configuration);
       } else {
         environment.signer().verifyFinalHeader(configuration, head);
@@ -297,16 +346,20 @@ public final class PeerHeadSurvey {
   }
 
   /**
-   * Takes a head of {@code known} or of a later configuration, if more orderers of {@code known}
-   * have signed it than can lie. A correct orderer has then decided that block.
+   * Takes each header of {@code known} or of a later configuration, if more orderers of {@code
+   * known} have signed it than can lie. A correct orderer has then decided that block. Every one of
+   * {@code headers} must be decodable.
    */
-  void acceptLaterHead(SignedHeader head, NetworkConfiguration known) {
-    BlockHeader header = BlockHeader.decode(head.getHeader());
-    if (header.height() > highestHead.height()
-        && header.configurationNumber() >= known.getNumber()
-        && !isDiscarded(header)
-        && countSigners(head, known) >= known.getHeaderSignatureThreshold()) {
-      raiseHighestHead(head, known.getNumber());
+  void acceptLaterHeaders(List<SignedHeader> headers, NetworkConfiguration known) {
+    for (SignedHeader head : headers) {
+      BlockHeader header = BlockHeader.decode(head.getHeader());
+      if (header.height() > Math.max(highestHead.height(), store.getHeight())
+          && header.configurationNumber() >= known.getNumber()
+          && !isDiscarded(header, known)
+          && countSigners(head, known) >= known.getHeaderSignatureThreshold()) {
+        raiseHighestHead(head, known.getNumber());
+        laterHeaders = headers;
+      }
     }
   }
 
@@ -350,6 +403,9 @@ public final class PeerHeadSurvey {
                   ? listOwnUpdatesAfter(known)
                   : response.getUpdatesList();
           if (updates.isEmpty()) {
+            if (earlyUpdatePeerIds.contains(peerId)) {
+              acceptLaterHeaders(List.of(head), known);
+            }
             askAgainAfter(peerId, RETRY_DELAY_MS);
           } else {
             verifyHead(peerId, head, known, updates);

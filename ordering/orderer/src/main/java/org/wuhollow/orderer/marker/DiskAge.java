@@ -26,6 +26,9 @@ final class DiskAge {
   /** This release writes the probe and the stamp at the same interval. */
   private static final long MAX_PROBE_LEAD_MS = 12 * DirectoryStamp.WRITE_INTERVAL_MS;
 
+  /** The same bound if the registry's file shows that release 0.4.0 has written it. */
+  private static final long MAX_UNFLAGGED_PROBE_LEAD_MS = 2 * DirectoryStamp.WRITE_INTERVAL_MS;
+
   /** Lies beside the data directory, and so tells a replaced disk from the orderer's first one. */
   private static final String RUN_FILE_NAME = "has-run";
 
@@ -52,9 +55,18 @@ final class DiskAge {
     runFile = directory.resolveSibling(RUN_FILE_NAME);
     try {
       stamp = DirectoryStamp.open(fileSystem, directory, scheduler.getWallTimeMs());
-      FileMetadata probe = findUnstampedProbe(directory);
+      boolean isRegistryUnflagged = new MarkerRegistryFile(fileSystem, directory).lacksStampFlag();
+      FileMetadata probe =
+          findUnstampedProbe(
+              directory, isRegistryUnflagged ? MAX_UNFLAGGED_PROBE_LEAD_MS : MAX_PROBE_LEAD_MS);
+      // A file of 0.4.0 beside a stamp is of a backup, unless the probe shows a run of 0.4.0.
+      boolean isRegistryRestored =
+          isRegistryUnflagged
+              && probe == null
+              && stamp.getOrigin() == DirectoryStamp.Origin.ORIGINAL;
       isNewCopy =
           stamp.getOrigin() == DirectoryStamp.Origin.COPY
+              || isRegistryRestored
               || isOverwritten(findMetadata(directory.resolve(MarkerRegistryFile.FILE_NAME)))
               || (probe != null && !probe.isWrittenAfterCreation());
       long lastTimeMs =
@@ -79,12 +91,12 @@ final class DiskAge {
   }
 
   /** Returns the probe if a release without stamps has used the disk last, as after a rollback. */
-  private @Nullable FileMetadata findUnstampedProbe(Path directory) throws IOException {
+  private @Nullable FileMetadata findUnstampedProbe(Path directory, long maxLeadMs)
+      throws IOException {
     FileMetadata probe = findMetadata(directory.resolve(PROBE_FILE_NAME));
     return probe != null
             && (stamp.getOrigin() == DirectoryStamp.Origin.UNSTAMPED
-                || probe.modificationTime().toEpochMilli() - stamp.getUseTimeMs()
-                    > MAX_PROBE_LEAD_MS)
+                || probe.modificationTime().toEpochMilli() - stamp.getUseTimeMs() > maxLeadMs)
         ? probe
         : null;
   }

@@ -20,6 +20,9 @@ import org.wuhollow.storage.FileSystem;
 final class MarkerRegistryFile {
   static final String FILE_NAME = "orderer_markers";
 
+  /** Follows the entries. Release 0.4.0 ignores it, and writes none. */
+  private static final int STAMP_FLAG = 1;
+
   private static final Logger LOG = LoggerFactory.getLogger(MarkerRegistryFile.class);
 
   /**
@@ -57,6 +60,21 @@ final class MarkerRegistryFile {
     }
   }
 
+  /** Returns whether the file is intact, and a release without stamps has written it. */
+  boolean lacksStampFlag() {
+    try {
+      return file.read(
+              bytes -> {
+                var reader = new ByteReader(bytes);
+                var _ = reader.readList(MarkerRegistryFile::decodeEntry);
+                return reader.getRemaining() == 0;
+              })
+          .orElse(false);
+    } catch (DamagedFileException e) {
+      return false;
+    }
+  }
+
   private List<Entry> readLegacyEntries() {
     return new AtomicFile(fileSystem, legacyPath)
             .read(bytes -> new ByteReader(bytes).readList(ByteReader::readInt))
@@ -69,7 +87,11 @@ final class MarkerRegistryFile {
   void writeEntries(List<Entry> entries) {
     // DiskAge takes a later modification time, as of a reused temporary file, for a restore.
     file.writeWithMetadata(
-        _ -> new ByteWriter().writeList(entries, MarkerRegistryFile::encodeEntry).toByteArray());
+        _ ->
+            new ByteWriter()
+                .writeList(entries, MarkerRegistryFile::encodeEntry)
+                .writeByte(STAMP_FLAG)
+                .toByteArray());
     try {
       fileSystem.deleteIfExists(legacyPath);
     } catch (IOException e) {
