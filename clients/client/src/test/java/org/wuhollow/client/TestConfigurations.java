@@ -3,6 +3,7 @@ package org.wuhollow.client;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.wuhollow.core.block.BlockHeader;
 import org.wuhollow.core.block.BlockVerifier;
 import org.wuhollow.core.config.ConfigurationDefaults;
@@ -54,11 +55,16 @@ public final class TestConfigurations {
             .toByteString();
     Hash hash = Hash.compute(HashDomain.CONFIGURATION, bytes);
     var update = SignedConfigurationUpdate.newBuilder().setUpdate(bytes);
-    for (Organization organization : next.getOrganizationsList()) {
-      SigningKey key = createKey(1_000 + organization.getId());
+    for (int id :
+        Stream.concat(next.getOrganizationsList().stream(), current.getOrganizations().stream())
+            .map(Organization::getId)
+            .distinct()
+            .sorted()
+            .toList()) {
+      SigningKey key = createKey(1_000 + id);
       update.addApprovals(
           Approval.newBuilder()
-              .setOrganizationId(organization.getId())
+              .setOrganizationId(id)
               .setPublicKey(key.getVerifyingKey().getBytes())
               .setSignature(
                   key.sign(SignatureDomain.CONFIGURATION_APPROVAL, current.getNetworkId(), hash)));

@@ -134,8 +134,10 @@ final class PartyFinder {
                       .getContractName(StateKeys.IDENTITY_CONTRACT_ID))) {
         Matcher matcher = CUSTOMER_PAYLOAD.matcher(event.payload().toStringUtf8());
         if (matcher.matches()) {
-          names.add(matcher.group(1));
-          names.add(EventAttribute.joinNames(matcher.group(1), matcher.group(2)));
+          String member =
+              records.resolveMemberName(subject.decoder().configuration(), matcher.group(1));
+          names.add(member);
+          names.add(EventAttribute.joinNames(member, matcher.group(2)));
         }
       }
     }

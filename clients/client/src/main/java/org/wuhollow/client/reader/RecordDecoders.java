@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ErrorCode;
@@ -19,6 +20,7 @@ import org.wuhollow.client.reader.TransactionContent.KeyChange;
 import org.wuhollow.contract.RecordFormatter;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.protocol.ContractDefinition;
+import org.wuhollow.protocol.Organization;
 
 /**
  * Decodes the records of all contracts, each with the version of the latest configuration, which
@@ -60,6 +62,8 @@ final class RecordDecoders {
   private final Function<ContractDefinition, RecordDecoder> decoderFactory;
   private final Map<String, Version> versionsByContract = new ConcurrentHashMap<>();
   private final Map<FormerMember, String> formerNames = new ConcurrentHashMap<>();
+  private final Map<Long, Map<String, Integer>> formerIdsByConfigurationNumber =
+      new ConcurrentHashMap<>();
 
   /** Uses only the formatters on the class path. */
   RecordDecoders(Supplier<NetworkConfiguration> configuration) {
@@ -213,6 +217,25 @@ final class RecordDecoders {
     }
     return new DecodedChanges(
         List.copyOf(decoded), List.copyOf(requestedSecrets), missingFormatter);
+  }
+
+  /**
+   * Returns {@link #getMemberName} of the member that {@code name} meant under {@code original}.
+   */
+  String resolveMemberName(NetworkConfiguration original, String name) {
+    Organization member = original.findOrganization(name);
+    Integer id =
+        member != null
+            ? Integer.valueOf(member.getId())
+            : formerIdsByConfigurationNumber
+                .computeIfAbsent(original.getNumber(), unused -> mapFormerIdsByName(original))
+                .get(name);
+    return id == null ? name : getMemberName(id);
+  }
+
+  private static Map<String, Integer> mapFormerIdsByName(NetworkConfiguration original) {
+    return original.listFormerOrganizationIds().stream()
+        .collect(Collectors.toMap(original::getLastOrganizationName, id -> id, Math::max));
   }
 
   /** Returns the decimal ID of a former member whose name a later one has taken. */

@@ -217,11 +217,14 @@ public final class NetworkConfiguration {
 
   /** Returns {@link #getLastOrganizationName} of each former member. */
   public List<String> listFormerOrganizationNames() {
+    return listFormerOrganizationIds().stream().map(this::getLastOrganizationName).toList();
+  }
+
+  public List<Integer> listFormerOrganizationIds() {
     return streamAllOrganizations()
         .map(Organization::getId)
         .distinct()
         .filter(id -> findOrganization(id) == null)
-        .map(this::getLastOrganizationName)
         .toList();
   }
 
