@@ -40,12 +40,10 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - With `expiry_window_blocks` near 100,000, a snapshot's manifest may exceed the message limit of a small heap.
 
 ## Clients and contracts
-- Seen: between the first and the last update of an upgrade from 0.3.0, the report `accounts` shows others' public balances as `null`, while `get_account` shows them. Under grain 3, `pending_actions` counts a `dispute` that no function decides.
 - The queue reports of an installed contract could hold back grain's backlog.
 - Seen in overload with restarts: "the peer cannot tell the balance", while its `/status` names no cause.
 - `BaseLag` can rise repeatedly if the peers' capacity is near 500 tx/s. A client's check of a collector's stall probes only one other peer.
 - Authority keys change without an event.
-- After the reuse of a name, grain's event `customer` matches the newcomer's filters.
 - No report shows which loans to a bank's own customer still need `protect_loan`.
 - Seen: while a replica's peer runs 0.4.0, a former member's rows stay under the newcomer's name. Records of a key that is lost for good slow the healing of others.
 - Seen once: with the payee's bank paused, 2 of 217 uncovered payments ended unsettled after 16 attempts, before their timeout.

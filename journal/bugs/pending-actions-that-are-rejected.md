@@ -16,5 +16,4 @@ The report now gives the overdue loan's row in its place, and reads that range f
 
 **Test.** `PendingActionsTest`: `requestsLapseWhenTheirReceiptChanges`, `shipmentRequestIsNotListedWhileItsReceiptIsMarked`, `stepIsNotListedAfterAMemberThatMustEndorseItHasLeft` and the four tests after it; `OwnCustomerLoanTest`.
 
-**Open.** A count reads at most 16,000 records of its kind, and ended disputes and enforced loans keep their terms in the index (`countIncludesADisputeAfterManyEndedOnes`). An indexer sees one record, and
-neither is rewritten at its end: the borrower guards both, and an enforcement must not need it. Without the bound, one member's disputes would slow or fail every member's report. No fix was built.
+The counts had [bugs of their own](pending-counts-too-low.md).

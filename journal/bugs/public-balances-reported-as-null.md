@@ -7,3 +7,10 @@
 **Fix.** At a height whose rules have no secrets, no payment exists, so the account's public integer is its balance. `PublicBalanceReader` returns that.
 
 **Test.** `ReportHeightTest.anotherMembersBalanceIsPublicAtTheHeightsBeforeSecrets`.
+
+**That missed a stage**, as another tester (a model) found. An upgrade from 0.3.0 activates the rules first, and grain's version with payments two updates later. In between, the balances were `null` again.
+The reader now follows the contract: a version of a bundled contract that lacks its guard rule for debits has no payments. That also covers a JAR from the source of 0.3.0.
+`ReportHeightTest.balanceStaysPublicUntilTheContractsVersionWithPayments` shows it.
+
+For the same reason, `pending_actions` offered `decide_dispute` for a tender under grain 3, which lacks that function. Every row now needs its function at the report's height
+(`VersionThreeLoansTest.tenderWaitsForVotesOnlyOnceTheContractTakesThem`, `ReportHeightTest.reportSeesTheFunctionsOfItsHeight`).

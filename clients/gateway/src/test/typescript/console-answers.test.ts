@@ -422,6 +422,17 @@ test("a search continues after a page that ended early", async () => {
   await waitForText(page, "Receipt warehouse1/14");
 });
 
+test("a count that is a lower bound keeps its section", async () => {
+  const page = await openConsole("trader1", "Operations");
+  await page.route("**/reports/pending_actions*", (route) =>
+    route.fulfill({
+      json: { rows: [], counts: { offer: "0", overdue_loan: "0" }, lower_bounds: ["overdue_loan"] },
+    }),
+  );
+  await openPage(page, "To do");
+  assert.match(await page.locator(".counts").innerText(), /Overdue loans\s+0\+/i);
+});
+
 async function openSplitForm(serial: number) {
   await issueReceipts([serial]);
   const page = await openConsole("trader1", "Operations");

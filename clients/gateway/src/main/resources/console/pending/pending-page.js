@@ -41,17 +41,17 @@ const LABELS_BY_KIND = {
   dispute: "Disputes to vote on",
 };
 
-/** @param {AbortSignal} [signal] @returns {Promise<[string, number][]>} the kinds that have any */
+/**
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<[kind: string, count: number, isLowerBound?: boolean][]>} the kinds that can have any
+ */
 async function fetchCounts(signal) {
   /** @type {Schemas["PendingSummary"]} */
-  const { counts } = await fetchJson(
-    `${GRAIN_PATH}/reports/pending_actions`,
-    { limit: "1" },
-    signal,
-  );
-  return Object.entries(counts).flatMap(([kind, count]) =>
-    Number(count) > 0 ? [[kind, Number(count)]] : [],
-  );
+  const summary = await fetchJson(`${GRAIN_PATH}/reports/pending_actions`, { limit: "1" }, signal);
+  return Object.entries(summary.counts).flatMap(([kind, count]) => {
+    const isLowerBound = summary.lower_bounds?.includes(kind) ?? false;
+    return Number(count) > 0 || isLowerBound ? [[kind, Number(count), isLowerBound]] : [];
+  });
 }
 
 /** Returns "" if nothing waits. @param {PageContext["operations"]} operations */
@@ -66,12 +66,15 @@ export async function fetchPendingTotal(operations) {
   ).length;
   return formatPendingCount(
     counts.reduce((sum, [, count]) => sum + count, othersCount + staleCorrections.length),
+    counts.some(([, , isLowerBound]) => isLowerBound),
   );
 }
 
 /** @param {number} count */
-function formatPendingCount(count) {
-  return count >= MAX_COUNT ? `${formatNumber(MAX_COUNT)}+` : String(count || "");
+function formatPendingCount(count, isLowerBound = false) {
+  return isLowerBound || count >= MAX_COUNT
+    ? `${formatNumber(Math.min(count, MAX_COUNT))}+`
+    : String(count || "");
 }
 
 /** @param {PageContext} context */
@@ -102,7 +105,7 @@ export async function renderPending(context) {
     return [header, createCard("", createPlaceholder("Nothing waits for you."))];
   }
   const sections = await Promise.all(
-    counts.map(async ([kind, count]) => {
+    counts.map(async ([kind, count, isLowerBound]) => {
       const label = LABELS_BY_KIND[kind] ?? formatLabel(kind);
       const card = createCard(
         label,
@@ -110,7 +113,7 @@ export async function renderPending(context) {
       );
       const tile = createTile(
         label,
-        formatPendingCount(count),
+        formatPendingCount(count, isLowerBound),
         "",
         kind === "overdue_loan" ? "bad" : "",
       );

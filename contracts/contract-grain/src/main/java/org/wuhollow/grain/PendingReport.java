@@ -1,12 +1,17 @@
 package org.wuhollow.grain;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.ReportSource;
 import org.wuhollow.contract.report.TermRange;
@@ -26,11 +31,6 @@ import org.wuhollow.grain.model.Withdrawal;
 
 /** Lists and counts the {@link PendingAction}s of the caller's member that the state confirms. */
 final class PendingReport {
-  private static final int MAX_COUNT = 1_000;
-
-  /** Bounds the work for records that have ended under another key, such as enforced loans. */
-  private static final int MAX_READ_COUNT = 16 * MAX_COUNT;
-
   /** An action, and the key of the record that its row shows. */
   private record Row(PendingAction action, String recordKey) {}
 
@@ -39,6 +39,9 @@ final class PendingReport {
   private final int memberId;
   private final CustomerScope scope;
   private final RecordRows rows;
+
+  /** For a JAR, each call of the source is a message to the peer. */
+  private final Map<String, Boolean> presenceByFunction = new HashMap<>();
 
   private PendingReport(Request request, ReportSource source) {
     this.request = request;
@@ -56,13 +59,21 @@ final class PendingReport {
             .orElseGet(() -> EnumSet.allOf(PendingAction.Kind.class));
     List<StateEntry> page =
         source.findEntriesIn(report.listRanges(kinds), unused -> true, report.createFilter(kinds));
+    List<String> lowerBounds = new ArrayList<>();
     json.putObject(
         "counts",
         counts -> {
           for (PendingAction.Kind kind : PendingAction.Kind.values()) {
-            counts.putNumber(GrainState.formatConstant(kind), report.countActions(kind), 0);
+            BoundedCount count = report.countActions(kind);
+            counts.putNumber(GrainState.formatConstant(kind), count.getCount(), 0);
+            if (count.isLowerBound()) {
+              lowerBounds.add(GrainState.formatConstant(kind));
+            }
           }
         });
+    if (!lowerBounds.isEmpty()) {
+      json.putTexts("lower_bounds", lowerBounds);
+    }
     json.putRows(
         source, page, (entry, row) -> report.writeRow(report.findRow(entry).orElseThrow(), row));
   }
@@ -84,24 +95,35 @@ final class PendingReport {
         entry -> findRow(entry).filter(row -> kinds.contains(row.action().kind())).isPresent());
   }
 
-  private long countActions(PendingAction.Kind kind) {
+  private BoundedCount countActions(PendingAction.Kind kind) {
     Predicate<StateEntry> filter = createFilter(EnumSet.of(kind));
-    long count = 0;
-    for (TermRange range : listRanges(EnumSet.of(kind))) {
-      if (count < MAX_COUNT) {
-        List<StateEntry> entries = source.readEntries(range, MAX_COUNT);
-        long rangeCount = countPending(entries, filter);
-        count +=
-            entries.size() == MAX_COUNT && rangeCount < MAX_COUNT
-                ? countPending(source.readEntries(range, MAX_READ_COUNT), filter)
-                : rangeCount;
-      }
+    var count = new BoundedCount(source);
+    listRanges(EnumSet.of(kind)).forEach(range -> count.addRange(range, filter));
+    if (kind != PendingAction.Kind.DISPUTE || !count.isLowerBound() || count.isAtMaximum()) {
+      return count;
     }
-    return Math.min(count, MAX_COUNT);
+    BoundedCount countByLoans = countDisputesOfOpenLoans(filter);
+    return countByLoans.getCount() >= count.getCount() ? countByLoans : count;
   }
 
-  private static long countPending(List<StateEntry> entries, Predicate<StateEntry> filter) {
-    return entries.stream().filter(filter).limit(MAX_COUNT).count();
+  /** A dispute's record stays in the index for good, but its loan leaves that of the open ones. */
+  private BoundedCount countDisputesOfOpenLoans(Predicate<StateEntry> disputeFilter) {
+    var count = new BoundedCount(source);
+    for (Organization bank : Parties.listParties(request.context())) {
+      count.addRange(
+          TermRange.ofPrefix(
+              RecordListing.buildTerm("loan-terms", bank.id(), "", RecordListing.Phase.OPEN)),
+          RecordRows.skipMalformed(
+              entry -> {
+                LoanId id = KeySegments.parse(entry.key()).toLoanId();
+                return id.bankId() == bank.id()
+                    && entry.key().equals(id.buildTermsKey())
+                    && Stream.of(id.buildDisputeKey(), id.buildTenderKey())
+                        .flatMap(key -> request.context().get(key).stream())
+                        .anyMatch(disputeFilter);
+              }));
+    }
+    return count;
   }
 
   private Optional<Row> findRow(StateEntry entry) {
@@ -110,6 +132,8 @@ final class PendingReport {
         .findFirst()
         .flatMap(action -> skipBlockedAmendment(action, entry))
         .map(action -> selectOwnLoanAction(action, entry))
+        .filter(
+            action -> presenceByFunction.computeIfAbsent(action.function(), source::hasFunction))
         .flatMap(action -> findPendingRecordKey(action, entry).map(key -> new Row(action, key)));
   }
 

@@ -935,6 +935,7 @@ schemas:
     required: [counts]
     properties:
       counts: {type: object, additionalProperties: {type: string}, description: "By kind, up to 1000."}
+      lower_bounds: {type: array, items: {type: string}, description: "The kinds that can have more actions than their count, even if that is 0."}
   LoanExposure:
     type: object
     required: [bank, borrower, currency, count, principal, outstanding, overdue, overdue_count, disputed_count, shortfall_count]

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.StateEntry;
 import org.wuhollow.contract.report.Indexer;
 import org.wuhollow.contract.report.Posting;
@@ -33,6 +34,7 @@ import org.wuhollow.contract.testing.ContractHarness;
  */
 final class MemoryReportSource implements ReportSource {
   private static final int MAX_TERM_COUNT = 64;
+  private static final int MAX_READ_BYTES = 16 << 20;
   private static final long BLOCK_TIME_MS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
 
   private final ContractHarness harness;
@@ -43,6 +45,7 @@ final class MemoryReportSource implements ReportSource {
 
   final List<Posting> postings = new ArrayList<>();
   boolean hasIndexes = true;
+  ContractDescriptor descriptor = new GrainContract().getDescriptor();
   private long transactionCount;
   private int pageRowCount;
 
@@ -107,6 +110,16 @@ final class MemoryReportSource implements ReportSource {
   }
 
   @Override
+  public boolean hasFunction(String function) {
+    return descriptor.findFunction(function).isPresent();
+  }
+
+  @Override
+  public void visitEntries(TermRange range, Predicate<StateEntry> visitor) {
+    var _ = findEntriesIn(List.of(range), _ -> true, _ -> true).stream().allMatch(visitor);
+  }
+
+  @Override
   public <T> T reduceEntries(
       String termPrefix, Predicate<String> termFilter, T initial, BiConsumer<T, StateEntry> adder) {
     findEntries(termPrefix, termFilter, _ -> true).forEach(entry -> adder.accept(initial, entry));
@@ -145,7 +158,12 @@ final class MemoryReportSource implements ReportSource {
 
   @Override
   public List<StateEntry> readEntries(TermRange range, int maxCount) {
-    return findEntriesIn(List.of(range), _ -> true, _ -> true).stream().limit(maxCount).toList();
+    List<StateEntry> entries =
+        findEntriesIn(List.of(range), _ -> true, _ -> true).stream().limit(maxCount).toList();
+    assertThat(entries.stream().mapToLong(entry -> entry.value().length).sum())
+        .as("the bytes of a scan, which a peer limits")
+        .isLessThanOrEqualTo(MAX_READ_BYTES);
+    return entries;
   }
 
   @Override

@@ -12,8 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Caller;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.GrainKeys;
+import org.wuhollow.grain.model.Loan;
 import org.wuhollow.grain.model.LoanTerms;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 class PendingActionsTest extends ReportTestBase {
   private static final String SHIP =
@@ -149,7 +149,6 @@ class PendingActionsTest extends ReportTestBase {
 
   /** The forged disputes stand for those of loans that have ended, whose records never change. */
   @Test
-  @ExpectedFailure("the counts of pending_actions read only the first 16,000 records of a kind")
   void countIncludesADisputeAfterManyEndedOnes() {
     for (int index = 0; index < 16_000; index++) {
       forgeRecord("dispute/4/2/E" + index, new byte[0]);
@@ -158,6 +157,44 @@ class PendingActionsTest extends ReportTestBase {
     invoke(seller, "dispute_loan bank=bank loan=L1");
 
     assertReport(barge, "pending_actions kind=offer", "dispute=1");
+    assertThat(runReport(barge, "pending_actions kind=offer")).doesNotContain("lower_bounds");
+  }
+
+  @Test
+  void countAfterManyEnforcedLoansIsMarkedAsALowerBound() {
+    openLoan("L1", 2, "corn", "principal=1 maturity=" + JUNE);
+    byte[] terms = harness.findEntry("loan-terms/4/2/L1").orElseThrow().value();
+    byte[] enforced = new Loan(Loan.Status.ENFORCED, 2, "main").encode();
+    harness.setTime(Instant.parse(JUNE));
+    for (int index = 0; index < 16_000; index++) {
+      if (index == 15_999) {
+        assertThat(runReport(seller, "pending_actions kind=offer"))
+            .contains(formatFields("overdue_loan=1"))
+            .doesNotContain("lower_bounds");
+      }
+      forgeRecord("loan-terms/4/2/E" + index, terms);
+      forgeRecord("loan/4/E" + index, enforced);
+    }
+
+    assertThat(runReport(seller, "pending_actions kind=offer"))
+        .contains("\"lower_bounds\":[\"overdue_loan\"]");
+  }
+
+  @Test
+  void offersWithLongMemosDoNotFailTheBuyersReport() {
+    invoke(
+        seller,
+        "offer_trade buyer=buyer bank=bank account=main price=1 memo="
+            + "m".repeat(16_384)
+            + RECEIPT);
+    byte[] offered = harness.findEntry(RECEIPT_KEY).orElseThrow().value();
+    for (int serial = 2; serial <= 1_100; serial++) {
+      forgeRecord(GrainKeys.buildReceiptKey(1, serial), offered, serial == 2 ? 6 : 2);
+    }
+
+    assertThat(runReport(buyer, "pending_actions kind=dispute"))
+        .contains(formatFields("offer=1000"))
+        .contains("\"lower_bounds\":[\"offer\"]");
   }
 
   @Test

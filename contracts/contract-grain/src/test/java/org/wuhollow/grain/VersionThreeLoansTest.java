@@ -100,6 +100,21 @@ class VersionThreeLoansTest extends LoanTestBase {
     assertRejected(bank, ENFORCE, "has barred");
   }
 
+  /** This release's reports also serve version 3, which has no decide_dispute. */
+  @Test
+  void tenderWaitsForVotesOnlyOnceTheContractTakesThem() {
+    previous.invoke(bank, OPEN);
+    previous.invoke(seller, "tender_repayment bank=bank loan=L1");
+    activateVersionFour();
+    assertThat(runReport(barge, "pending_actions")).contains(formatFields("dispute=1"));
+
+    reportSource.descriptor = previous.createContract().getDescriptor();
+
+    assertThat(runReport(barge, "pending_actions"))
+        .contains(formatFields("dispute=0"))
+        .doesNotContain("decide_dispute");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oldTenderGetsAWholeDisputePeriodUnlessAMajorityLiftsIt(boolean isLifted) {

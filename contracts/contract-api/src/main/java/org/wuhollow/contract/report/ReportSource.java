@@ -28,6 +28,12 @@ public interface ReportSource {
    */
   boolean hasIndexes();
 
+  /**
+   * Returns whether the contract had {@code function} at the report's height. A report's code also
+   * serves the heights of earlier versions.
+   */
+  boolean hasFunction(String function);
+
   Optional<StateEntry> findEntry(String key);
 
   /**
@@ -50,6 +56,12 @@ public interface ReportSource {
 
   /** Returns the first entries that have a term in {@code range}. This is not a page. */
   List<StateEntry> readEntries(TermRange range, int maxCount);
+
+  /**
+   * Passes the entries that have a term in {@code range} to {@code visitor}, until that returns
+   * false. This is not a page. Rejects the report past a million entries.
+   */
+  void visitEntries(TermRange range, Predicate<StateEntry> visitor);
 
   /** Returns the value that {@code key} had just before the function call of {@code origin}. */
   Optional<StateEntry> findEntryBefore(String key, Revision.Origin origin);

@@ -26,13 +26,19 @@ import org.wuhollow.peer.history.AccountHistory;
 import org.wuhollow.peer.history.HistoryRow;
 import org.wuhollow.peer.history.HistoryView;
 import org.wuhollow.peer.history.SumReader;
+import org.wuhollow.protocol.ContractDefinition;
 
 /**
  * Gives a report's handler the history at one height, and one page of it. {@code accountFilter}
- * accepts the keys of the accounts whose postings the caller may read.
+ * accepts the keys of the accounts whose postings the caller may read. {@code definition} is the
+ * contract at that height.
  */
 record PageSource(
-    HistoryView view, OriginReader origins, Page page, Predicate<String> accountFilter)
+    HistoryView view,
+    ContractDefinition definition,
+    OriginReader origins,
+    Page page,
+    Predicate<String> accountFilter)
     implements ReportSource {
   private static final int MAX_LISTED_ROW_COUNT = 10_000;
   private static final int MAX_READ_ROW_COUNT = 100_000;
@@ -46,6 +52,11 @@ record PageSource(
   @Override
   public boolean hasIndexes() {
     return page.hasIndexes();
+  }
+
+  @Override
+  public boolean hasFunction(String function) {
+    return definition.getFunctionsList().stream().anyMatch(each -> each.getName().equals(function));
   }
 
   @Override
@@ -89,6 +100,18 @@ record PageSource(
         new ViewStateReader.RowCollector(requireCount("maxCount", maxCount, MAX_READ_ROW_COUNT));
     visitTermRows(range, _ -> true, rows::tryAddRow);
     return rows.getRows().stream().map(HistoryRow::toEntry).toList();
+  }
+
+  @Override
+  public void visitEntries(TermRange range, Predicate<StateEntry> visitor) {
+    var rowCount = new AtomicInteger();
+    visitTermRows(
+        range,
+        _ -> true,
+        row -> {
+          requireReducible(rowCount.incrementAndGet());
+          return visitor.test(row.toEntry());
+        });
   }
 
   @Override

@@ -7,7 +7,10 @@ import org.wuhollow.contract.SecretReader;
 import org.wuhollow.core.transaction.IntegerValues;
 import org.wuhollow.peer.history.HistoryView;
 
-/** For a height before the first secret, at which an account's public integer is its balance. */
+/**
+ * For a height before the contract's first payment, at which an account's public integer is its
+ * balance.
+ */
 record PublicBalanceReader(HistoryView view) implements SecretReader {
   @Override
   public Optional<BigInteger> findBalance(String accountKey) {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.wuhollow.contract.Contract;
 import org.wuhollow.contract.ContractFunction;
+import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.report.BatchIndexer;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Indexer;
@@ -135,6 +136,19 @@ public final class ReportCatalog {
                     .stream()
                 : Stream.<ContractReports>empty())
         .toList();
+  }
+
+  /**
+   * Returns whether {@code definition} is a version of a bundled contract from before its accounts
+   * had payments. An upgrade activates such a contract's later version after the rules for secrets.
+   * Payments need a guard rule for debits, and no upgrade can remove a rule.
+   */
+  boolean predatesPayments(NetworkConfiguration configuration, ContractDefinition definition) {
+    return definition.getGuardRulesList().stream()
+            .noneMatch(rule -> GuardRule.isDebitKey(rule.getKeyType()))
+        && findCurrentContract(configuration, definition.getId()).stream()
+            .flatMap(contract -> contract.getDescriptor().guardRules().stream())
+            .anyMatch(rule -> GuardRule.isDebitKey(rule.keyType()));
   }
 
   /** Peers of release 0.3.0 ask no JAR, and all signers must attest the same. */

@@ -36,6 +36,7 @@ import org.wuhollow.peer.history.History;
 import org.wuhollow.peer.history.HistoryView;
 import org.wuhollow.peer.ledger.BlockSource;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.NamedArgument;
 import org.wuhollow.protocol.ReportCall;
@@ -62,7 +63,7 @@ final class ReportRunner {
   private final Cache<Long, OrganizationDirectory> directoriesByConfigurationNumber =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_DIRECTORY_COUNT).build();
 
-  private final Cache<Long, Integer> rulesVersionsByConfigurationNumber =
+  private final Cache<Long, Configuration> messagesByConfigurationNumber =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_DIRECTORY_COUNT).build();
 
   /** A retry keeps its first attempt's height, which a history that lags can reach. */
@@ -140,6 +141,7 @@ final class ReportRunner {
               new ViewStateReader(view),
               new PageSource(
                   view,
+                  getDefinition(configuration, configurationNumber, definition.getId()),
                   origins,
                   page,
                   key ->
@@ -169,14 +171,29 @@ final class ReportRunner {
     }
   }
 
+  private Configuration getMessage(NetworkConfiguration configuration, long configurationNumber) {
+    return messagesByConfigurationNumber
+        .asMap()
+        .computeIfAbsent(
+            configurationNumber, number -> configuration.rewindTo(number).getMessage());
+  }
+
+  /** Returns an empty definition if the contract was added after {@code configurationNumber}. */
+  private ContractDefinition getDefinition(
+      NetworkConfiguration configuration, long configurationNumber, int contractId) {
+    return getMessage(configuration, configurationNumber).getContractsList().stream()
+        .filter(definition -> definition.getId() == contractId)
+        .findFirst()
+        .orElse(ContractDefinition.getDefaultInstance());
+  }
+
   private SecretReader createSecretReader(
       NetworkConfiguration configuration, long configurationNumber, HistoryView view) {
-    int rulesVersion =
-        rulesVersionsByConfigurationNumber
-            .asMap()
-            .computeIfAbsent(
-                configurationNumber, number -> configuration.rewindTo(number).getRulesVersion());
-    if (!RulesFeature.SECRETS.isActiveUnder(rulesVersion)) {
+    int rulesVersion = getMessage(configuration, configurationNumber).getRulesVersion();
+    if (!RulesFeature.SECRETS.isActiveUnder(rulesVersion)
+        || catalog.predatesPayments(
+            configuration,
+            getDefinition(configuration, configurationNumber, view.getContractId()))) {
       return new PublicBalanceReader(view);
     }
     return MemberSecrets.createReader(
@@ -264,6 +281,7 @@ final class ReportRunner {
               new ViewStateReader(view),
               new PageSource(
                   view,
+                  getDefinition(configuration, context.configurationNumber(), definition.getId()),
                   new OriginReader(blocks, configuration, _ -> Optional.empty()),
                   page,
                   _ -> true));

@@ -40,6 +40,7 @@ import org.wuhollow.peer.history.HistoryView;
 import org.wuhollow.peer.history.fixture.RandomLedger;
 import org.wuhollow.peer.history.fixture.TestHistory;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.StateScanRequest;
 import org.wuhollow.protocol.StateScanResponse;
 
@@ -333,6 +334,9 @@ class ForgedHistoryTest {
             history.getBlocks(), ledger.get().getConfiguration(), _ -> Optional.empty());
     return history.readView(
         page.getCursor().height(),
-        view -> handler.apply(new PageSource(view, origins, page, _ -> true)));
+        view ->
+            handler.apply(
+                new PageSource(
+                    view, ContractDefinition.getDefaultInstance(), origins, page, _ -> true)));
   }
 }

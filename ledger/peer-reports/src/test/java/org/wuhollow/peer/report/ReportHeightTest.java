@@ -23,6 +23,7 @@ import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.GuardRule;
 import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Report;
@@ -52,14 +53,14 @@ import org.wuhollow.protocol.ValidityFlag;
 class ReportHeightTest {
   private static final long PEER_TIME_MS = Duration.ofDays(10).toMillis();
 
-  private static final class ReportingContract implements Contract {
+  private record ReportingContract(List<GuardRule> guardRules) implements Contract {
     @Override
     public ContractDescriptor getDescriptor() {
       return new ContractDescriptor(
           "test",
           1,
           "AnyOf(2)",
-          List.of(),
+          guardRules,
           List.of(
               ContractFunction.ofTransaction("write", _ -> {}),
               ContractFunction.ofTransaction("write_bundled", _ -> {})));
@@ -68,6 +69,12 @@ class ReportHeightTest {
     @Override
     public List<Report> getReports() {
       return List.of(
+          new Report(
+              "has_function",
+              List.of(),
+              (context, source) ->
+                  context.setReturnValue(
+                      Boolean.toString(source.hasFunction("write_bundled")).getBytes(UTF_8))),
           defineReport("balance", context -> context.getSecrets().findBalance("owned/5/item")),
           defineReport("time", ContractContext::getTimestampMs),
           defineReport("caller", context -> context.getCaller().organization().id()),
@@ -97,6 +104,7 @@ class ReportHeightTest {
   private ReportRunner runner;
   private Attester attester;
   private long firstHeight = 1;
+  private List<GuardRule> bundledGuardRules = List.of();
 
   /** Member 5 endorses block 1, leaves in block 2, and member 6 takes its name in block 3. */
   @BeforeEach
@@ -125,7 +133,9 @@ class ReportHeightTest {
 
     var blocks = new BlockSource(() -> firstHeight, ledger.get()::readBlock);
     InstantSource clock = () -> Instant.ofEpochMilli(PEER_TIME_MS);
-    var catalog = new ReportCatalog(List.of(new ReportingContract()), (_, _) -> Optional.empty());
+    var catalog =
+        new ReportCatalog(
+            List.of(new ReportingContract(bundledGuardRules)), (_, _) -> Optional.empty());
     history = new TestHistory(ledger, directory, catalog::getIndexer);
     history.awaitHead();
     runner = new ReportRunner(history.get(), blocks, catalog, new Keyring(1, List.of()), clock);
@@ -165,6 +175,47 @@ class ReportHeightTest {
 
     assertThat(runReport(createRequest("balance"))).isEqualTo("Optional.empty");
     assertThat(runReport(createRequest("balance").setHeight(3))).isEqualTo("Optional[1]");
+  }
+
+  @Test
+  void balanceStaysPublicUntilTheContractsVersionWithPayments(@TempDir Path directory)
+      throws Exception {
+    closeLedger();
+    GuardRule debitRule = GuardRule.of("owned", 1).forDebits();
+    bundledGuardRules = List.of(debitRule);
+    openLedger(directory, TestChain.createGenesis());
+    assertThat(runReport(createRequest("balance"))).isEqualTo("Optional[1]");
+
+    chain.appendUpdate(
+        next -> {
+          next.getContractsBuilder(1)
+              .setVersion(2)
+              .addGuardRulesBuilder()
+              .setKeyType(debitRule.keyType())
+              .addOrganizationSegments(1);
+          return next;
+        },
+        6);
+    ledger.catchUp();
+    history.awaitHead();
+
+    assertThat(runReport(createRequest("balance"))).isEqualTo("Optional.empty");
+    assertThat(runReport(createRequest("balance").setHeight(3))).isEqualTo("Optional[1]");
+  }
+
+  @Test
+  void reportSeesTheFunctionsOfItsHeight() throws Exception {
+    chain.appendUpdate(
+        next -> {
+          next.getContractsBuilder(1).setVersion(2).addFunctionsBuilder().setName("write_bundled");
+          return next;
+        },
+        6);
+    ledger.catchUp();
+    history.awaitHead();
+
+    assertThat(runReport(createRequest("has_function"))).isEqualTo("true");
+    assertThat(runReport(createRequest("has_function").setHeight(3))).isEqualTo("false");
   }
 
   @Test
@@ -215,7 +266,7 @@ class ReportHeightTest {
     EffectsVerifier.verifyEffects(
         configuration,
         OrganizationDirectories.createDirectory(configuration, configuration.getNumber()),
-        new ReportCatalog.BundledReports(new ReportingContract()),
+        new ReportCatalog.BundledReports(new ReportingContract(bundledGuardRules)),
         proposal,
         result,
         result.listCalls(proposal).getFirst());

@@ -182,6 +182,13 @@ abstract class RollingUpgradeScenario {
   private void activateContracts() throws Exception {
     Path contractsProposal = directory.resolve("contracts");
     Path keysProposal = directory.resolve("keys");
+    assertThat(
+            cluster
+                .runCommand("report grain accounts party=bank1 owner=bank1 --as trader1 --json")
+                .assertSuccess()
+                .output())
+        .as("balances are public until the contracts are activated")
+        .contains("900.00");
     mixed
         .proposeChange("bank1", contractsProposal, "upgrade")
         .assertInvalidRequest("rotate-keys --encryption", "trader1");
