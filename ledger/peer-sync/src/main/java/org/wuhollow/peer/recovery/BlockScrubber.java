@@ -19,6 +19,12 @@ final class BlockScrubber {
   private final BlockLog log;
   private final RecoveryClock clock;
   private long height;
+
+  /**
+   * Fixed during a pass, which would otherwise never end while blocks arrive faster than it reads.
+   */
+  private long passEndHeight;
+
   private long fileHeaderHeight = 1;
   private boolean hasWrapped;
   private long nextPassNanos;
@@ -28,6 +34,7 @@ final class BlockScrubber {
     clock = context.clock();
     // A random start covers the whole log over time, also if the peer restarts often.
     height = context.random().nextLong(log.getLastHeight() + 1);
+    passEndHeight = log.getLastHeight();
     nextPassNanos = clock.getNanos();
   }
 
@@ -37,8 +44,11 @@ final class BlockScrubber {
     for (int i = 0;
         i < STEP_BLOCKS && sizeBytes < STEP_BYTES && clock.hasReached(nextPassNanos);
         i++) {
+      if (height == 0) {
+        passEndHeight = log.getLastHeight();
+      }
       height = Math.max(height + 1, log.getFirstHeight());
-      if (height > log.getLastHeight()) {
+      if (height > passEndHeight) {
         startNextPass();
         break;
       }

@@ -2,6 +2,7 @@ package org.wuhollow.peer.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,35 @@ final class MaintenanceLoopTest {
         assertThat(sources.updateRequestCount).isPositive();
       } finally {
         commitPermits.release();
+        peer.stopPeer();
+      }
+    }
+  }
+
+  @Test
+  void scrubReachesOldBlocksWhileNewOnesArriveFasterThanItReads() throws Exception {
+    var disks = new SimulatedDisks();
+    try (var sources = new SimulatedSources(disks, 1)) {
+      var peer = new SimulatedPeerProcess(disks, sources, 0, new SplittableRandom(1));
+      sources.appendBlocks(100);
+      peer.runStep();
+      peer.replayBlocks(100);
+      peer.stopPeer();
+      peer.runStep();
+      Path segment = disks.listSegments(SimulatedDisks.BLOCKS).getFirst();
+      byte[] intactBytes = disks.readFile(segment);
+      byte[] damagedBytes = intactBytes.clone();
+      damagedBytes[20] ^= 1;
+      disks.writeFile(segment, damagedBytes);
+      try {
+        for (int step = 0; step < 6; step++) {
+          sources.appendBlocks(70);
+          peer.replayBlocks(70);
+          peer.runStep();
+        }
+
+        assertThat(disks.readFile(segment)).isEqualTo(intactBytes);
+      } finally {
         peer.stopPeer();
       }
     }
