@@ -33,4 +33,22 @@ Beyond the capacity, which takes over 32 deleted keys for each of about 500,000 
 
 **Tests.** `ValidityRulesTest.identityRecordsCannotBeDeletedFromRulesVersion3`; `DeletedKeysTest`, which counts the work in the real store; `StateOverlayTest`.
 
-**Open.** Endorsement and queries do not use that cache, and still pass over every deleted key. The fix had deleted `SortedRunStateStoreTest.repeatedScanDoesNotPassOverDeletedKeys`, which shows that. A reviewer, which is a model, noticed, and it is expected to fail again.
+## Endorsement and queries
+
+They do not use that cache, and still passed over every deleted key, for each of up to 668 ranges of a call. The fix above had deleted the test that shows this. A reviewer, which is a model, noticed.
+
+**Fix.** A scan of the store records each gap between rows that cost more than a seek, or 256 deleted keys, in `EmptyIntervals`, and later scans seek past it.
+Each version of the state has its own exact set, as an immutable tree. A commit derives the next set by cutting out the keys that it writes.
+So a returned row costs at most about one seek, which is too much for validation, but bounded by the budget.
+
+| Option, on paper | Why not |
+|---|---|
+| Reject a call that passes many deleted keys | Correct contracts would fail, at some peers and until the next merge. |
+| Skip only the deletions, by a bit for each block of a table | A key that is written and then deleted would still cost a pass. |
+| One shared set, with the height from which each interval holds | One deletion in each block would make an interval useless for the snapshots that running calls hold. |
+
+**Cost.** Up to half a memtable of heap, 16 MiB or about 100,000 intervals, and one look-up for each written key while the set is not empty.
+A version inherits only what scans have found before its commit, so after a start, the first calls over millions of deleted keys are still slow.
+A full set is emptied, so a member that keeps writing into it can cause one more pass for each 100,000 keys, or each 8,000 of the greatest length. Not measured at full size.
+
+**Tests.** `SortedRunStateStoreTest.repeatedScanDoesNotPassOverDeletedKeys`, and `EmptyIntervalsTest`, which counts the work and compares old and new snapshots with a model.

@@ -3,7 +3,6 @@ package org.wuhollow.peer.state.runs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.Versions;
@@ -26,6 +25,7 @@ final class SortedRunSnapshot implements StateSnapshot {
   private final RunSet runSet;
   private final Run[] runs;
   private final VersionCacheManager cacheManager;
+  private final EmptyIntervals emptyIntervals;
   private final long endVersion;
 
   SortedRunSnapshot(
@@ -33,7 +33,9 @@ final class SortedRunSnapshot implements StateSnapshot {
       List<MemTableView> memTables,
       RunSet runSet,
       VersionCacheManager cacheManager,
+      EmptyIntervals emptyIntervals,
       long height) {
+    this.emptyIntervals = emptyIntervals;
     this.cacheManager = cacheManager;
     endVersion = Versions.of(height + 1, 0);
     this.hasher = hasher;
@@ -91,25 +93,48 @@ final class SortedRunSnapshot implements StateSnapshot {
   @Override
   public List<StateRow> scan(ByteString startKey, ByteString endKey, int rowLimit) {
     List<StateRow> rows = new ArrayList<>();
-    var _ =
-        scanRange(
-            startKey,
-            endKey,
-            rowLimit,
-            Integer.MAX_VALUE,
-            row -> rows.add(new StateRow(row.copyKey(), row.copyEntry())));
+    try {
+      var cursor =
+          new PresentRowCursor(
+              key -> createCursor(key, 0),
+              emptyIntervals,
+              startKey.toByteArray(),
+              endKey.toByteArray());
+      for (EncodedRow row; rows.size() < rowLimit && (row = cursor.nextRow()) != null; ) {
+        rows.add(new StateRow(row.copyKey(), row.copyEntry()));
+      }
+    } catch (InternalError e) {
+      throw MappedFile.describeMappingError(e);
+    }
     return rows;
   }
 
   @Override
   public ScanExtent scanMetadata(
       ByteString startKey, ByteString endKey, int rowLimit, ProbeBatch rows) {
-    return scanRange(
-        startKey,
-        endKey,
-        rowLimit,
-        MAX_DELETED_KEYS_PER_SCAN,
-        row -> row.copyMetadataTo(rows, rows.addStateKey(row.key, 0, row.keyLength)));
+    byte[] end = endKey.toByteArray();
+    try {
+      MergingCursor cursor = createCursor(startKey.toByteArray(), 0);
+      int deletedCount = 0;
+      for (int rowCount = 0; rowCount < rowLimit; ) {
+        EncodedRow row = cursor.nextRow();
+        if (row == null || row.compareKey(end, end.length) >= 0) {
+          return new ScanExtent(endKey, deletedCount);
+        }
+        if (row.isDeleted()) {
+          deletedCount++;
+        } else {
+          row.copyMetadataTo(rows, rows.addStateKey(row.key, 0, row.keyLength));
+          rowCount++;
+        }
+        if (rowCount == rowLimit || deletedCount == MAX_DELETED_KEYS_PER_SCAN) {
+          return new ScanExtent(StateKeys.createSuccessor(row.copyKey()), deletedCount);
+        }
+      }
+      return new ScanExtent(startKey, 0);
+    } catch (InternalError e) {
+      throw MappedFile.describeMappingError(e);
+    }
   }
 
   @Override
@@ -153,37 +178,6 @@ final class SortedRunSnapshot implements StateSnapshot {
       return null;
     }
     return lookup.findRow(key, hash, runs);
-  }
-
-  private ScanExtent scanRange(
-      ByteString startKey,
-      ByteString endKey,
-      int rowLimit,
-      int deletedLimit,
-      Consumer<EncodedRow> consumer) {
-    byte[] end = endKey.toByteArray();
-    try {
-      MergingCursor cursor = createCursor(startKey.toByteArray(), 0);
-      int deletedCount = 0;
-      for (int rowCount = 0; rowCount < rowLimit; ) {
-        EncodedRow row = cursor.nextRow();
-        if (row == null || row.compareKey(end, end.length) >= 0) {
-          return new ScanExtent(endKey, deletedCount);
-        }
-        if (row.isDeleted()) {
-          deletedCount++;
-        } else {
-          consumer.accept(row);
-          rowCount++;
-        }
-        if (rowCount == rowLimit || deletedCount == deletedLimit) {
-          return new ScanExtent(StateKeys.createSuccessor(row.copyKey()), deletedCount);
-        }
-      }
-      return new ScanExtent(startKey, 0);
-    } catch (InternalError e) {
-      throw MappedFile.describeMappingError(e);
-    }
   }
 
   /** The cursor may leave out rows whose version is below {@code minVersion}. */

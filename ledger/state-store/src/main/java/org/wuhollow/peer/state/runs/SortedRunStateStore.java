@@ -37,6 +37,7 @@ final class SortedRunStateStore implements StateStore {
   /** Allocated on another thread, since zeroing it would delay a commit. */
   private @Nullable Future<MemTable> spareMemTable;
 
+  private EmptyIntervals emptyIntervals;
   private long height;
   private byte[] savepoint;
   private int unflushedBlockCount;
@@ -44,6 +45,7 @@ final class SortedRunStateStore implements StateStore {
   SortedRunStateStore(RunCatalog catalog) {
     this.catalog = catalog;
     memTableBytes = catalog.getOptions().tableBytes();
+    emptyIntervals = createEmptyIntervals();
     savepoint = catalog.getDurableSavepoint();
     height = getHeight(savepoint);
     cacheManager = new VersionCacheManager(catalog);
@@ -75,6 +77,7 @@ final class SortedRunStateStore implements StateStore {
       startFlush();
       memTable = takeMemTable(maxBytes, changes.size());
     }
+    emptyIntervals = emptyIntervals.createSuccessor(changes);
     height = getHeight(newSavepoint);
     for (int start = 0; start < changes.size(); start += hashes.length) {
       int count = Math.min(hashes.length, changes.size() - start);
@@ -97,6 +100,7 @@ final class SortedRunStateStore implements StateStore {
     if (unflushedBlockCount > 0 || !backgroundWriter.listFrozenMemTables().isEmpty()) {
       throw new IllegalStateException("applyRows needs a store without unflushed changes");
     }
+    emptyIntervals = createEmptyIntervals();
     try (RunWriter writer =
         new RunWriter(catalog, rowCount, getHeight(newSavepoint), (_, _) -> {})) {
       rows.writeRows(writer);
@@ -115,7 +119,12 @@ final class SortedRunStateStore implements StateStore {
     List<MemTableView> memTables = new ArrayList<>(backgroundWriter.listFrozenMemTables());
     memTables.addFirst(MemTableView.of(memTable));
     return new SortedRunSnapshot(
-        catalog.getHasher(), memTables, catalog.acquireRuns(), cacheManager, height);
+        catalog.getHasher(),
+        memTables,
+        catalog.acquireRuns(),
+        cacheManager,
+        emptyIntervals,
+        height);
   }
 
   @Override
@@ -136,6 +145,10 @@ final class SortedRunStateStore implements StateStore {
       startFlush();
     }
     backgroundWriter.throwIfFailed();
+  }
+
+  private EmptyIntervals createEmptyIntervals() {
+    return new EmptyIntervals(memTableBytes / 2);
   }
 
   private long getHeight(byte[] newSavepoint) {

@@ -42,7 +42,6 @@ import org.wuhollow.storage.FileHandle;
 import org.wuhollow.storage.FileSystem;
 import org.wuhollow.storage.LocalFileSystem;
 import org.wuhollow.testsupport.ByteMutator;
-import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 class SortedRunStateStoreTest {
@@ -106,7 +105,6 @@ class SortedRunStateStoreTest {
   }
 
   @Test
-  @ExpectedFailure("Deleted keys escape the read budget, and slow every call that scans them.")
   void repeatedScanDoesNotPassOverDeletedKeys() throws IOException {
     var largeFactory =
         new SortedRunStateStoreFactory(
