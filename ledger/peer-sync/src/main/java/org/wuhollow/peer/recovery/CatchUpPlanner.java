@@ -82,10 +82,13 @@ final class CatchUpPlanner {
 
   /** Returns the snapshot with which a replaying peer would reach the head sooner, if any. */
   Optional<SnapshotPlan> planSnapshot(LedgerDescription source, long committedHeight) {
+    SnapshotPlan plan = describeSnapshot(source, committedHeight);
+    if (isReplayBlocked(source, committedHeight) && isSnapshotAllowed()) {
+      return Optional.of(plan);
+    }
     if (!isSnapshotPossible(source, committedHeight + MAX_REPLAYED_GAP_BLOCKS)) {
       return Optional.empty();
     }
-    SnapshotPlan plan = describeSnapshot(source, committedHeight);
     // A snapshot includes the window's blocks, and a slow disk or link would slow it too.
     boolean isFaster =
         plan.sizeBytes()
@@ -127,8 +130,18 @@ final class CatchUpPlanner {
   private boolean isSnapshotPossible(LedgerDescription source, long maxReplayHeight) {
     return (source.getLaterBlockBytes() > 0
             || (mode == CatchUpMode.SNAPSHOT && source.getHeight() > maxReplayHeight))
-        && allowsSnapshot()
-        && nanoClock.getAsLong() - nextSnapshotNanos >= 0;
+        && isSnapshotAllowed();
+  }
+
+  private boolean isSnapshotAllowed() {
+    return allowsSnapshot() && nanoClock.getAsLong() - nextSnapshotNanos >= 0;
+  }
+
+  /** The source has taken the next block offline, and no other node has supplied it either. */
+  private boolean isReplayBlocked(LedgerDescription source, long committedHeight) {
+    return source.getFirstHeight() > committedHeight + 1
+        && replayRate.isSettled()
+        && replayRate.getBlocksPerSecond() == 0;
   }
 
   private SnapshotPlan describeSnapshot(LedgerDescription source, long committedHeight) {

@@ -35,13 +35,18 @@ final class ManifestCollector {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
 
+  /** Holds the summaries of the longest expiry window, and the chunk hashes of 32 GiB of state. */
+  static final int MIN_MANIFEST_LIMIT_BYTES = 5 << 20;
+
   /**
    * Each lying organization makes this peer hold one manifest of its own. The limit excludes the
    * known configuration updates.
    */
   static final int MAX_MANIFEST_BYTES =
       Math.clamp(
-          Runtime.getRuntime().maxMemory() / 128, 4 << 20, TransportLimits.MAX_RESPONSE_BYTES);
+          Runtime.getRuntime().maxMemory() / 128,
+          MIN_MANIFEST_LIMIT_BYTES,
+          TransportLimits.MAX_RESPONSE_BYTES);
 
   /** A manifest that the trust rule accepts, and the peers that can serve its chunks. */
   record SignedManifest(SnapshotManifest manifest, List<NodeDefinition> signers) {}

@@ -79,6 +79,22 @@ class CatchUpPlannerTest {
     assertThat(planner.prefersWholeState(describeSource(0), 12)).isTrue();
   }
 
+  @Test
+  void replayThatLacksAnOfflineBlockYieldsToASnapshotOfAnySize() {
+    long height = HEAD_HEIGHT - 5_000;
+    LedgerDescription source =
+        describeSource(height).toBuilder()
+            .setFirstHeight(height + 500)
+            .setMinBaseHeight(height + 500)
+            .build();
+
+    height = replayFor(height, 60, 1);
+    assertThat(planner.planSnapshot(source, height)).isEmpty();
+
+    replayFor(height, 20, 0);
+    assertThat(planner.planSnapshot(source, height).orElseThrow().firstHeight()).isZero();
+  }
+
   /** Returns the height reached. */
   private long replayFor(long startHeight, int durationSeconds, long blocksPerSecond) {
     for (int second = 1; second <= durationSeconds; second++) {

@@ -8,6 +8,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +24,7 @@ import org.wuhollow.node.NodeContext;
 import org.wuhollow.node.generator.NetworkGenerator;
 import org.wuhollow.node.generator.NetworkSpecification;
 import org.wuhollow.peer.snapshot.PinnedSnapshot;
+import org.wuhollow.protocol.BlockSummary;
 import org.wuhollow.protocol.Configuration;
 import org.wuhollow.protocol.NodeDefinition;
 import org.wuhollow.protocol.PrepareSnapshotRequest;
@@ -134,6 +136,20 @@ class ManifestCollectorTest {
                 .build());
 
     assertThat(collectManifest(0).signers()).isEqualTo(peers);
+  }
+
+  @Test
+  void smallestLimitHoldsTheLongestWindowAndALargeState() throws Exception {
+    startSigners(Behavior.SIGNS);
+    ByteString hash = ByteString.copyFrom(new byte[32]);
+    var summary = BlockSummary.newBuilder().setDigest(hash).setPayloadBytes(16 << 20).build();
+    var manifest =
+        SnapshotManifest.newBuilder()
+            .addAllWindowBlocks(Collections.nCopies(100_001, summary))
+            .addAllStateChunkHashes(Collections.nCopies(32 << 10, hash));
+
+    assertThat(manifest.build().getSerializedSize())
+        .isLessThan(ManifestCollector.MIN_MANIFEST_LIMIT_BYTES - 1_024);
   }
 
   private void assertAttemptFailsAt(long expectedSeconds) {
