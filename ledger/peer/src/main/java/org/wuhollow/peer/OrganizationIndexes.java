@@ -87,6 +87,9 @@ final class OrganizationIndexes {
     fields.put("damaged_balance_heights", listBounds(balances.flatMap(RunIndex::findDamagedSpan)));
     fields.put(
         "undecrypted_payment_heights", listBounds(balances.flatMap(RunIndex::findIncompleteSpan)));
+    opened
+        .flatMap(indexes -> indexes.balances.findLastRefusal())
+        .ifPresent(cause -> fields.put("last_balance_refusal", cause));
     return fields;
   }
 

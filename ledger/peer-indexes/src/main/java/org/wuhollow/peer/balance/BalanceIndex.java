@@ -44,6 +44,7 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
       new ArrayBlockingQueue<>(MAX_PENDING_BLOCKS);
   private final Thread thread;
   private volatile boolean isStopped;
+  private volatile @Nullable String lastRefusal;
 
   /** Call it on the commit thread, or while no block is being committed. */
   public BalanceIndex(IndexFactory factory, Ledger ledger, Keyring keyring) {
@@ -67,6 +68,11 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
     return index;
   }
 
+  /** Returns why the last failed look-up failed. Its cause can have ended since. */
+  public Optional<String> findLastRefusal() {
+    return Optional.ofNullable(lastRefusal);
+  }
+
   @Override
   public Optional<BigInteger> findSum(LedgerSnapshot snapshot, ByteString accountKey) {
     LatestSum latest = findLatestSum(accountKey, snapshot.getHeight());
@@ -77,9 +83,13 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
     for (long height = latest.height(); height > snapshot.getHeight(); height--) {
       EntryTable<AccountSum> laterSums = blockSums.findSums(height).orElse(null);
       if (laterSums == null) {
+        recordRefusal(snapshot.getHeight(), "it cannot read block " + height);
         return Optional.empty();
       }
       sum = sum.subtractSum(laterSums.findEntry(sum.key()));
+    }
+    if (sum.missingInputs() != 0) {
+      recordRefusal(snapshot.getHeight(), "it cannot decrypt a payment of the account");
     }
     return sum.findUnits();
   }
@@ -98,12 +108,17 @@ public final class BalanceIndex implements PaymentSums, AutoCloseable {
       RunIndex.Lookup<AccountSum> lookup = index.findEntry(zero.key(), minHeight);
       AccountSum sum = lookup.entry();
       return new LatestSum(sum == null ? zero : zero.combineWith(sum), lookup.height());
-    } catch (RunIndex.IncompleteException _) {
+    } catch (RunIndex.IncompleteException e) {
+      recordRefusal(minHeight, String.valueOf(e.getMessage()));
       return null;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return null;
     }
+  }
+
+  private void recordRefusal(long height, String cause) {
+    lastRefusal = "the index had no balance at height " + height + ", since " + cause;
   }
 
   private boolean fillHeightsWithoutPayments(HeightSpan gap, RunDirectory<AccountSum> runs)

@@ -74,6 +74,24 @@ class BalanceIndexTest {
   }
 
   @Test
+  void refusalForALaggingIndexIsRecordedWithItsCause() throws Exception {
+    var peer = new Peer();
+    appendRandomBlocks(1);
+    peer.ledger.catchUp();
+    BalanceIndex stoppedIndex = peer.balances;
+    peer.closeIndex();
+    appendRandomBlocks(1);
+    peer.ledger.catchUp();
+
+    try (LedgerSnapshot snapshot = peer.ledger.get().acquireSnapshot()) {
+      assertThat(stoppedIndex.findSum(snapshot, TestTransaction.createKey("owned/1/a"))).isEmpty();
+      assertThat(stoppedIndex.findLastRefusal().orElseThrow())
+          .endsWith("it has not reached height " + snapshot.getHeight());
+    }
+    peer.openIndex();
+  }
+
+  @Test
   void sumsExceed64Bits() throws Exception {
     var peer = new Peer();
     for (int i = 0; i < 5; i++) {
