@@ -18,8 +18,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Seen once: after a step of 30 minutes on all clocks, commits returned after 20 s.
 
 ## Peers and tools
-- Seen once, in one of two full runs: `CatchUpTest` read a damaged archived block correctly, but the peer logged no repair. Its logs are lost, and the cause is unknown.
-- `CatchUpPlanner.planSnapshot` ignores whether a replay is possible. A peer a little over one expiry window behind, whose next blocks are offline everywhere, could stay unready on an idle network.
 - Seen: a cluster without a warm-up carries [40% of 0.3.0's rate](../docs/reference/performance-single-machine.md#capacity-of-a-new-cluster), and 500,000 signers overload it. Endorsement and the compiler are most of the gap.
 - Seen: the history of a 2-core peer that loses a fifth of a core to its host falls behind at 12,000 tx/s. By reading, its pacer also ignores the processes of installed contracts.
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
@@ -37,11 +35,9 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - `config sign` and `doctor` do not check that a member holds the private keys of its entry.
 - A readmitted member's earlier references are free again. A gateway on read-only tokens cannot end them at a readmission.
 - With an old encryption key lost for good, a new peer sums its own blocks, and never takes a sibling's complete balance run.
-- With `expiry_window_blocks` near 100,000, a snapshot's manifest may exceed the message limit of a small heap.
 
 ## Clients and contracts
 - The queue reports of an installed contract could hold back grain's backlog.
-- Seen in overload with restarts: "the peer cannot tell the balance", while its `/status` names no cause.
 - `BaseLag` can rise repeatedly if the peers' capacity is near 500 tx/s. A client's check of a collector's stall probes only one other peer.
 - Authority keys change without an event.
 - No report shows which loans to a bank's own customer still need `protect_loan`.
@@ -50,7 +46,7 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Seen: a proof cannot disclose a permit's secret argument by name.
 
 ## History and replicas
-- A fallback history stops when a default peer is ready, even if that peer's history is still importing or paused. No peer of the later runs at full size took a snapshot, so the history's continuation after one has not run there.
+- No peer of the later runs at full size took a snapshot, so the history's continuation after one has not run there.
 - Seen twice: on cores that the host starved, a history fell behind at peak, and reports took 8 and 27 s. Whether the pacing by idle time is worse there than that of 0.4.0 is unknown.
 - Seen: `pending_actions` 10 million transactions back takes [up to 1.6 s](history-cost.md#the-cursor). [A change against it](history-cost.md#empty-ranges) has shown no gain yet, and needs a run at full size. The history's present limits were not measured in overload, or on one core.
 - The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that.

@@ -1,5 +1,6 @@
 package org.wuhollow.peer;
 
+import com.google.common.base.Ticker;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,7 +31,7 @@ final class PeerHistory {
       PaymentSums paymentSums,
       ReportCatalog catalog) {
     HistoryMode mode = context.getSettings().history();
-    var keepers = new KeeperMonitor(context, self.getOrganizationId());
+    var keepers = new KeeperMonitor(context, self.getOrganizationId(), Ticker.systemTicker());
     History history =
         History.start(
             new HistoryEnvironment(

@@ -257,6 +257,7 @@ public final class PeerNode implements AutoCloseable {
             context, self, ledger, blocks, openedIndexes.getBalances(), catalog);
     resources.push(history);
     historyStatus = () -> PeerHistory.describeHistory(history);
+    synchronizer.setHistoryLagCheck(history::isBehind);
     InspectionService inspection =
         new InspectionService(
             context, self.getOrganizationId(), ledger, blocks, references, history, catalog);

@@ -47,7 +47,7 @@ final class ContractHistory {
   private static final Duration READER_TIMEOUT = Duration.ofSeconds(1);
 
   /** A reader that is further ahead is refused early, so that it asks the member's other peer. */
-  private static final long MAX_AWAITED_BLOCK_COUNT = 32;
+  static final long MAX_AWAITED_BLOCK_COUNT = 32;
 
   private static final Duration LAGGING_READER_TIMEOUT = Duration.ofMillis(100);
 

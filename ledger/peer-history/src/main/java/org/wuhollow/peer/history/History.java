@@ -131,6 +131,15 @@ public final class History implements AutoCloseable {
     return new TreeMap<>(Maps.transformValues(historiesByContractId, ContractHistory::getStatus));
   }
 
+  /** Returns whether a contract's history is importing, paused, or too far behind for a report. */
+  public boolean isBehind() {
+    long minHeight =
+        Math.max(0, environment.ledger().getHeight() - ContractHistory.MAX_AWAITED_BLOCK_COUNT);
+    return historiesByContractId.values().stream()
+        .map(ContractHistory::getStatus)
+        .anyMatch(status -> status.failure() != null || status.height() < minHeight);
+  }
+
   /** Call it after all views are closed. */
   @Override
   public void close() {
@@ -172,7 +181,7 @@ public final class History implements AutoCloseable {
       }
       isEndingFallback = true;
     }
-    LOG.info("A peer that keeps the history is ready, so this one no longer keeps it");
+    LOG.info("A peer that keeps the history serves it, so this one no longer keeps it");
     // Outside the lock, which the commit thread takes at a new configuration.
     stopContracts();
     synchronized (this) {

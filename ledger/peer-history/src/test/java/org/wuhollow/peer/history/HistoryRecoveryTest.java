@@ -330,6 +330,7 @@ class HistoryRecoveryTest {
         "the history continues",
         () -> history.get().getStatusByContractId().get(TestChain.CONTRACT_ID).failure() == null);
     assertAllHeights(0);
+    assertThat(history.get().isBehind()).isFalse();
   }
 
   @Test
@@ -387,6 +388,7 @@ class HistoryRecoveryTest {
     Files.createDirectory(lockFile);
 
     assertThatThrownBy(() -> assertHeight(20)).hasMessageContaining("is paused");
+    assertThat(history.get().isBehind()).isTrue();
     Files.delete(lockFile);
     Conditions.waitUntil(
         "the history continues",

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -30,6 +31,7 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
   private final HistoryReader history;
   private final BlockPublisher<Block> verifiedBlocks;
   private final BlockPublisher<StoredBlock> committedBlocks;
+  private volatile BooleanSupplier isHistoryBehind = () -> false;
 
   /** {@code maxRecentBytes} is needed once: both publishers refer to the same payloads. */
   PeerDeliveryService(
@@ -59,6 +61,10 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
   /** Sends a block to subscribers before it is validated: it authenticates itself. */
   void relayBlock(long height, Block block) {
     verifiedBlocks.publishBlock(height, block);
+  }
+
+  void setHistoryLagCheck(BooleanSupplier isBehind) {
+    isHistoryBehind = isBehind;
   }
 
   int getSubscriberCount() {
@@ -92,6 +98,7 @@ final class PeerDeliveryService extends DeliveryServiceGrpc.DeliveryServiceImplB
         .setReadLeaseMs(request.getNeedsReceivedHead() ? 0 : (int) readLeaseMs.getAsLong())
         .setFirstHeight(ledger.getFirstHeight())
         .setPeakBacklogAgeMs(backlog.getPeakMs())
+        .setIsHistoryBehind(isHistoryBehind.getAsBoolean())
         .setSourceId(sourceId.getAsInt());
     var head = ledger.getHead();
     Block received = request.getNeedsReceivedHead() ? verifiedBlocks.findLastBlock() : null;

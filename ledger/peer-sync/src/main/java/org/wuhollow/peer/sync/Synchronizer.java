@@ -7,6 +7,7 @@ import java.time.Clock;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +164,11 @@ public final class Synchronizer implements AutoCloseable {
 
   public BindableService getDeliveryService() {
     return service;
+  }
+
+  /** Every answer to {@code GetHead} calls {@code isBehind}, which must not block. */
+  public void setHistoryLagCheck(BooleanSupplier isBehind) {
+    service.setHistoryLagCheck(isBehind);
   }
 
   public ForkDetector getForkDetector() {
