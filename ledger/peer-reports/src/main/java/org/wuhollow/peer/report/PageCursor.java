@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.nio.ByteBuffer;
 import org.wuhollow.core.codec.ByteReader;
 import org.wuhollow.core.codec.ByteWriter;
@@ -27,7 +28,8 @@ record PageCursor(long height, long timeMs, long number, String term, ByteString
     return new PageCursor(height, timeMs, 0, "", ByteString.EMPTY);
   }
 
-  static PageCursor decode(ByteString bytes, ReportCall call) {
+  /** Accepts a cursor that is bound to {@code codeBinding}, or to no code. */
+  static PageCursor decode(ByteString bytes, ReportCall call, ByteString codeBinding) {
     try {
       ByteReader reader = new ByteReader(bytes);
       reader.readInt("cursor version", FORMAT_VERSION, FORMAT_VERSION);
@@ -38,15 +40,20 @@ record PageCursor(long height, long timeMs, long number, String term, ByteString
               reader.readUvarint(),
               reader.readBytes().toStringUtf8(),
               reader.readBytes());
-      if (cursor.encode(call).equals(bytes)) {
+      if (cursor.encode(call, ByteString.EMPTY).equals(bytes)
+          || cursor.encode(call, codeBinding).equals(bytes)) {
         return cursor;
       }
     } catch (MalformedDataException e) {
       // The message below covers this cause too.
     }
-    throw Status.INVALID_ARGUMENT
+    throw createRefusal();
+  }
+
+  static StatusRuntimeException createRefusal() {
+    return Status.INVALID_ARGUMENT
         .withDescription(
-            "cursor is damaged, or is of another report or other arguments, or of a peer of another release")
+            "cursor is damaged, or is of another report or other arguments, or of a peer of another release, or from before an upgrade of the contract")
         .asRuntimeException();
   }
 
@@ -58,7 +65,8 @@ record PageCursor(long height, long timeMs, long number, String term, ByteString
     return new PageCursor(height, timeMs, nextNumber, nextTerm, nextKey);
   }
 
-  ByteString encode(ReportCall call) {
+  /** The checksum also covers {@code call} and {@code codeBinding}. */
+  ByteString encode(ReportCall call, ByteString codeBinding) {
     ByteWriter writer =
         new ByteWriter()
             .writeUvarint(FORMAT_VERSION)
@@ -68,7 +76,9 @@ record PageCursor(long height, long timeMs, long number, String term, ByteString
             .writeBytes(term.getBytes(UTF_8))
             .writeBytes(key);
     int checksum =
-        Checksums.computeCrc32c(writer.asByteBuffer(), ByteBuffer.wrap(call.toByteArray()));
+        Checksums.computeCrc32c(
+            writer.asByteBuffer(),
+            ByteBuffer.wrap(call.toByteString().concat(codeBinding).toByteArray()));
     return writer.writeUvarint(Integer.toUnsignedLong(checksum)).toByteString();
   }
 }

@@ -125,12 +125,16 @@ record PageSource(
       List<TermRange> ranges, Predicate<String> termFilter, Predicate<StateEntry> entryFilter) {
     page.requireIndexes();
     PageCursor cursor = page.getCursor();
+    boolean hasPosition = !(cursor.term().isEmpty() && cursor.key().isEmpty());
+    if (hasPosition && !isInRange(cursor, ranges)) {
+      throw new ContractRejection(
+          "the cursor is outside the report's rows, as for another caller or release; start again without it");
+    }
     List<StateEntry> entries = new ArrayList<>();
     for (long index = cursor.number(); index < ranges.size(); index++) {
       long rangeIndex = index;
       TermRange range = ranges.get((int) index);
-      boolean isContinued =
-          index == cursor.number() && !(cursor.term().isEmpty() && cursor.key().isEmpty());
+      boolean isContinued = index == cursor.number() && hasPosition;
       var visitor =
           new HistoryView.TermVisitor() {
             @Override
@@ -153,6 +157,20 @@ record PageSource(
       }
     }
     return entries;
+  }
+
+  private static boolean isInRange(PageCursor cursor, List<TermRange> ranges) {
+    if (cursor.number() >= ranges.size()) {
+      return false;
+    }
+    TermRange range = ranges.get((int) cursor.number());
+    return compareTerms(range.startTerm(), cursor.term()) <= 0
+        && compareTerms(cursor.term(), range.endTerm()) < 0;
+  }
+
+  private static int compareTerms(String left, String right) {
+    return ByteString.unsignedLexicographicalComparator()
+        .compare(ByteString.copyFromUtf8(left), ByteString.copyFromUtf8(right));
   }
 
   @Override

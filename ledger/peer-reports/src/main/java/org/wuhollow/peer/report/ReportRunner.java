@@ -104,13 +104,20 @@ final class ReportRunner {
     PageCursor cursor =
         request.getCursor().isEmpty()
             ? createFirstCursor(snapshot, definition.getId(), request)
-            : PageCursor.decode(request.getCursor(), call);
+            : PageCursor.decode(request.getCursor(), call, identifyCode(definition));
     requireHeight(snapshot, cursor.height());
     try (HistoryView view = history.openView(snapshot, definition.getId(), cursor.height())) {
       long configurationNumber =
           cursor.height() == snapshot.getHeight()
               ? configuration.getNumber()
               : HeightContext.readContext(blocks, cursor.height()).configurationNumber();
+      ContractDefinition original =
+          getDefinition(configuration, configurationNumber, definition.getId());
+      ByteString codeBinding = computeCodeBinding(original, definition);
+      if (!request.getCursor().isEmpty()
+          && !request.getCursor().equals(cursor.encode(call, codeBinding))) {
+        throw PageCursor.createRefusal();
+      }
       OrganizationDirectory organizations = getOrganizations(snapshot, configurationNumber);
       // The caller can have joined above the height.
       Organization caller =
@@ -141,7 +148,7 @@ final class ReportRunner {
               new ViewStateReader(view),
               new PageSource(
                   view,
-                  getDefinition(configuration, configurationNumber, definition.getId()),
+                  original,
                   origins,
                   page,
                   key ->
@@ -155,7 +162,8 @@ final class ReportRunner {
           ReportResponse.newBuilder()
               .setHeight(cursor.height())
               .setValue(UnsafeByteOperations.unsafeWrap(value));
-      page.findNextCursor().ifPresent(next -> response.setNextCursor(next.encode(call)));
+      page.findNextCursor()
+          .ifPresent(next -> response.setNextCursor(next.encode(call, codeBinding)));
       if (request.hasAsOfMs()) {
         response.setAsOfMs(request.getAsOfMs());
       }
@@ -169,6 +177,23 @@ final class ReportRunner {
       heightsByCallId.invalidate(request.getCallId());
       return response.build();
     }
+  }
+
+  /**
+   * A cursor is a position in the terms and ranges of the code that made it. That is the code of
+   * the cursor's height unless the cursor is bound to a later one. Release 0.4.0 binds none, so its
+   * cursors continue until the contract is upgraded.
+   */
+  private static ByteString computeCodeBinding(
+      ContractDefinition original, ContractDefinition current) {
+    return original.getCodeHash().equals(current.getCodeHash())
+        ? ByteString.EMPTY
+        : identifyCode(current);
+  }
+
+  /** Is not empty, also for a bundled contract, which has no hash. */
+  private static ByteString identifyCode(ContractDefinition definition) {
+    return definition.getNameBytes().concat(definition.getCodeHash());
   }
 
   private Configuration getMessage(NetworkConfiguration configuration, long configurationNumber) {

@@ -18,9 +18,11 @@ final class PageCursorTest {
     int refusalCount =
         new ByteMutator(new Random(1))
             .countRefusals(
-                cursor.encode(call),
+                cursor.encode(call, ByteString.EMPTY),
                 2_000,
-                mutated -> assertThat(PageCursor.decode(mutated, call)).isEqualTo(cursor),
+                mutated ->
+                    assertThat(PageCursor.decode(mutated, call, ByteString.EMPTY))
+                        .isEqualTo(cursor),
                 StatusRuntimeException.class);
 
     assertThat(refusalCount).isPositive();

@@ -12,6 +12,8 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +30,7 @@ import org.wuhollow.contract.Organization;
 import org.wuhollow.contract.report.CommittedEffects;
 import org.wuhollow.contract.report.Report;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.secret.Keyring;
 import org.wuhollow.core.transaction.BundleEntry;
 import org.wuhollow.core.transaction.Proposal;
@@ -42,6 +45,7 @@ import org.wuhollow.peer.ledger.HistoryUnavailableException;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
 import org.wuhollow.protocol.AttestationRequest;
 import org.wuhollow.protocol.Configuration;
+import org.wuhollow.protocol.ContractDefinition;
 import org.wuhollow.protocol.Genesis;
 import org.wuhollow.protocol.ReportCall;
 import org.wuhollow.protocol.ReportRequest;
@@ -76,6 +80,16 @@ class ReportHeightTest {
                   context.setReturnValue(
                       Boolean.toString(source.hasFunction("write_bundled")).getBytes(UTF_8))),
           defineReport("balance", context -> context.getSecrets().findBalance("owned/5/item")),
+          new Report(
+              "numbers",
+              List.of(),
+              (context, source) ->
+                  context.setReturnValue(
+                      source.selectPage(List.of(1, 2, 3)).toString().getBytes(UTF_8))),
+          new Report(
+              "terms",
+              List.of(),
+              (_, source) -> source.findEntries("wet/", _ -> true, _ -> true).clear()),
           defineReport("time", ContractContext::getTimestampMs),
           defineReport("caller", context -> context.getCaller().organization().id()),
           defineReport(
@@ -216,6 +230,63 @@ class ReportHeightTest {
 
     assertThat(runReport(createRequest("has_function"))).isEqualTo("true");
     assertThat(runReport(createRequest("has_function").setHeight(3))).isEqualTo("false");
+  }
+
+  @Test
+  void cursorContinuesOnlyWithTheCodeThatMadeIt() throws Exception {
+    for (int version = 2; version <= 3; version++) {
+      ReportRequest.Builder request = createRequest("numbers");
+      try (LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
+        request.setCursor(
+            runner
+                .runReport(snapshot, 1, Optional.empty(), request.clone().setHeight(1).build())
+                .getNextCursor());
+      }
+      upgradeContract(
+          contract ->
+              contract
+                  .addGuardRulesBuilder()
+                  .setKeyType("t" + contract.getVersion())
+                  .addOrganizationSegments(1));
+      assertThat(runReport(request)).isEqualTo("[2]");
+
+      ByteString codeHash = new Hash(version, 0, 0, 0).toByteString();
+      upgradeContract(contract -> contract.setCodeHash(codeHash));
+
+      assertThatThrownBy(() -> runReport(request))
+          .hasMessageContainingAll("INVALID_ARGUMENT", "an upgrade of the contract");
+    }
+  }
+
+  private void upgradeContract(Consumer<ContractDefinition.Builder> change) throws Exception {
+    chain.appendUpdate(
+        next -> {
+          ContractDefinition.Builder contract = next.getContractsBuilder(1);
+          change.accept(contract.setVersion(contract.getVersion() + 1));
+          return next;
+        },
+        6);
+    ledger.catchUp();
+    history.awaitHead();
+  }
+
+  @Test
+  void cursorOutsideItsRangeIsRefused() {
+    ReportRequest.Builder request = createRequest("terms");
+    BiFunction<Integer, String, ReportRequest.Builder> continuation =
+        (rangeIndex, term) ->
+            request.setCursor(
+                PageCursor.ofFirstPage(1, 0)
+                    .withPosition(rangeIndex, term, ByteString.EMPTY)
+                    .encode(request.getCall(), ByteString.EMPTY));
+
+    assertThat(runReport(continuation.apply(0, "wet/"))).isEmpty();
+    for (String term : List.of("dry/", "wheat/")) {
+      assertThatThrownBy(() -> runReport(continuation.apply(0, term)))
+          .hasMessageContaining("outside the report's rows");
+    }
+    assertThatThrownBy(() -> runReport(continuation.apply(1, "wet/")))
+        .hasMessageContaining("outside the report's rows");
   }
 
   @Test
