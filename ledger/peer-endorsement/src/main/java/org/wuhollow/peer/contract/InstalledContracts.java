@@ -37,15 +37,22 @@ public final class InstalledContracts implements ContractRuntime, AutoCloseable 
   @Override
   public SimulationResult runFunction(
       ContractDefinition definition, int functionId, Invocation invocation, StateReader state) {
-    if (definition.getCodeHash().isEmpty()) {
+    boolean isBundled = definition.getCodeHash().isEmpty();
+    if (isBundled && !BATCHER.isBound()) {
       return bundledContracts.runFunction(definition, functionId, invocation, state);
     }
-    return BATCHER
-        .get()
+    TaskBatcher<?> batcher = BATCHER.get();
+    return batcher
+        .getBudget()
         .runCall(
-            definition,
-            getProcesses(definition.getId()),
-            ChildCall.ofFunction(functionId, invocation, state));
+            state,
+            reader ->
+                isBundled
+                    ? bundledContracts.runFunction(definition, functionId, invocation, reader)
+                    : batcher.runCall(
+                        definition,
+                        getProcesses(definition.getId()),
+                        ChildCall.ofFunction(functionId, invocation, reader)));
   }
 
   /** Ends running calls at once. */

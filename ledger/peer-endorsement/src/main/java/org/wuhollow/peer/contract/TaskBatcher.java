@@ -39,9 +39,10 @@ final class TaskBatcher<T> {
   private final IntFunction<T> task;
   private final long deadlineNanos;
 
-  /** Has null for a task whose call was lost with its batch. */
+  /** Has null for a task whose call was lost with its batch, or that exceeded {@link #budget}. */
   private final Map<Integer, @Nullable Supplier<T>> outcomesByIndex = new HashMap<>();
 
+  private GroupBudget budget = new GroupBudget();
   private int startedCount;
   private int runningIndex;
   private boolean isGathering;
@@ -60,12 +61,19 @@ final class TaskBatcher<T> {
   T takeResult(int index) {
     if (index >= startedCount) {
       isGathering = true;
+      budget = new GroupBudget();
       runTask(index);
       isGathering = false;
+      budget = new GroupBudget();
     }
     Supplier<T> outcome = outcomesByIndex.remove(index);
     // A lost call runs again alone. A task has no effect, and creates a new vault each time.
     return outcome == null ? task.apply(index) : outcome.get();
+  }
+
+  /** Returns the budget of the tasks on the stack, which every call must be charged to. */
+  GroupBudget getBudget() {
+    return budget;
   }
 
   SimulationResult runCall(
@@ -82,7 +90,7 @@ final class TaskBatcher<T> {
     int index = runningIndex;
     Batch batch = joinBatch(definition, processes);
     batch.calls.add(call);
-    if (batch.calls.size() < batch.limit && startedCount < taskCount) {
+    if (batch.calls.size() < batch.limit && startedCount < taskCount && budget.hasRoomForTask()) {
       runTask(startedCount);
     }
     runGatheredBatch();
@@ -98,6 +106,7 @@ final class TaskBatcher<T> {
   private void runTask(int index) {
     runningIndex = index;
     startedCount = index + 1;
+    budget.addTask();
     Supplier<T> outcome;
     try {
       T result = task.apply(index);
@@ -109,7 +118,7 @@ final class TaskBatcher<T> {
           };
     }
     if (!outcomesByIndex.containsKey(index)) {
-      outcomesByIndex.put(index, outcome);
+      outcomesByIndex.put(index, budget.isExceeded() ? null : outcome);
     }
   }
 

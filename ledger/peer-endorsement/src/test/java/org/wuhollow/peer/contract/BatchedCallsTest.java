@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +28,8 @@ import org.wuhollow.contract.ContractContext;
 import org.wuhollow.contract.ContractDescriptor;
 import org.wuhollow.contract.ContractFunction;
 import org.wuhollow.contract.ContractRejection;
+import org.wuhollow.contract.spi.Invocation;
+import org.wuhollow.contract.spi.SimulationResult;
 import org.wuhollow.contract.spi.StateReader;
 import org.wuhollow.protocol.ContractDefinition;
 
@@ -119,7 +123,7 @@ class BatchedCallsTest {
     definition = ContractJars.installContract(directory, 1, new ReadingContract());
     contracts =
         new InstalledContracts(
-            ContractJars.createStore(directory), new BundledContracts(List.of()), 1);
+            ContractJars.createStore(directory), BatchedCallsTest::runBundledFunction, 1);
     for (int attempt = 0; attempt < 1_000 && !isInterleaved(); attempt++) {
       readingTaskIndexes.clear();
       List<Call> calls = Collections.nCopies(8, new Call("read", 2));
@@ -190,6 +194,65 @@ class BatchedCallsTest {
 
     IntStream.range(0, 3)
         .forEach(index -> assertThat(results.apply(index).length()).isEqualTo(3 << 20));
+  }
+
+  /** The heap has the rows of every task that has started since the stack was last empty. */
+  @ParameterizedTest
+  @CsvSource({"10, 0", "0, 10", "3, 7", "20, 0", "0, 20"})
+  void tasksOnOneStackShareABudget(int earlierMebibytes, int laterMebibytes) {
+    var heldMebibytes = new AtomicInteger();
+    var maxHeldMebibytes = new AtomicInteger();
+    var runningCount = new AtomicInteger();
+    byte[] value = new byte[1 << 20];
+    var state =
+        new StateReader() {
+          @Override
+          public Row get(byte[] key) {
+            maxHeldMebibytes.accumulateAndGet(heldMebibytes.incrementAndGet(), Math::max);
+            return new Row(key, 1, List.of(), value);
+          }
+
+          @Override
+          public List<Row> scan(byte[] startKey, byte[] endKey, int rowLimit) {
+            return List.of();
+          }
+        };
+    IntConsumer bundledCall =
+        readCount ->
+            contracts.runFunction(
+                ContractDefinition.getDefaultInstance(),
+                readCount,
+                ContractJars.createInvocation(),
+                state);
+    IntFunction<String> results =
+        contracts.scheduleTasks(
+            40,
+            index -> {
+              runningCount.incrementAndGet();
+              try {
+                bundledCall.accept(earlierMebibytes);
+                String answer = runCall(new Call("read", 1), index);
+                bundledCall.accept(laterMebibytes);
+                return answer;
+              } finally {
+                if (runningCount.decrementAndGet() == 0) {
+                  heldMebibytes.set(0);
+                }
+              }
+            },
+            System.nanoTime() + Duration.ofMinutes(5).toNanos());
+
+    IntStream.range(0, 40)
+        .forEach(index -> assertThat(results.apply(index)).isEqualTo(index + ";"));
+
+    assertThat(maxHeldMebibytes).hasValueLessThanOrEqualTo(20);
+  }
+
+  /** Reads as many rows as {@code functionId} says. */
+  private static SimulationResult runBundledFunction(
+      ContractDefinition definition, int functionId, Invocation invocation, StateReader state) {
+    IntStream.range(0, functionId).forEach(index -> state.get(new byte[] {(byte) index}));
+    return new SimulationResult(List.of(), List.of(), List.of(), List.of(), new byte[0]);
   }
 
   @Test
