@@ -80,8 +80,7 @@ final class Postings {
         FROM %s AS stage LEFT JOIN %s AS stored ON stored.key = stage.key
         WHERE %s <> 0 AND (stored.key IS NOT NULL OR (
           NOT EXISTS (SELECT FROM %s AS undecoded WHERE undecoded.key = stage.key)
-          AND NOT EXISTS (SELECT FROM wuhollow.pending_loads AS load
-            WHERE load.contract = ? AND position(load.key_prefix IN convert_to(stage.key, 'UTF8')) = 1)))
+          AND NOT %s))
         """
             .formatted(
                 target,
@@ -96,7 +95,8 @@ final class Postings {
                 stage,
                 table.getName(),
                 delta,
-                RecordTable.getUndecodedTableName(table.getContract())),
+                RecordTable.getUndecodedTableName(table.getContract()),
+                StateLoader.IS_KEY_PENDING),
         table.getContract());
   }
 

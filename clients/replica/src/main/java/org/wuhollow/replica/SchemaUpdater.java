@@ -4,9 +4,11 @@ import static java.util.stream.Collectors.joining;
 import static org.wuhollow.replica.RecordTable.getTableName;
 import static org.wuhollow.replica.RecordTable.quoteName;
 
+import com.google.common.collect.ImmutableMap;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.wuhollow.contract.RecordType;
@@ -62,6 +64,7 @@ record SchemaUpdater(Database database, String contract) {
     if (oldTypes.equals(newTypes)) {
       return List.of();
     }
+    Map<String, String> optionsByViewName = fetchViewOptions();
     for (RecordType old : oldTypes) {
       if (old.view().isPresent() && !isViewKept(old, oldTypes, newTypes)) {
         database.execute("DROP VIEW " + getTableName(contract, old.view().get().name()));
@@ -84,7 +87,11 @@ record SchemaUpdater(Database database, String contract) {
     }
     for (RecordType type : newTypes) {
       if (type.view().isPresent()) {
-        replaceView(type.view().get().name(), new ViewQuery(contract, type, newTypes));
+        String name = type.view().get().name();
+        replaceView(
+            name,
+            optionsByViewName.getOrDefault(name, ""),
+            new ViewQuery(contract, type, newTypes));
       }
     }
     database.executeUpdate(
@@ -190,14 +197,30 @@ record SchemaUpdater(Database database, String contract) {
     }
   }
 
-  private void replaceView(String viewName, ViewQuery query) throws SQLException {
+  /**
+   * Returns the {@code WITH} clause of each view that has options. A replaced view would lose them,
+   * and without {@code security_invoker} it bypasses its tables' row-level security.
+   */
+  private Map<String, String> fetchViewOptions() throws SQLException {
+    return ImmutableMap.copyOf(
+        database.executeQuery(
+            """
+            SELECT relname, ' WITH (' || array_to_string(reloptions, ', ') || ')' FROM pg_class
+            WHERE relnamespace = to_regnamespace(?) AND relkind = 'v' AND reloptions IS NOT NULL
+            """,
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            RecordTable.getSchemaName(contract)));
+  }
+
+  private void replaceView(String viewName, String options, ViewQuery query) throws SQLException {
     String name = getTableName(contract, viewName);
     List<String> columns =
         database.executeQuery(
             "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?) ORDER BY attnum",
             row -> row.getString(1),
             name);
-    database.execute("CREATE OR REPLACE VIEW " + name + " AS " + query.buildQuery(columns));
+    database.execute(
+        "CREATE OR REPLACE VIEW " + name + options + " AS " + query.buildQuery(columns));
   }
 
   private Optional<String> findPostingTable(RecordType type) {

@@ -17,6 +17,11 @@ record StateLoader(
     Database database, ReplicaPosition position, LedgerSource ledger, ProgressReporter progress) {
   private record PendingLoad(String contract, String keyPrefix, String cursor) {}
 
+  /** Whether {@code stage.key} has yet to be loaded. Its parameter is the contract's name. */
+  static final String IS_KEY_PENDING =
+      "EXISTS (SELECT FROM wuhollow.pending_loads AS load WHERE load.contract = ?"
+          + " AND position(load.key_prefix IN convert_to(stage.key, 'UTF8')) = 1)";
+
   /** Restarts an unfinished load of the same keys, whose earlier pages lack the new fields. */
   void scheduleLoad(String contract, String keyPrefix) throws SQLException {
     database.executeUpdate(
@@ -26,13 +31,14 @@ record StateLoader(
   }
 
   /**
-   * Returns whether the pending loads can be made at a later height. That of the opening state
-   * cannot, since only it has the balances of other members' accounts.
+   * Returns whether the pending loads can be made at a later height. The first one cannot: the
+   * postings need the sums at the start height, and only the opening state has the balances of
+   * other members' accounts.
    */
   boolean canPostponeLoads() throws SQLException {
     return database
         .executeQuery(
-            "SELECT height > 0 OR NOT EXISTS (SELECT FROM wuhollow.pending_loads WHERE key_prefix = '') FROM wuhollow.replica",
+            "SELECT height > start_height OR NOT EXISTS (SELECT FROM wuhollow.pending_loads WHERE key_prefix = '') FROM wuhollow.replica",
             row -> row.getBoolean(1))
         .getFirst();
   }

@@ -115,7 +115,12 @@ final class TableChanges {
                 + SchemaUpdater.listColumnDefinitions(fields),
             rows);
     for (Operation operation : operations) {
-      database.execute(createMerge(operation, stage));
+      String merge = createMerge(operation, stage);
+      if (operation == Operation.ADD) {
+        database.executeUpdate(merge, table.getContract());
+      } else {
+        database.execute(merge);
+      }
     }
     database.execute(
         "DELETE FROM %s AS undecoded USING %s AS stage WHERE undecoded.key = stage.key AND _operation <> 'ADD'"
@@ -139,9 +144,12 @@ final class TableChanges {
                   .collect(joining());
       case ADD -> {
         String sum = RecordTable.quoteName(fields.get(table.getSumIndex()).getColumnName());
+        // An absent row has the sum 0, unless its key is undecoded or has yet to be loaded.
         yield insert
             + "AND NOT EXISTS (SELECT FROM %s AS undecoded WHERE undecoded.key = stage.key)"
                 .formatted(RecordTable.getUndecodedTableName(table.getContract()))
+            + " AND (NOT %s OR EXISTS (SELECT FROM %s AS known WHERE known.key = stage.key))"
+                .formatted(StateLoader.IS_KEY_PENDING, table.getName())
             + update
             + ", %s = stored.%s + excluded.%s WHERE stored.%s IS NOT NULL"
                 .formatted(sum, sum, sum, sum);

@@ -357,6 +357,59 @@ class ReplicatorTest {
   }
 
   @Test
+  void additionToARowThatHasYetToBeLoadedIsNotTakenForItsSum() throws Exception {
+    var ledger = new FakeLedger(List.of(ITEMS), createWrite("account/1", "{\"balance\":100}"));
+    replicate(ledger);
+    PostgresServer.executeSql(url, "DELETE FROM shop._undecoded");
+    ledger.installVersion(2, List.of(ITEMS, ACCOUNTS), json -> json);
+    ledger.addBlock(createAddition("account/1", 5L));
+    ledger.setFirstStateHeight(2);
+    Future<Long> replicator = startReplicator(ledger, 2);
+    waitUntil(() -> select("height FROM wuhollow.replica").contains("1"));
+
+    ledger.addBlock(createWrite("account/1", "{\"balance\":104}"));
+
+    assertThat(replicator.get()).isEqualTo(2);
+    assertThat(select("balance FROM shop.accounts")).containsExactly("104");
+    assertThat(select("delta FROM shop.postings")).containsExactly("5");
+  }
+
+  @Test
+  void firstLoadWaitsForTheStateAtItsStartHeight() throws Exception {
+    var ledger = new FakeLedger(List.of(ACCOUNTS));
+    ledger.addBlock(createWrite("account/1", "{\"balance\":100}"));
+    ledger.addBlock(createWrite("account/1", "{\"balance\":94}"));
+    ledger.setFirstStateHeight(2);
+    startHeight = 1;
+    Future<Long> replicator = startReplicator(ledger, 2);
+    waitUntil(() -> messages.stream().anyMatch(message -> message.contains("no peer serves")));
+
+    ledger.setFirstStateHeight(0);
+
+    assertThat(replicator.get()).isEqualTo(2);
+    assertThat(select("delta FROM shop.postings")).containsExactly("-6");
+  }
+
+  @Test
+  void upgradeKeepsTheOptionsOfAView() throws Exception {
+    RecordType statuses = RecordType.of("statuses", "status/").withFields(TEXT, "name");
+    RecordType items = ITEMS.withView("deals", "statuses", "name");
+    var ledger = new FakeLedger(List.of(items, statuses));
+    replicate(ledger);
+    PostgresServer.executeSql(url, "ALTER VIEW shop.deals SET (security_barrier = true)");
+
+    // The added field replaces the view, and its removal drops it first.
+    int version = 1;
+    for (RecordType type : List.of(items.withFields(INTEGER, "grade"), items)) {
+      ledger.installVersion(++version, List.of(type, statuses), json -> json);
+      replicate(ledger);
+
+      assertThat(select("unnest(reloptions) FROM pg_class WHERE oid = 'shop.deals'::regclass"))
+          .containsExactly("security_barrier=true");
+    }
+  }
+
+  @Test
   void substitutionsChangeAViewWithoutADropOrALoad() throws Exception {
     RecordType statuses = RecordType.of("statuses", "status/").withFields(TEXT, "name", "status");
     RecordType rulings = RecordType.of("rulings", "ruling/").withFields(TEXT, "name", "decision");
