@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
@@ -30,8 +31,9 @@ public final class EnrollmentChecker {
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
   /**
-   * The last answer, with the time at which it arrived or, if it is stale, a refresh last failed.
-   * Before the first answer, both {@code roles} and {@code refusal} are null.
+   * The last answer, with the time at which an acceptance was asked for, a refusal arrived or, if
+   * it is stale, a refresh last failed. Before the first answer, both {@code roles} and {@code
+   * refusal} are null.
    */
   private record Enrollment(
       @Nullable List<String> roles, @Nullable String refusal, long checkedNanos, boolean isStale) {
@@ -40,6 +42,10 @@ public final class EnrollmentChecker {
         throw new Problem(ProblemCode.FORBIDDEN, refusal);
       }
       return Optional.ofNullable(roles);
+    }
+
+    Enrollment markStale() {
+      return new Enrollment(roles, refusal, System.nanoTime(), true);
     }
   }
 
@@ -81,6 +87,12 @@ public final class EnrollmentChecker {
     var _ = findRoles(identity);
   }
 
+  /** Throws if a peer has refused the identity. Returns false if the last answer is outdated. */
+  public boolean isConfirmed(ClientIdentity identity) {
+    Enrollment known = enrollments.compute(identity, this::refreshEnrollment).join();
+    return known.findRoles().isPresent() && !known.isStale();
+  }
+
   /**
    * Throws unless a peer has just accepted the identity, and the client has reached {@code
    * minHeight}.
@@ -110,14 +122,38 @@ public final class EnrollmentChecker {
       return known;
     }
     Enrollment last = known == null ? new Enrollment(null, null, 0, true) : known.resultNow();
-    return fetchEnrollment(identity, 0, REFRESH_TIMEOUT)
-        .exceptionally(
-            failure -> {
-              Problem problem = Problem.fromFailure(failure);
-              return problem.getCode() == ProblemCode.FORBIDDEN
-                  ? new Enrollment(null, problem.getMessage(), System.nanoTime(), false)
-                  : new Enrollment(last.roles(), last.refusal(), System.nanoTime(), true);
-            });
+    long startNanos = System.nanoTime();
+    // The SDK asks all own peers before it reports a refusal, which a slow one delays by seconds.
+    CompletableFuture<Enrollment> answer =
+        fetchEnrollment(identity, 0, Query.DEFAULT_TIMEOUT)
+            .exceptionally(failure -> interpretFailure(failure, last));
+    var _ = answer.thenAcceptAsync(late -> recordRefusal(identity, late, startNanos));
+    return answer
+        .copy()
+        .orTimeout(REFRESH_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionally(_ -> last.markStale());
+  }
+
+  private static Enrollment interpretFailure(Throwable failure, Enrollment last) {
+    Problem problem = Problem.fromFailure(failure);
+    return problem.getCode() == ProblemCode.FORBIDDEN
+        ? new Enrollment(null, problem.getMessage(), System.nanoTime(), false)
+        : last.markStale();
+  }
+
+  /** Keeps the answer to a query that started after {@code startNanos}. */
+  private void recordRefusal(ClientIdentity identity, Enrollment answer, long startNanos) {
+    if (answer.refusal() != null && !answer.isStale()) {
+      enrollments.merge(
+          identity,
+          CompletableFuture.completedFuture(answer),
+          (known, refusal) ->
+              known.isDone()
+                      && !known.resultNow().isStale()
+                      && known.resultNow().checkedNanos() - startNanos > 0
+                  ? known
+                  : refusal);
+    }
   }
 
   /** The query has the identity's own credential, so a peer refuses it after a revocation. */
@@ -128,10 +164,10 @@ public final class EnrollmentChecker {
         isAdmin
             ? Query.of(identity, "identity", "list_identities", Map.of("limit", "1"))
             : Query.of(identity, "identity", "get_identity", Map.of("name", identity.name()));
+    long startNanos = System.nanoTime();
     return client
         .evaluate(query.withMinHeight(minHeight).withTimeout(timeout))
-        .thenApply(
-            result -> new Enrollment(parseRoles(isAdmin, result), null, System.nanoTime(), false));
+        .thenApply(result -> new Enrollment(parseRoles(isAdmin, result), null, startNanos, false));
   }
 
   private List<String> parseRoles(boolean isAdmin, QueryResult result) {

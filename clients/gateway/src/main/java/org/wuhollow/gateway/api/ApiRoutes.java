@@ -114,7 +114,8 @@ public final class ApiRoutes {
     tokenRouter.addStatusRoute("/v1/session", createBlockingRead(network::getSession));
     tokenRouter.addStatusRoute("/v1/network", createBlockingRead(network::getNetwork));
     tokenRouter.addStatusRoute("/v1/metrics", createBlockingRead(network::getMetrics));
-    EventRoute events = new EventRoute(client, reader, authenticator, this::checkStreamAccess);
+    EventRoute events =
+        new EventRoute(client, reader, authenticator, enrollments, this::checkStreamAccess);
     tokenRouter.addRoute(
         "GET",
         "/v1/events",

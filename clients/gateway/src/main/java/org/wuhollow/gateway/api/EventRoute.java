@@ -16,6 +16,7 @@ import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
+import org.wuhollow.gateway.access.EnrollmentChecker;
 import org.wuhollow.gateway.http.ConcurrencyLimit;
 import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Problem;
@@ -31,6 +32,7 @@ final class EventRoute {
   private final LedgerClient client;
   private final LedgerReader reader;
   private final Authenticator authenticator;
+  private final EnrollmentChecker enrollments;
   private final Function<Caller, EventSharing> accessChecker;
   private final ConcurrencyLimit streamLimit =
       ConcurrencyLimit.createForHeap("event streams", 16_384, 64 << 10, Duration.ZERO);
@@ -40,10 +42,12 @@ final class EventRoute {
       LedgerClient client,
       LedgerReader reader,
       Authenticator authenticator,
+      EnrollmentChecker enrollments,
       Function<Caller, EventSharing> accessChecker) {
     this.client = client;
     this.reader = reader;
     this.authenticator = authenticator;
+    this.enrollments = enrollments;
     this.accessChecker = accessChecker;
   }
 
@@ -104,8 +108,10 @@ final class EventRoute {
             stream, responder, new StreamPacer(streamLimit::getActiveCount, client::getHeight));
     try {
       writer.copyEvents(
-          timeout -> authenticator.awaitConfirmation(caller, timeout),
-          () -> accessChecker.apply(caller) == subscription.sharing());
+          new EventWriter.AccessChecks(
+              timeout -> authenticator.awaitConfirmation(caller, timeout),
+              () -> accessChecker.apply(caller) == subscription.sharing(),
+              () -> enrollments.isConfirmed(caller.identity())));
       return Optional.of(
           new Subscription(caller, writer.getWrittenCursor(), accessChecker.apply(caller)));
     } catch (Problem | LedgerException | CompletionException e) {

@@ -33,6 +33,18 @@ final class EventWriter {
   /** One object, so that all streams share each event's message. */
   private static final Function<LedgerEvent, ByteString> ENCODER = EventWriter::encodeEvent;
 
+  /**
+   * No event is written while a confirmation returns false. A stream shares its blocks with others,
+   * so no peer would refuse it.
+   *
+   * @param tokenConfirmation waits up to its argument
+   * @param access ends the stream when it throws or returns false
+   */
+  record AccessChecks(
+      Predicate<Duration> tokenConfirmation,
+      BooleanSupplier access,
+      BooleanSupplier identityConfirmation) {}
+
   private final EventStream stream;
   private final Responder responder;
   private final StreamPacer pacer;
@@ -54,37 +66,40 @@ final class EventWriter {
     return writtenCursor;
   }
 
-  /**
-   * Ends once {@code accessCheck} throws or returns false. Writes no event while {@code
-   * tokenConfirmation}, which waits up to its argument, returns false.
-   */
-  void copyEvents(Predicate<Duration> tokenConfirmation, BooleanSupplier accessCheck)
-      throws IOException {
+  void copyEvents(AccessChecks checks) throws IOException {
     do {
       addCheckpoint();
       writeMessages();
       awaitWrites();
       // The consumer decides how long that wait lasts, so a check must follow it.
-      if (!awaitAccess(tokenConfirmation, accessCheck)) {
+      if (!awaitAccess(checks)) {
         return;
       }
       copyUntil(System.nanoTime() + CHECKPOINT_NANOS);
-    } while (awaitAccess(tokenConfirmation, accessCheck));
+    } while (awaitAccess(checks));
   }
 
-  /** Returns the result of {@code accessCheck} once a peer has recently answered for the token. */
-  private boolean awaitAccess(Predicate<Duration> tokenConfirmation, BooleanSupplier accessCheck)
-      throws IOException {
-    while (!tokenConfirmation.test(Duration.ofNanos(CHECKPOINT_NANOS))) {
-      if (!accessCheck.getAsBoolean()) {
+  /** Returns true once a peer has recently answered for both the token and the identity. */
+  private boolean awaitAccess(AccessChecks checks) throws IOException {
+    while (true) {
+      boolean isTokenConfirmed =
+          checks.tokenConfirmation().test(Duration.ofNanos(CHECKPOINT_NANOS));
+      if (!checks.access().getAsBoolean()) {
         return false;
       }
-      String failure =
-          stream.findFailure().orElse("no peer has answered whether the token is revoked");
-      responder.writeChunk(encodeCheckpoint(writtenCursor, Optional.of(failure)));
+      if (isTokenConfirmed && checks.identityConfirmation().getAsBoolean()) {
+        return true;
+      }
+      String cause =
+          "no peer has answered whether the %s is revoked"
+              .formatted(isTokenConfirmed ? "identity" : "token");
+      responder.writeChunk(
+          encodeCheckpoint(writtenCursor, Optional.of(stream.findFailure().orElse(cause))));
       awaitWrites();
+      if (isTokenConfirmed) {
+        LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
+      }
     }
-    return accessCheck.getAsBoolean();
   }
 
   void writeProblem(Problem problem) {

@@ -18,7 +18,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
+import org.wuhollow.client.LedgerException;
+import org.wuhollow.client.Query;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.gateway.api.ApiRoutes;
@@ -96,6 +99,16 @@ class PausedStreamRevocationTest {
                     () -> tokens.revokeToken(unconfirmed.stored().id())))
             .contains("whether the token is revoked", "event: problem")
             .doesNotContain("event: transaction");
+
+        // The token stays confirmed, but each refusal of the identity outlasts the wait for it.
+        assertThat(
+                readStream(
+                    organization,
+                    refuseLaterQueriesSlowly(client),
+                    tokens.createGovernanceToken(Duration.ofDays(1)),
+                    () -> Uninterruptibles.sleepUninterruptibly(OUTDATED_ANSWER_AGE)))
+            .containsPattern("event: problem\\n.*\\ndata: .*the identity is revoked")
+            .doesNotContain("event: transaction");
       }
     }
   }
@@ -111,6 +124,28 @@ class PausedStreamRevocationTest {
           return isFirstLookup.getAndSet(false)
               ? CompletableFuture.completedFuture(Optional.empty())
               : new CompletableFuture<>();
+        });
+  }
+
+  /** As while another own peer is slow to state its height. */
+  private static LedgerClient refuseLaterQueriesSlowly(LedgerClient client) {
+    var isFirstQuery = new AtomicBoolean(true);
+    Duration delay = Duration.ofSeconds(3);
+    return Reflection.newProxy(
+        LedgerClient.class,
+        (_, method, arguments) -> {
+          if (!method.getName().equals("evaluate") || isFirstQuery.getAndSet(false)) {
+            return method.invoke(client, arguments);
+          }
+          Duration timeout = ((Query) arguments[0]).timeout();
+          return CompletableFuture.supplyAsync(
+              () -> {
+                throw timeout.compareTo(delay) < 0
+                    ? new LedgerException(ErrorCode.UNAVAILABLE, "no answer within the timeout")
+                    : new LedgerException(ErrorCode.UNAUTHORIZED, "the identity is revoked");
+              },
+              CompletableFuture.delayedExecutor(
+                  Math.min(timeout.toMillis(), delay.toMillis()), TimeUnit.MILLISECONDS));
         });
   }
 
