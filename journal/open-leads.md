@@ -29,8 +29,7 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
   A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 - Seen: a restarted peer that gets all of its member's load at once [delays operations by 3 to 6 s](transitions.md) at 8,000 tx/s. It is `ready` before its code is compiled.
-- Seen: `config submit` lists every node that was ever removed. A removed peer that runs through its member's readmission refuses queries as those of another organization. A rerun showed that its status is not ready.
-- Seen: `rotate-keys --tls-root` gives no warning if `tls-ca.pem` is offline.
+- Seen: a removed peer that runs through its member's readmission refuses queries as those of another organization. A rerun showed that its status is not ready.
 - `member kubernetes` compresses `updates.bin` with a window of 32 KiB, so a network of over about 20 members still exceeds a secret after some dozens of updates.
 - `config sign` and `doctor` do not check that a member holds the private keys of its entry.
 - A readmitted member's earlier references are free again. A gateway on read-only tokens cannot end them at a readmission.

@@ -15,6 +15,8 @@
 | `state` printed nothing until its timeout at peers of 0.3.0 | It took a missing method for a passing failure. | It fails once every own peer has said so, and names the release. | `ScriptedNodeReaderTest.stateNamesTheReleaseIfNoPeerHasTheCall` |
 | `status` exited with 0 for a cancelled reference, against the guide's table | That table is for `invoke`. | The guide says so. Scripts rely on the code, so it stays. | None |
 | A read-only `--dir` was called a full disk | One text served all write errors. | It names `--config-dir`. | `FailureTextTest` |
+| `config submit` listed every node that was ever removed | It compared all former nodes with the new configuration. | It compares those of the update's base. | `GovernanceTest` |
+| `rotate-keys --tls-root` silently made a root that the old one had not signed | A key that is offline looks like a lost one, for which that is the remedy. | It says so before anybody signs. | `MaintenanceTest` |
 | The guide's report at height 5 could be empty | A retry takes a block. | It derives the height from the purchase. | None; not rerun |
 
 Two leads were outdated. `events --cursor-file` syncs a regular file before each cursor (`StandardOutput.awaitDelivery`).

@@ -1,5 +1,6 @@
 package org.wuhollow.cli.command;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -119,7 +120,8 @@ final class ConfigCommand {
       throws IOException, InterruptedException {
     List<String> effects =
         new ArrayList<>(new NetworkInstaller(member).installConfiguration(result.configuration()));
-    for (NodeDefinition node : proposal.base().listAllNodes()) {
+    for (NodeDefinition node :
+        Iterables.concat(proposal.base().getOrderers(), proposal.base().getPeers())) {
       String owner = proposal.base().getOrganizationName(node.getOrganizationId());
       NodeDefinition current = result.configuration().findNode(node.getName());
       if (!owner.equals(member.getName()) && (current == null || current.getId() != node.getId())) {

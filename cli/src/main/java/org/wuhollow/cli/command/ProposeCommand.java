@@ -3,6 +3,7 @@ package org.wuhollow.cli.command;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -207,6 +208,12 @@ final class ProposeCommand {
                         directory.resolve(OrganizationDirectory.RECOVERY_KEY_FILE))));
           }
           if (isRootRotated) {
+            Path authorityFile = directory.resolve(OrganizationDirectory.AUTHORITY_FILE);
+            if (!Files.exists(authorityFile)) {
+              options.printProgress(
+                  "warning: %s is absent, so the old root cannot sign the new one, and a node that misses this update will refuse your certificates. Unless that key is lost, put it back and propose again"
+                      .formatted(authorityFile));
+            }
             entry.addTlsRoots(rotation.prepareTlsRoot());
           }
         });

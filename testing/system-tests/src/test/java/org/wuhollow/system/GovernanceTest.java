@@ -226,7 +226,9 @@ class GovernanceTest {
     consortium.collectSignatures("alder", change, "alder", "cedar");
     consortium.sendFiles("alder", "cedar", change + "*");
     consortium.submitProposal("cedar", change).assertFailure("another member must submit it");
-    consortium.submitProposal("alder", change).assertSuccess();
+    assertThat(consortium.submitProposal("alder", change).assertSuccess().output())
+        .contains("cedar-peer2 is not in the configuration")
+        .doesNotContain("cedar-orderer2");
     load.assertProgress("removal of an organization");
   }
 }

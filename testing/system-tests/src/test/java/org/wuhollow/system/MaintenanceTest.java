@@ -95,9 +95,12 @@ class MaintenanceTest {
       Path authorityFile =
           cluster.getDirectory().getOrganizationPath("bank1").resolve("keys/tls-ca.pem");
       Files.delete(authorityFile);
-      cluster
-          .runCommand("config propose rotate-keys --tls-root --as bank1 --out", file)
-          .assertSuccess();
+      assertThat(
+              cluster
+                  .runCommand("config propose rotate-keys --tls-root --as bank1 --out", file)
+                  .assertSuccess()
+                  .error())
+          .contains(authorityFile + " is absent");
       cluster
           .runCommand("config propose retire-tls-roots bank1 --as bank1 --amend --out", file)
           .assertSuccess();
