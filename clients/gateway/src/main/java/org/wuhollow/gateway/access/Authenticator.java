@@ -78,7 +78,7 @@ public final class Authenticator {
         store,
         identityLoader,
         clock,
-        new Revocations((_, _) -> CompletableFuture.completedFuture(Optional.empty())),
+        new Revocations((_, _) -> CompletableFuture.completedFuture(Optional.empty()), () -> true),
         null);
   }
 
@@ -143,7 +143,7 @@ public final class Authenticator {
   /**
    * Like {@link #checkToken}, but first waits for the revocations of the member's other gateways.
    *
-   * @param needsPeer whether to throw if no peer has ever answered for this token
+   * @param needsPeer whether to throw if no usable answer arrives
    */
   public void checkTokenAtPeers(Caller caller, Duration timeout, boolean needsPeer) {
     if (!revocations.awaitAnswer(

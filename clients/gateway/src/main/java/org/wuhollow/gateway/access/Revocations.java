@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.Outcome;
@@ -26,8 +27,8 @@ public final class Revocations {
   private static final Duration MAX_ANSWER_AGE = Duration.ofSeconds(4);
 
   /**
-   * After this wait a request starts on the last answer. Peers check the token of a transaction,
-   * and a read ends with a confirmation.
+   * After this wait a request starts on the last answer, if peers check the token of a transaction.
+   * A read ends with a confirmation.
    */
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
@@ -85,11 +86,17 @@ public final class Revocations {
   }
 
   private final OutcomeLookup outcomes;
+  private final BooleanSupplier hasPeerChecks;
   private final ConcurrentMap<String, TokenState> statesByTokenId =
       CacheBuilder.newBuilder().maximumSize(MAX_TOKEN_COUNT).<String, TokenState>build().asMap();
 
-  public Revocations(OutcomeLookup outcomes) {
+  /**
+   * {@code hasPeerChecks} tells whether every peer refuses the transactions of a revoked token. One
+   * of release 0.4.0 does not.
+   */
+  public Revocations(OutcomeLookup outcomes, BooleanSupplier hasPeerChecks) {
     this.outcomes = outcomes;
+    this.hasPeerChecks = hasPeerChecks;
   }
 
   /** Returns the reference whose cancellation revokes the token. */
@@ -107,7 +114,8 @@ public final class Revocations {
   }
 
   boolean hasRecentAnswer(Caller caller) {
-    return getState(caller.tokenId()).isYoungerThan(MAX_ANSWER_AGE);
+    TokenState state = getState(caller.tokenId());
+    return hasPeerChecks.getAsBoolean() ? state.isYoungerThan(MAX_ANSWER_AGE) : state.isConfirmed();
   }
 
   void recordRevocation(String tokenId) {
@@ -119,16 +127,17 @@ public final class Revocations {
     return getState(caller.tokenId()).isConfirmed();
   }
 
-  /** Blocks for a new answer. Returns false if there has been none at all after {@code timeout}. */
+  /** Blocks for a new answer. Returns false if the request cannot start after {@code timeout}. */
   boolean awaitAnswer(Caller caller, Duration timeout) {
     TokenState state = getState(caller.tokenId());
+    boolean isLastAnswerUsable = state.hasAnswer && hasPeerChecks.getAsBoolean();
     if (hasRecentAnswer(caller)
         || awaitConfirmation(
-            caller, state.hasAnswer ? Comparators.min(timeout, REFRESH_TIMEOUT) : timeout)) {
+            caller, isLastAnswerUsable ? Comparators.min(timeout, REFRESH_TIMEOUT) : timeout)) {
       return true;
     }
     state.checkedNanos = System.nanoTime();
-    return state.hasAnswer;
+    return isLastAnswerUsable;
   }
 
   /** Blocks until {@link #isConfirmed}. Returns false after {@code timeout}. */

@@ -13,6 +13,7 @@ import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.reader.EventSharing;
 import org.wuhollow.client.reader.LedgerReader;
+import org.wuhollow.core.config.RulesFeature;
 import org.wuhollow.gateway.access.Authenticator;
 import org.wuhollow.gateway.access.Caller;
 import org.wuhollow.gateway.access.EnrollmentChecker;
@@ -72,7 +73,9 @@ public final class ApiRoutes {
             new TokenStore(organization.getPath(), clock),
             identityLoader,
             clock,
-            new Revocations(client::findOutcome),
+            new Revocations(
+                client::findOutcome,
+                () -> client.getConfiguration().hasFeature(RulesFeature.AUTHORITY_VERSIONS)),
             provider == null
                 ? null
                 : new ProviderTokens(provider, identityLoader, organization::hasIdentityKey));

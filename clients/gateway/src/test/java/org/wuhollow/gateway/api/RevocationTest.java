@@ -66,6 +66,7 @@ class RevocationTest {
   private final AccessLog log = new AccessLog(logText::append);
   private volatile CompletableFuture<Optional<Outcome.Settled>> revocation =
       CompletableFuture.completedFuture(Optional.empty());
+  private volatile boolean hasPeerChecks = true;
   private final GatewayMetrics metrics = new GatewayMetrics(() -> now);
   private CompletableFuture<QueryResult> queryResult = new CompletableFuture<>();
   private final LedgerClient client =
@@ -99,7 +100,11 @@ class RevocationTest {
     token = store.createToken(CLERK, false, Duration.ofDays(1));
     var authenticator =
         new Authenticator(
-            store, _ -> CLERK, () -> now, new Revocations((_, _) -> revocation), null);
+            store,
+            _ -> CLERK,
+            () -> now,
+            new Revocations((_, _) -> revocation, () -> hasPeerChecks),
+            null);
     new ContractCalls(client, (_, _) -> List.of(), _ -> false, authenticator, metrics)
         .addRoutes(new TokenRouter(router, authenticator, log), new MemoryBudget(1 << 20));
   }
@@ -154,6 +159,23 @@ class RevocationTest {
     revocation.complete(Optional.of(new Outcome.Rejected("", 1, true, 0)));
 
     assertThat(statuses.poll(1, TimeUnit.MINUTES)).isEqualTo(401);
+  }
+
+  /** A peer of release 0.4.0 would execute the transaction when its pause ends. */
+  @Test
+  void transactionStartsOnNoOldAnswerWhilePeersDoNotCheckTokens() throws Exception {
+    hasPeerChecks = false;
+    admitRequest("GET", "/v1/contracts/c/queries/q").handleBody(new byte[0], responder);
+    revocation = new CompletableFuture<>();
+    Thread.sleep(Duration.ofMillis(4_100));
+
+    admitRequest("POST", "/v1/contracts/c/transactions/t")
+        .handleBody("{}".getBytes(UTF_8), responder);
+    Thread.sleep(Duration.ofMillis(2_500));
+    revocation.complete(Optional.of(new Outcome.Rejected("", 1, true, 0)));
+
+    assertThat(statuses.poll(1, TimeUnit.MINUTES)).isEqualTo(401);
+    assertThat(submissionListeners).isEmpty();
   }
 
   /** Before rules version 5, validators accept a cancellation under a revoked token. */
