@@ -53,6 +53,17 @@ Each applies only to an orderer that too few established orderers can confirm. `
 | Its marker nodes are copies | None | Until all orderers and peers run; until a vouch if it is a copy too |
 | It and its marker nodes were down for over 10 minutes, and a peer is down | 1 to 5 s | As long as the outage |
 
+Later fixes add these. A plain `vouch` ends none of them, unless stated.
+
+| Situation | Wait |
+|---|---|
+| [An emptied disk](bugs/vouch-accepts-an-emptied-disk.md), and a peer is down | Until that peer runs, or `--continue-from-peers` |
+| A running peer's head [cannot be verified](bugs/vouch-ignores-restarted-peers.md) | Until its blocks arrive; 15 s with a confirmed or vouched disk |
+| A peer that cannot connect has [shown a header](bugs/restored-orderers-refuse-later-member.md) | Until a current `updates.bin`, or `--continue-from-peers` while that peer is down; 15 s with a confirmed disk |
+| A vouch or an update has dropped a head | 5 s |
+| [`discarded-chain`](bugs/discarded-chain-stops-orderers.md) is recorded | Until the kept height is stored. A peer with a discarded head counts as down, and one with an [early update](bugs/emptied-orderer-fetches-discarded-chain.md) supplies no transactions. |
+| Every `bft` vote, from rules version 5 | For [markers at other members](bugs/bare-quorum-waits-for-own-peers.md) |
+
 A quorum of intact disks still resumes without two of seven orderers and their members' peers. If instead the peers of one of the five *running* orderers stay away, `bft` needs
 [markers at other members](bugs/bare-quorum-waits-for-own-peers.md).
 

@@ -8,9 +8,11 @@
  *
  * The recorded height can be too low by mistake. The orderer then may wait, but must not fork while
  * the kept peer has all early blocks. A kept block that is decided after the stop with an early time has
- * the same effect. In the one case that remains, the peer counts as silent; see restored-orderers.pml.
+ * the same effect. In the one case that remains, the peer counts as silent, so a vote needs
+ * markers or a vouch that confirm the disk; see restored-orderers.pml.
  *
- * Parameter: MAX_HEIGHT. Mutations: NO_RECORD, IGNORE_TIME, IGNORE_WITHHELD_HEAD, NO_KEPT_HEIGHT_WAIT.
+ * Parameter: MAX_HEIGHT. Mutations: NO_RECORD, IGNORE_TIME, IGNORE_WITHHELD_HEAD, NO_KEPT_HEIGHT_WAIT,
+ * DISCARDED_HEAD_ANSWERS.
  */
 #if defined(NO_RECORD) || defined(IGNORE_WITHHELD_HEAD)
 #define IS_DISCARDED(height, isEarly) false
@@ -27,7 +29,7 @@
 
 active proctype system() {
   byte keptHeight, recordedHeight, storedHeight, keptPeerHeight, discardedPeerHeight;
-  bool votes;
+  bool votes, isDiskConfirmed, hasKeptPeerAnswered;
   select(keptHeight : 0 .. MAX_HEIGHT);
   select(recordedHeight : 0 .. keptHeight);
   select(storedHeight : 0 .. MAX_HEIGHT + 1);
@@ -42,5 +44,14 @@ active proctype system() {
   /* Only a disk that ends exactly at a wrong height contradicts nothing. */
   assert(!votes || storedHeight >= keptPeerHeight ||
       (recordedHeight < keptHeight && storedHeight == recordedHeight));
-  assert(votes || recordedHeight < keptHeight || storedHeight < keptHeight || storedHeight < keptPeerHeight)
+  assert(votes || recordedHeight < keptHeight || storedHeight < keptHeight || storedHeight < keptPeerHeight);
+
+  if :: isDiskConfirmed = true :: skip fi;
+#ifdef DISCARDED_HEAD_ANSWERS
+  hasKeptPeerAnswered = true;
+#else
+  hasKeptPeerAnswered = !IS_DISCARDED(keptPeerHeight, keptPeerHeight <= keptHeight);
+#endif
+  votes = votes && (hasKeptPeerAnswered || isDiskConfirmed);
+  assert(!votes || storedHeight >= keptPeerHeight || isDiskConfirmed)
 }
