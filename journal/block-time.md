@@ -27,7 +27,8 @@ Such a value's transactions all reached the leader before its time, and no block
 **Decision.** The bound stays at the proposal. The last alternative, that orderers refuse to sign the header of a decision that has become
 too old, fails likewise: a quorum may have signed before the pause, and no orderer can know. Having validators ignore such a block would make a verdict depend on
 a local clock. Within the ledger nothing is out of order, and the manual tells readers to judge a deadline by the last block's time.
-A second block that confirms the first within a time limit only moves the pause to that block. `BlockTimeTest.blockThatBecomesFinalAfterAPauseHasARecentTime` is expected to fail.
+A second block that confirms the first within a time limit only moves the pause to that block. Nor can the orderers ask each other afterwards whether the header became final, and date it anew if not:
+a liar may have collected the signatures, and shown them to a peer. `BlockTimeTest.blockThatBecomesFinalAfterAPauseHasARecentTime` is expected to fail.
 
 **Rejections.** A rejection's time bounds came from the intersection of all `requireBlockTime` calls. If the timestamp was outside
 that intersection, the other calls' bounds were lost, and "closed until T" could be recorded after T. Each call now restricts the rejection by itself.

@@ -32,6 +32,10 @@ the same: at most T (n - f)/n. That is all the member gets, and it must be the q
 A fix may be possible with such signatures in the batches, if clients also stop using an orderer that orders what it refused. That takes a new submission protocol and
 batch format, a signature for each submission and a verification at each orderer. It was not built. The same lack of attribution lets a member's own faulty orderer bypass the quota.
 
+For 0.5.0, we considered counting each transaction once, by its creator's signature, in whatever lane. That needs no new protocol, but a verification of every transaction at every orderer.
+And it leaves the ceiling on stored bytes where it is, since the excess then arrives as copies (the first row). It was not built.
+No rule passes both tests as they are: if seven orderers admit under 1.1 quotas, the lowest five admit under 0.79, and the other test demands 0.95 of the same run.
+
 **Decision.** The rule stays. The quota is a guaranteed rate, and n/(n - f) times it is the ceiling, which the proof above shows to be the lowest
 possible. A strict ceiling is a matter of setting the limit to 5/7 of it. The new protocol would cost a signature and a verification for each submission, to save
 an operator that multiplication.
