@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.wuhollow.simulation.WideAreaCluster;
 import org.wuhollow.simulation.WideAreaCluster.Load;
 import org.wuhollow.simulation.WideAreaCluster.Measurement;
-import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Orderers that send 10 Mbit/s to each other one, in simulated time. */
 class SlowLinkTest {
@@ -33,7 +32,6 @@ class SlowLinkTest {
   }
 
   @Test
-  @ExpectedFailure("an orderer's votes and proposals wait behind its own batches on a slow link")
   void burstKeepsTheLeaderAndTheLatencyOfOverload() {
     int leaderId = cluster.getLeaderId();
 

@@ -130,12 +130,23 @@ class StallAtPeakTest {
   }
 
   @Test
-  @ExpectedFailure("a sudden delay to most peers starts the throttle, as a queue would")
   void suddenLongDelayToThePeersThrottlesNothing() {
     PeakScenario scenario = new PeakScenario(1, SMALL_TRANSACTION_BYTES);
 
     scenario.cluster.getCommitQueue().setDeliveryDelayMs(1_500);
     scenario.runFor(9_000);
+
+    assertThat(scenario.getRefusedCount()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a sudden delay of over 2 s to most peers starts the throttle, as their stop would")
+  void suddenDelayOfThreeSecondsToThePeersThrottlesNothing() {
+    PeakScenario scenario = new PeakScenario(1, SMALL_TRANSACTION_BYTES);
+
+    scenario.cluster.getCommitQueue().setDeliveryDelayMs(3_000);
+    scenario.runFor(5_000);
 
     assertThat(scenario.getRefusedCount()).isZero();
   }

@@ -123,8 +123,13 @@ public final class Admission {
   public void updateThrottle(NetworkConfiguration configuration, long nowMs) {
     PeerProgress.Sample sample = peerProgress.getMajoritySample(configuration, nowMs);
     // Peers that were overloaded before a stall are still so afterwards.
-    long toleratedMs = throttle.isActive() ? 0 : queue.getStalls().getToleratedLagMs(nowMs);
-    PeerProgress.Sample excess = sample.withLagMs(sample.lagMs() - toleratedMs);
+    PeerProgress.Sample excess =
+        throttle.isActive()
+            ? sample
+            : sample.withLagMs(
+                Math.min(
+                    sample.lagMs() - queue.getStalls().getToleratedLagMs(nowMs),
+                    peerProgress.getMajorityLagWithoutStallsMs(configuration, nowMs)));
     throttle.updateLimit(
         excess, peerProgress.getTransactionCount(), configuration.getOrganizations().size(), nowMs);
     if (configuration.isByzantine()) {

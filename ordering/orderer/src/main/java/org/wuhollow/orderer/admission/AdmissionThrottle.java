@@ -21,7 +21,7 @@ public final class AdmissionThrottle {
   /** The time over which a deviation from the target lag is corrected. */
   private static final double CORRECTION_TIME_MS = 2_500;
 
-  private static final double MIN_NETWORK_RATE = 500;
+  static final double MIN_NETWORK_RATE = 500;
   private static final double MIN_ORGANIZATION_RATE = 10;
   private static final double BURST_SECONDS = 0.25;
 

@@ -6,7 +6,7 @@ package org.wuhollow.orderer.admission;
  */
 final class BaseLag {
   // The throttle's targets include this much.
-  private static final long NORMAL_LAG_MS = 200;
+  static final long NORMAL_LAG_MS = 200;
   // At half the rate, a queue drains by far more than the tolerance in this time.
   private static final long MIN_CONSTANT_LAG_MS = 1_500;
   private static final long TOLERANCE_MS = 150;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.wuhollow.core.config.NetworkConfiguration;
 
 /** How far each organization's most advanced peer has committed, by the peers' own reports. */
@@ -27,6 +28,7 @@ public final class PeerProgress {
   private record FinalBlock(long timeMs, long precedingTransactionCount) {}
 
   private static final class Report {
+    final CommitStall stall = new CommitStall();
     long height;
     long timeMs;
     long rateStartTimeMs;
@@ -66,9 +68,11 @@ public final class PeerProgress {
       report.rateStartTimeMs = nowMs;
       report.rateStartTransactionCount = committedCount;
     }
+    boolean hasAdvanced = height > report.height;
     report.height = height;
     report.timeMs = nowMs;
     report.sample = new Sample(next == null ? 0 : nowMs - next.getValue().timeMs(), rate);
+    report.stall.recordReport(hasAdvanced, report.sample, transactionCount - committedCount, nowMs);
   }
 
   /** Returns a height that peers of more than a third of the organizations have committed. */
@@ -86,10 +90,26 @@ public final class PeerProgress {
    * exceeded, and the median rate of those that report. A minority cannot raise the lag.
    */
   public Sample getMajoritySample(NetworkConfiguration configuration, long nowMs) {
+    return findMajoritySample(configuration, report -> report.sample, nowMs);
+  }
+
+  /**
+   * Like {@link #getMajoritySample}, without the lag of each organization's {@link CommitStall}.
+   */
+  long getMajorityLagWithoutStallsMs(NetworkConfiguration configuration, long nowMs) {
+    return findMajoritySample(
+            configuration,
+            report -> report.sample.withLagMs(report.sample.lagMs() - report.stall.getLagMs()),
+            nowMs)
+        .lagMs();
+  }
+
+  private Sample findMajoritySample(
+      NetworkConfiguration configuration, Function<Report, Sample> getSample, long nowMs) {
     List<Sample> samples =
         listReports(configuration).stream()
             .filter(report -> nowMs - report.timeMs < REPORT_LIFETIME_MS)
-            .map(report -> report.sample)
+            .map(getSample)
             .toList();
     int majorityIndex = countOrganizationsWithPeers(configuration) / 2;
     if (samples.size() <= majorityIndex) {

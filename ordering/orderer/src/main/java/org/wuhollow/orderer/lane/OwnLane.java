@@ -77,12 +77,18 @@ public final class OwnLane {
   private static final class InFlightBatch {
     final BatchPayload message;
     final long cutTimeMs;
+
+    /** The undelivered bytes at the cut, with this batch's. */
+    final long queuedBytes;
+
     final Map<Integer, StorageAck> acks = new TreeMap<>();
     @Nullable BatchCertificate certificate;
+    boolean isDelivered;
     long sendTimeMs;
     long retransmissionDelayMs = MIN_RETRANSMISSION_DELAY_MS;
 
-    InFlightBatch(BatchPayload message, long cutTimeMs) {
+    InFlightBatch(BatchPayload message, long cutTimeMs, long queuedBytes) {
+      this.queuedBytes = queuedBytes;
       this.message = message;
       this.cutTimeMs = cutTimeMs;
       this.sendTimeMs = cutTimeMs;
@@ -101,6 +107,7 @@ public final class OwnLane {
   private final CoalescingTimer earlyCutTimer;
   private final CoalescingTimer retransmissionTimer;
   private final TokenBucket batchRate;
+  private final LinkWindow linkWindow;
   private final NavigableMap<Long, InFlightBatch> batchesBySequence = new TreeMap<>();
 
   /** Bundles of an abandoned incarnation or epoch. They precede those in the queue. */
@@ -143,6 +150,7 @@ public final class OwnLane {
         new CoalescingTimer(context.getScheduler(), () -> cutBatches(1 - getWindowTolerance()));
     retransmissionTimer = new CoalescingTimer(context.getScheduler(), this::checkBatches);
     batchRate = new TokenBucket(MAX_BATCHES_PER_SECOND, MAX_BATCHES_IN_FLIGHT, context.getTimeMs());
+    linkWindow = new LinkWindow(context.getEnvironment().settings().laneWindowBytes());
     lastCutTimeMs = context.getTimeMs() - 2 * MAX_WINDOW_MS;
     lastFinalTimeMs = context.getTimeMs();
     lastStallEndTimeMs = lastFinalTimeMs;
@@ -250,7 +258,19 @@ public final class OwnLane {
     return inFlightBytes < context.getEnvironment().settings().laneWindowBytes() / divisor
         && batchesBySequence.size() < MAX_BATCHES_IN_FLIGHT / divisor
         && batchesBySequence.values().stream().noneMatch(this::isOverdue)
-        && isWithinBurstLimit();
+        && isWithinBurstLimit()
+        && countUndeliveredBytes() < linkWindow.getSizeBytes();
+  }
+
+  /** A single orderer certifies its batches without delivering them. */
+  private long countUndeliveredBytes() {
+    long sizeBytes = 0;
+    for (InFlightBatch batch : batchesBySequence.values()) {
+      if (!batch.isDelivered && batch.certificate == null) {
+        sizeBytes += batch.message.getPayload().size();
+      }
+    }
+    return sizeBytes;
   }
 
   /**
@@ -313,6 +333,7 @@ public final class OwnLane {
   private List<ByteString> removeBundlesForBatch() {
     Limits limits = context.getLimits();
     List<ByteString> bundles = new ArrayList<>();
+    long maxBytes = Math.min(getTargetBytes(), linkWindow.getSizeBytes() - countUndeliveredBytes());
     long transactionCount = 0;
     long sizeBytes = 0;
     while (hasBundles()) {
@@ -321,7 +342,7 @@ public final class OwnLane {
       long framedBytes = (long) entry.bundle().size() + Integer.BYTES;
       if (!bundles.isEmpty()
           && (transactionCount + entry.transactionCount() > getTargetTransactionCount()
-              || sizeBytes + framedBytes > getTargetBytes())) {
+              || sizeBytes + framedBytes > maxBytes)) {
         break;
       }
       var _ =
@@ -364,7 +385,8 @@ public final class OwnLane {
     if (certificates.allowsEarlyBatches()) {
       message.setOwnerAck(certificates.createAck(descriptor));
     }
-    InFlightBatch batch = new InFlightBatch(message.build(), lastCutTimeMs);
+    InFlightBatch batch =
+        new InFlightBatch(message.build(), lastCutTimeMs, countUndeliveredBytes() + payload.size());
     batchesBySequence.put(lastSequence, batch);
     inFlightBytes += payload.size();
     context.getMetrics().recordBatch(descriptor.getTransactionCount());
@@ -414,6 +436,14 @@ public final class OwnLane {
     StorageAck ack = acknowledgement.getAck();
     if (ack.getOrdererId() != senderId || !certificates.verifyAck(batch.message.getBatch(), ack)) {
       return false;
+    }
+    if (!batch.isDelivered) {
+      batch.isDelivered = true;
+      linkWindow.recordDelivery(
+          batch.message.getPayload().size(),
+          batch.queuedBytes,
+          context.getTimeMs() - batch.cutTimeMs);
+      scheduleCut();
     }
     addAck(batch, ack);
     return true;
