@@ -3,6 +3,7 @@ package org.wuhollow.grain;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -78,9 +79,12 @@ final class PendingReport {
         source, page, (entry, row) -> report.writeRow(report.findRow(entry).orElseThrow(), row));
   }
 
-  /** An overdue loan can be indexed under an amendment that the bank cannot approve. */
+  /**
+   * An overdue loan can be indexed under an amendment that the bank cannot approve. That range
+   * comes last, since a cursor has the index of its range, and release 0.4.0 lacks this one.
+   */
   private List<TermRange> listRanges(Set<PendingAction.Kind> kinds) {
-    Set<PendingAction.Kind> indexedKinds = EnumSet.copyOf(kinds);
+    Set<PendingAction.Kind> indexedKinds = new LinkedHashSet<>(kinds);
     if (kinds.contains(PendingAction.Kind.OVERDUE_LOAN)) {
       indexedKinds.add(PendingAction.Kind.COLLATERAL_CHANGE);
     }

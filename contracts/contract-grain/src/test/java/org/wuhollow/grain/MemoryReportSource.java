@@ -44,6 +44,7 @@ final class MemoryReportSource implements ReportSource {
   private final Map<String, BigInteger> totals = new HashMap<>();
 
   final List<Posting> postings = new ArrayList<>();
+  final List<List<TermRange>> requestedRanges = new ArrayList<>();
   boolean hasIndexes = true;
   ContractDescriptor descriptor = new GrainContract().getDescriptor();
   private long transactionCount;
@@ -136,6 +137,7 @@ final class MemoryReportSource implements ReportSource {
   public List<StateEntry> findEntriesIn(
       List<TermRange> ranges, Predicate<String> termFilter, Predicate<StateEntry> entryFilter) {
     assertThat(hasIndexes).isTrue();
+    requestedRanges.add(ranges);
     NavigableMap<String, List<StateEntry>> entriesByTerm = new TreeMap<>();
     for (StateEntry entry : listEntries(indexer.getTermKeyPrefixes(), 0)) {
       Set<String> terms = new HashSet<>();

@@ -10,6 +10,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.wuhollow.contract.Caller;
+import org.wuhollow.contract.Contract;
+import org.wuhollow.contract.report.TermRange;
+import org.wuhollow.contract.spi.ContractVersions;
+import org.wuhollow.contract.testing.ContractHarness;
 import org.wuhollow.grain.model.Credit;
 import org.wuhollow.grain.model.GrainKeys;
 import org.wuhollow.grain.model.Loan;
@@ -195,6 +199,29 @@ class PendingActionsTest extends ReportTestBase {
     assertThat(runReport(buyer, "pending_actions kind=dispute"))
         .contains(formatFields("offer=1000"))
         .contains("\"lower_bounds\":[\"offer\"]");
+  }
+
+  /** A cursor has the index of its range, and continues at a peer of the previous release. */
+  @Test
+  void rangesStartWithThoseOfThePreviousRelease() {
+    Contract previous = ContractVersions.selectVersion(new GrainContract(), 4);
+    Stream.concat(
+            Stream.of(new String[][] {{}}),
+            Stream.of(PendingAction.Kind.values())
+                .map(kind -> new String[] {"kind=" + GrainState.formatConstant(kind)}))
+        .forEach(
+            arguments ->
+                assertThat(listPageRanges(new GrainContract(), arguments))
+                    .startsWith(listPageRanges(previous, arguments)));
+  }
+
+  private static TermRange[] listPageRanges(Contract contract, String... arguments) {
+    var harness = new ContractHarness(contract);
+    var source = new MemoryReportSource(harness, contract.getIndexer());
+    var _ =
+        harness.runReport(
+            harness.addOrganization("bank", Roles.BANK), source, "pending_actions", arguments);
+    return source.requestedRanges.getFirst().toArray(TermRange[]::new);
   }
 
   @Test
