@@ -39,6 +39,10 @@ public final class Reservations {
   private static final int SWEEP_INTERVAL_BLOCKS = 64;
   private static final int MAX_PENDING_COUNT = 1 << 16;
 
+  /** A transaction can debit hundreds of accounts, and each debit takes over 100 bytes. */
+  private static final long MAX_DEBIT_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 2_048, MAX_PENDING_COUNT, 1 << 18);
+
   /** Bounds the life of expired waiters while no blocks arrive. */
   private static final long MAX_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -108,6 +112,9 @@ public final class Reservations {
     /** Discarded debits that have held up another member, and that a stall may have delayed. */
     final Set<Hash> suspectedIds = new HashSet<>();
 
+    /** The sum of the tables of {@link #pendingById}. */
+    long debitCount;
+
     TableSet(long baseId) {
       this.baseId = baseId;
     }
@@ -160,6 +167,7 @@ public final class Reservations {
               ? null
               : current.pendingById.remove(transaction.id());
       if (pending != null) {
+        current.debitCount -= pending.tables().size();
         Lapses lapses = lapsesByMemberId.get(pending.memberId());
         if (lapses != null && transaction.flag() != ValidityFlag.VALID) {
           pending.tables().forEach(table -> lapses.preemptedIds.remove(table, transaction.id()));
@@ -267,6 +275,7 @@ public final class Reservations {
             .tables();
     if (!tables.contains(table)) {
       tables.add(table);
+      set.debitCount++;
     }
     DebitQueue queue = set.queues.get(table);
     if (queue != null) {
@@ -292,6 +301,7 @@ public final class Reservations {
             .getValue()
             .tables()
             .forEach(table -> table.settleDebit(entry.getKey(), minSnapshotHeight, true));
+        current.debitCount -= entry.getValue().tables().size();
         entries.remove();
       }
     }
@@ -394,7 +404,8 @@ public final class Reservations {
 
     private TableSet selectTableSet() {
       // Endorsements that are never submitted expire only with further blocks.
-      if (current.pendingById.size() >= MAX_PENDING_COUNT) {
+      if (current.pendingById.size() >= MAX_PENDING_COUNT
+          || current.debitCount >= MAX_DEBIT_COUNT) {
         current = new TableSet(randomIds.getAsLong());
       }
       if (height < minSnapshotHeight || (tableSet != null && tableSet != current)) {

@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,39 @@ class ReservationsTest {
     nowNanos += TimeUnit.SECONDS.toNanos(1);
 
     assertThat(reserve(reservations, 2, 5, 100, 100).getTableId(0, 0)).isEqualTo(101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tablesAreReplacedOnceTooManyDebitsLackAVerdict(boolean hasVerdicts) {
+    var tableCount = new AtomicLong();
+    var peer = new Reservations(tableCount::incrementAndGet, () -> nowNanos);
+    List<Reservations.Outflow> outflows =
+        IntStream.range(0, 256)
+            .mapToObj(
+                index ->
+                    new Reservations.Outflow(
+                        StateKeys.create(1, "cash-debit/" + index),
+                        index,
+                        BigInteger.valueOf(1_000_000),
+                        BigInteger.ONE,
+                        null))
+            .toList();
+
+    for (int number = 0; number < 1_100; number++) {
+      var operation = new KeyQueue.OperationId(1, number);
+      peer.startBatch(5)
+          .reserveOutflows(
+              new Reservations.Attempt(
+                  new Hash(number, 0, 0, 0), 60, operation, new Client(1, null)),
+              0,
+              outflows);
+      if (hasVerdicts) {
+        peer.recordBlock(5, List.of(createVerdict(number, ValidityFlag.READ_CONFLICT)));
+      }
+    }
+
+    assertThat(tableCount.get() == 1).isEqualTo(hasVerdicts);
   }
 
   @Test
