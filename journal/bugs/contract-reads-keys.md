@@ -23,3 +23,7 @@ allowed system calls, and then executes the contract's JVM. Neither needs privil
 numbers are from the kernel's headers, and were not run. Native memory, and CPU time between calls, were [limited later](sandbox-limits-only-calls-and-heap.md).
 
 **Test.** `ContractSandboxTest`.
+
+**Open: a contract sees whether a file exists.** Landlock does not cover `stat`, and `open` reports a missing file before Landlock refuses it, so refusing `stat` would not be enough (`errorOfAReadDoesNotShowWhetherAFileExists`).
+No fix was built. A second filter after the JVM's start would have to refuse every `open`, but the JDK loads its libraries and data lazily, and a contract may read its JAR.
+What remains is a supervisor that answers each such call through `SECCOMP_RET_USER_NOTIF`, which must be allowed to read the child's memory.

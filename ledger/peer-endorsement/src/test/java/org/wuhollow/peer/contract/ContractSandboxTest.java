@@ -74,6 +74,14 @@ class ContractSandboxTest {
       }
     }
 
+    private static Class<?> getReadError(Path file) {
+      try {
+        return Files.readAllBytes(file).getClass();
+      } catch (IOException e) {
+        return e.getClass();
+      }
+    }
+
     private static Object runAction(String action, String target)
         throws IOException, GeneralSecurityException {
       Path file = Path.of(target);
@@ -89,6 +97,8 @@ class ContractSandboxTest {
         case "start" -> new ProcessBuilder(target, "-version").start();
         case "kill" -> ProcessHandle.of(Long.parseLong(target)).orElseThrow().destroyForcibly();
         case "exists" -> Files.exists(file);
+        case "compare_errors" ->
+            !getReadError(file).equals(getReadError(Path.of(target + "-absent")));
         case "allocate" -> allocateNativeMemory(Long.parseLong(target));
         case "compute" ->
             MessageDigest.getInstance("SHA-256")
@@ -162,6 +172,12 @@ class ContractSandboxTest {
   @ExpectedFailure("A sandboxed contract can see whether a file exists.")
   void contractCannotSeeWhetherAFileExists() {
     assertThat(runProbe("exists", keyFile)).isEqualTo("denied");
+  }
+
+  @Test
+  @ExpectedFailure("The error of a refused read shows whether the file exists.")
+  void errorOfAReadDoesNotShowWhetherAFileExists() {
+    assertThat(runProbe("compare_errors", keyFile)).isEqualTo("denied");
   }
 
   @Test

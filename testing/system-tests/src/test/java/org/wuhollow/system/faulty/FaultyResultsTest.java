@@ -64,7 +64,15 @@ class FaultyResultsTest {
           "accounts party=trader1",
           "loans party=trader1",
           "credits party=trader1",
-          "pending_actions");
+          "pending_actions",
+          "offers",
+          "receipt_history warehouse=warehouse1 serial=3",
+          "provenance warehouse=warehouse1 serial=1",
+          "successors warehouse=warehouse1 serial=2",
+          "shipments party=trader1",
+          "corrections party=trader1",
+          "reversals party=trader1",
+          "withdrawals party=trader1");
 
   @TempDir private Path directory;
 
@@ -122,13 +130,24 @@ class FaultyResultsTest {
           .isNotEmpty()
           .allMatch(line -> line.matches("FAILURE:? block \\d+: transaction \\d+: .*"));
 
-      checkMutations(cluster, server, height + 1);
+      checkMutations(new MutationScenario(cluster, /* isAtomic= */ false), server, height + 1);
     }
   }
 
-  private static void checkMutations(TestCluster cluster, PostgresServer server, long startHeight)
-      throws Exception {
-    long firstHeight = new MutationScenario(cluster).submitMutations(startHeight) + 1;
+  @Test
+  void everyConsumerGetsPastMutatedCallsSecretsAndPayments() throws Exception {
+    try (var server = new PostgresServer();
+        var cluster = new TestCluster(directory.resolve("network"))) {
+      cluster.startCluster("--orgs", "5", "--orderers", "1").assertSuccess();
+
+      checkMutations(new MutationScenario(cluster, /* isAtomic= */ true), server, 1);
+    }
+  }
+
+  private static void checkMutations(
+      MutationScenario scenario, PostgresServer server, long startHeight) throws Exception {
+    TestCluster cluster = scenario.cluster();
+    long firstHeight = scenario.submitMutations(startHeight) + 1;
     long height =
         cluster
             .invokeGrain("bank1", "open_account owner=trader2 account=last")

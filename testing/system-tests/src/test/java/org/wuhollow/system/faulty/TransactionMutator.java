@@ -108,6 +108,10 @@ final class TransactionMutator {
   }
 
   private <T> List<T> mutateItem(List<T> items, UnaryOperator<T> mutator) {
+    return mutateItem(items, mutator, random);
+  }
+
+  static <T> List<T> mutateItem(List<T> items, UnaryOperator<T> mutator, Random random) {
     List<T> mutated = new ArrayList<>(items);
     if (!items.isEmpty()) {
       int index = random.nextInt(items.size());
