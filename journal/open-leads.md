@@ -41,7 +41,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Authority keys change without an event.
 - No report shows which loans to a bank's own customer still need `protect_loan`.
 - Seen: while a replica's peer runs 0.4.0, a former member's rows stay under the newcomer's name. Records of a key that is lost for good slow the healing of others.
-- Seen once: with the payee's bank paused, 2 of 217 uncovered payments ended unsettled after 16 attempts, before their timeout.
 - Seen: a proof cannot disclose a permit's secret argument by name.
 
 ## History and replicas

@@ -34,6 +34,17 @@ class ContendedRejectionTest extends SimulatedClientTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2, 3", "3, 2"})
+  void keepsItsTurnAtOneArbiterWhileAnotherIsSilent(int silentId, int answeringId) {
+    ledger.furtherRequiredOrganizations = OrganizationSet.of(3);
+    network.getPeer(10 * silentId + 1).isPaused = true;
+    network.getPeer(10 * silentId + 2).isPaused = true;
+
+    assertThat(listEndorsersOfRecords())
+        .containsExactly(List.of(1), List.of(1), List.of(1, answeringId));
+  }
+
+  @ParameterizedTest
   @CsvSource({"KEY_BUSY, 1", "RESULT_MISMATCH, 2"})
   void asksTheSecondArbiterOnceTheFirstHoldsItsKeys(Failure.Code code, int expectedRequestCount) {
     ledger.furtherRequiredOrganizations = OrganizationSet.of(3);

@@ -282,15 +282,19 @@ public final class Endorser {
 
     /**
      * Any member can have a call on a rival's record rejected, which must not block that record, so
-     * its turns end soon after the record's last change. A guard can block the changes anyway.
+     * its turns end soon after the record's last change. A guard can block the changes anyway,
+     * unless a majority can override it.
      */
     private boolean mayClaimForRejection(int creatorId, ByteString stateKey) {
       if (creatorId == organizationId || claims.hasRecentChange(stateKey)) {
         return true;
       }
+      StateEntry entry = snapshot.get(stateKey);
+      if (entry != null && entry.storedGuards().contains(NetworkConfiguration.MAJORITY_ID)) {
+        return false;
+      }
       OrganizationSet derivedGuards =
           configuration.getGuardRules(StateKeys.getContractId(stateKey)).deriveGuards(stateKey);
-      StateEntry entry = snapshot.get(stateKey);
       return (derivedGuards != null && derivedGuards.contains(creatorId))
           || (entry != null && entry.storedGuards().contains(creatorId));
     }

@@ -30,6 +30,7 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.GuardRule;
 import org.wuhollow.protocol.StoredBlock;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 class KeyClaimsTest {
   private static final GuardRules RULES =
@@ -306,6 +307,50 @@ class KeyClaimsTest {
     assertThat(tryClaim(2, "delta", DELTA)).isFalse();
     commitTransaction(1);
     assertTurns(2);
+  }
+
+  /** The client drops each record, because the arbiter of its other key is paused. */
+  @Test
+  @ExpectedFailure("a record that waits for a paused arbiter counts as its member's lapse")
+  void rejectionGetsATurnAfterAnotherArbitersPause() {
+    for (int id = 100; id < 110; id += 2) {
+      claimRecordOfTwoArbiters(id);
+      tryClaim(id + 1, "delta", DELTA);
+      for (int step = 0; step < 20; step++) {
+        advanceTime(100);
+        commitTransaction(id + 1);
+      }
+    }
+
+    claimRecordOfTwoArbiters(1);
+
+    assertThat(tryClaim(2, "delta", DELTA)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("claims that lapse while no blocks arrive are never charged")
+  void rivalWhoseClaimsLapseOnAQuietNetworkStopsDelayingOthers() {
+    for (int id = 100; id < 140; id += 2) {
+      advanceTime(5_000);
+      tryClaim(id, "rival", UPDATE);
+      tryClaim(id + 1, "update", UPDATE);
+      advanceTime(1_500);
+    }
+    advanceTime(5_000);
+
+    tryClaim(1, "rival", UPDATE);
+
+    assertThat(tryClaim(2, "update", UPDATE)).isTrue();
+  }
+
+  private void claimRecordOfTwoArbiters(int id) {
+    var requester = new RecordingRequester(2, turns);
+    claims.claimRejectionKeys(
+        new KeyClaims.Attempt(createId(id), createProposal("rival"), id, requester, snapshotHeight),
+        List.of(
+            new KeyEntry(KEY, 1, null), new KeyEntry(StateKeys.create(1, "balance/3"), 1, null)),
+        _ -> true,
+        _ -> RULES);
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.wuhollow.contract.ContractRejection;
 import org.wuhollow.contract.DeltaRejection;
 import org.wuhollow.contract.SnapshotKeys;
 import org.wuhollow.contract.spi.Simulation;
+import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.transaction.Change;
@@ -391,6 +392,21 @@ class RejectionRecordTest {
     assertThat(claims.getKeyCount()).isZero();
     executeRejection(createTransaction(), true, context -> context.get("owned/2/held"));
     assertThat(claims.getKeyCount()).isOne();
+  }
+
+  @Test
+  void rejectionOfAnOverridableGuardClaimsNoIdleKey() throws Exception {
+    var guards = OrganizationSet.of(1, NetworkConfiguration.MAJORITY_ID);
+    commitValid(
+        createTransaction()
+            .setRequired(1, 2)
+            .addChange("owned/2/pledged", new Change.Write(ByteString.EMPTY, guards)));
+    endorserId = 2;
+    claims = createClaims(2);
+
+    executeRejection(createTransaction(), true, context -> context.get("owned/2/pledged"));
+
+    assertThat(claims.getKeyCount()).isZero();
   }
 
   @Test

@@ -30,6 +30,7 @@ import org.wuhollow.client.internal.runtime.TimerWheel;
 import org.wuhollow.client.internal.submission.OperationState.Event;
 import org.wuhollow.client.internal.submission.RetryScheduler.Priority;
 import org.wuhollow.core.config.NetworkConfiguration;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.core.transaction.Authorization;
 import org.wuhollow.core.transaction.FlagDescriber;
 import org.wuhollow.core.transaction.ResultKind;
@@ -386,6 +387,7 @@ public final class OperationCoordinator {
           && (flag == ValidityFlag.READ_CONFLICT || flag == ValidityFlag.RANGE_CONFLICT)) {
         operation.needsArbiters = operation.isRejectionContended;
         operation.isRejectionContended = true;
+        operation.omittedArbiterIds = OrganizationSet.EMPTY;
       }
       // Executing again also yields the holder of a used reference, or reports a revocation.
       String message =
@@ -627,6 +629,7 @@ public final class OperationCoordinator {
     EventLoop.Timer timer = EventLoop.Timer.NONE;
     EventLoop.@Nullable Timer refusalTimer;
     List<Integer> refusingOrganizationIds = List.of();
+    OrganizationSet omittedArbiterIds = OrganizationSet.EMPTY;
     InFlightPermit permit = new InFlightPermit();
     long attemptBytes;
     // Its start, or its return from the backlog. The deadlines for overload count from here, or
@@ -656,8 +659,11 @@ public final class OperationCoordinator {
     void recordRetry(RetryCause cause, long nowMs) {
       lastCause = cause;
       hasConflicted |= cause.isConflict();
-      // A record is valid without its arbiters, so one that fails is left out of the next attempt.
-      needsArbiters &= cause.isConflict();
+      if (needsArbiters && !cause.isConflict() && cause.organizationId() != 0) {
+        // A record is valid without an arbiter, but conflicts again without the others' turns.
+        omittedArbiterIds = omittedArbiterIds.with(cause.organizationId());
+        avoidsCollectors = true;
+      }
       needsDirectSignature |= cause.kind() == RetryCause.Kind.DELEGATION_REFUSED;
       trace.enterStage(Stage.BACKOFF, nowMs);
       trace.countEvents(
@@ -712,6 +718,11 @@ public final class OperationCoordinator {
     @Override
     public boolean needsArbiters() {
       return needsArbiters;
+    }
+
+    @Override
+    public OrganizationSet getOmittedArbiterIds() {
+      return omittedArbiterIds;
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.internal.admission.InFlightPermit;
+import org.wuhollow.core.config.OrganizationSet;
 import org.wuhollow.protocol.CollectRequest;
 import org.wuhollow.protocol.CollectorEvent;
 import org.wuhollow.protocol.SignedProposal;
@@ -75,6 +76,12 @@ final class RemoteOperation implements RoundOperation {
   @Override
   public boolean needsArbiters() {
     return retryState.getNeedsArbiters();
+  }
+
+  /** A client sends an operation that omits an arbiter on the direct path. */
+  @Override
+  public OrganizationSet getOmittedArbiterIds() {
+    return OrganizationSet.EMPTY;
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.wuhollow.client.internal.submission;
 import java.util.List;
 import java.util.function.Consumer;
 import org.wuhollow.client.AttemptListener;
+import org.wuhollow.core.config.OrganizationSet;
 
 /**
  * What the stages of the pipeline may read of an operation: the client's own, or one that a {@link
@@ -24,6 +25,9 @@ interface RoundOperation {
    * organizations' keys.
    */
   boolean needsArbiters();
+
+  /** Returns the arbiters that have failed or been silent since the last record was ordered. */
+  OrganizationSet getOmittedArbiterIds();
 
   /** Returns the organizations that have not endorsed an attempt, the most recent one last. */
   List<Integer> getRefusingOrganizationIds();

@@ -109,6 +109,7 @@ final class WitnessSelector {
         configuration.getOrganizations().stream()
             .map(Organization::getId)
             .filter(id -> id != topology.getOrganizationId() && id != avoidedId)
+            .filter(id -> !attempt.operation.getOmittedArbiterIds().contains(id))
             .filter(id -> attempt.hasArbitratedKey(configuration, id, KeyEntry::isRead))
             .filter(id -> topology.getGroup(id).checkAvailability())
             .filter(id -> checkLimits(OrganizationSet.of(id)).overload() == null)
