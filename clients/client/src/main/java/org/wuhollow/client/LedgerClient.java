@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import org.wuhollow.client.internal.grpc.ClientFactory;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.TokenRevocations;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.TransactionStatus;
 
@@ -78,6 +79,12 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Optional<Outcome.Settled>> findOutcome(
       ClientIdentity identity, String reference);
+
+  /** Looks up whether a gateway's token is revoked. */
+  default CompletableFuture<TokenStatus> findTokenStatus(ClientIdentity identity, String tokenId) {
+    return findOutcome(identity, TokenRevocations.formatReference(tokenId))
+        .thenApply(outcome -> new TokenStatus(outcome.isPresent(), Optional.empty()));
+  }
 
   /**
    * Executes {@code operation} at a peer of this organization. Ignores its reference, and orders

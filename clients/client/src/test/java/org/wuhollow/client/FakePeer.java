@@ -82,6 +82,7 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
   long enrollmentHeight;
 
   boolean hasReadLease = true;
+  int readLeaseMs = 5_000;
 
   /** Executes on the initial state. */
   boolean hasInitialState;
@@ -175,6 +176,9 @@ class FakePeer extends FakeNode<SessionRequest, SessionResponse> {
           .getQuery()
           .getQueriesList()
           .forEach(query -> response.getQueryBuilder().addOutcomes(evaluate(query)));
+      if (request.getQuery().getNeedsReadLease()) {
+        response.getQueryBuilder().setReadLeaseMs(readLeaseMs);
+      }
     } else if (request.hasStatus()) {
       response.setConfigurationNumber(ledger.getConfigurationNumberAt(getHeight()));
       for (TransactionLocator locator : request.getStatus().getTransactionsList()) {

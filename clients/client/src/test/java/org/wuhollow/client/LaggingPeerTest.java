@@ -129,6 +129,20 @@ class LaggingPeerTest extends SimulatedClientTest {
     }
   }
 
+  @Test
+  void tokenStatusIsValidUntilTheEndOfItsPeersLease() {
+    loop.await(client.connect());
+    network.getPeer(11).readLeaseMs = 700;
+    network.getPeer(12).kill();
+    long startTimeMs = loop.getTimeMs();
+
+    TokenStatus status = loop.await(client.findTokenStatus(FakeNetwork.IDENTITY, "id"));
+
+    assertThat(status.isRevoked()).isFalse();
+    assertThat(status.validity().orElseThrow().toMillis())
+        .isBetween(700L, loop.getTimeMs() - startTimeMs + 699);
+  }
+
   /** A peer refuses reads 5 s after it has missed a block, which SynchronizerTest checks. */
   @Test
   void revokedIdentityReadsNothingAtACutOffPeer() {

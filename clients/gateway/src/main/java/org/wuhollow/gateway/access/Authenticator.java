@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 import org.wuhollow.client.AttemptListener;
 import org.wuhollow.client.ClientIdentity;
 import org.wuhollow.client.Query;
+import org.wuhollow.client.TokenStatus;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.http.Problem;
@@ -78,7 +79,9 @@ public final class Authenticator {
         store,
         identityLoader,
         clock,
-        new Revocations((_, _) -> CompletableFuture.completedFuture(Optional.empty()), () -> true),
+        new Revocations(
+            (_, _) -> CompletableFuture.completedFuture(new TokenStatus(false, Optional.empty())),
+            () -> true),
         null);
   }
 

@@ -3,7 +3,6 @@ package org.wuhollow.gateway.access;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
-import org.wuhollow.client.Outcome;
+import org.wuhollow.client.TokenStatus;
 import org.wuhollow.core.transaction.TokenRevocations;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.ProblemCode;
@@ -35,10 +34,9 @@ public final class Revocations {
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final int MAX_TOKEN_COUNT = 100_000;
 
-  /** As {@link org.wuhollow.client.LedgerClient#findOutcome}. */
-  public interface OutcomeLookup {
-    CompletableFuture<Optional<Outcome.Settled>> findOutcome(
-        ClientIdentity identity, String reference);
+  /** As {@link org.wuhollow.client.LedgerClient#findTokenStatus}. */
+  public interface StatusLookup {
+    CompletableFuture<TokenStatus> findTokenStatus(ClientIdentity identity, String tokenId);
   }
 
   /** What the peers have answered about one token. */
@@ -66,26 +64,37 @@ public final class Revocations {
     synchronized CompletableFuture<Void> startLookup(Caller caller) {
       if (lookup == null
           || (lookup.isDone() && System.nanoTime() - lookupNanos >= RETRY_DELAY.toNanos())) {
-        lookupNanos = System.nanoTime();
+        long startNanos = System.nanoTime();
+        lookupNanos = startNanos;
         lookup =
-            outcomes
-                .findOutcome(caller.identity(), formatReference(caller.tokenId()))
-                .thenAccept(this::recordAnswer);
+            statuses
+                .findTokenStatus(caller.identity(), caller.tokenId())
+                .thenAccept(status -> recordAnswer(status, startNanos));
       }
       return lookup;
     }
 
-    private void recordAnswer(Optional<Outcome.Settled> outcome) {
-      if (outcome.isPresent()) {
+    /**
+     * Dates the answer back so that it expires with the lease of its peer, which can be cut off.
+     */
+    private void recordAnswer(TokenStatus status, long startNanos) {
+      if (status.isRevoked()) {
         isRevoked = true;
       }
-      answerNanos = System.nanoTime();
+      long durationNanos = System.nanoTime() - startNanos;
+      answerNanos =
+          startNanos
+              + status
+                  .validity()
+                  .map(
+                      validity -> Math.min(durationNanos, validity.minus(MAX_ANSWER_AGE).toNanos()))
+                  .orElse(durationNanos);
       checkedNanos = answerNanos;
       hasAnswer = true;
     }
   }
 
-  private final OutcomeLookup outcomes;
+  private final StatusLookup statuses;
   private final BooleanSupplier hasPeerChecks;
   private final ConcurrentMap<String, TokenState> statesByTokenId =
       CacheBuilder.newBuilder().maximumSize(MAX_TOKEN_COUNT).<String, TokenState>build().asMap();
@@ -94,8 +103,8 @@ public final class Revocations {
    * {@code hasPeerChecks} tells whether every peer refuses the transactions of a revoked token. One
    * of release 0.4.0 does not.
    */
-  public Revocations(OutcomeLookup outcomes, BooleanSupplier hasPeerChecks) {
-    this.outcomes = outcomes;
+  public Revocations(StatusLookup statuses, BooleanSupplier hasPeerChecks) {
+    this.statuses = statuses;
     this.hasPeerChecks = hasPeerChecks;
   }
 
@@ -161,7 +170,9 @@ public final class Revocations {
           // The peers refuse the identity or the client, and so the request too.
           return true;
         }
-        LockSupport.parkNanos(Math.min(RETRY_DELAY.toNanos(), remainingNanos));
+      }
+      if (!state.isConfirmed()) {
+        LockSupport.parkNanos(Math.min(RETRY_DELAY.toNanos(), deadlineNanos - System.nanoTime()));
       }
     }
     return true;

@@ -74,7 +74,7 @@ public final class ApiRoutes {
             identityLoader,
             clock,
             new Revocations(
-                client::findOutcome,
+                client::findTokenStatus,
                 () -> client.getConfiguration().hasFeature(RulesFeature.AUTHORITY_VERSIONS)),
             provider == null
                 ? null

@@ -35,6 +35,7 @@ import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Operation;
 import org.wuhollow.client.Outcome;
 import org.wuhollow.client.QueryResult;
+import org.wuhollow.client.TokenStatus;
 import org.wuhollow.core.crypto.Hash;
 import org.wuhollow.core.crypto.SigningKey;
 import org.wuhollow.gateway.access.Authenticator;
@@ -66,6 +67,7 @@ class RevocationTest {
   private final AccessLog log = new AccessLog(logText::append);
   private volatile CompletableFuture<Optional<Outcome.Settled>> revocation =
       CompletableFuture.completedFuture(Optional.empty());
+  private volatile Optional<Duration> validity = Optional.empty();
   private volatile boolean hasPeerChecks = true;
   private final GatewayMetrics metrics = new GatewayMetrics(() -> now);
   private CompletableFuture<QueryResult> queryResult = new CompletableFuture<>();
@@ -103,7 +105,10 @@ class RevocationTest {
             store,
             _ -> CLERK,
             () -> now,
-            new Revocations((_, _) -> revocation, () -> hasPeerChecks),
+            new Revocations(
+                (_, _) ->
+                    revocation.thenApply(outcome -> new TokenStatus(outcome.isPresent(), validity)),
+                () -> hasPeerChecks),
             null);
     new ContractCalls(client, (_, _) -> List.of(), _ -> false, authenticator, metrics)
         .addRoutes(new TokenRouter(router, authenticator, log), new MemoryBudget(1 << 20));
@@ -154,6 +159,21 @@ class RevocationTest {
     admitRequest("GET", "/v1/contracts/c/queries/q").handleBody(new byte[0], responder);
     revocation = new CompletableFuture<>();
     Thread.sleep(Duration.ofMillis(4_100));
+
+    queryResult.complete(RESULT);
+    revocation.complete(Optional.of(new Outcome.Rejected("", 1, true, 0)));
+
+    assertThat(statuses.poll(1, TimeUnit.MINUTES)).isEqualTo(401);
+  }
+
+  /** The answer of a peer that was cut off must not cover the data of one that was not. */
+  @Test
+  void answerOnATokenExpiresWithThePeersLease() throws Exception {
+    validity = Optional.of(Duration.ofMillis(300));
+    admitRequest("GET", "/v1/contracts/c/queries/q").handleBody(new byte[0], responder);
+    Thread.sleep(Duration.ofMillis(100));
+    revocation = new CompletableFuture<>();
+    Thread.sleep(Duration.ofMillis(400));
 
     queryResult.complete(RESULT);
     revocation.complete(Optional.of(new Outcome.Rejected("", 1, true, 0)));

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +64,8 @@ public final class Ledger implements LedgerView, AutoCloseable {
 
   /** A ledger without a synchronizer has no other peers. */
   private volatile BooleanSupplier readLease = () -> true;
+
+  private volatile LongSupplier readLeaseMs = () -> Integer.MAX_VALUE;
 
   private volatile @Nullable Halt halt;
 
@@ -372,8 +375,14 @@ public final class Ledger implements LedgerView, AutoCloseable {
     isCurrent = isReady;
   }
 
-  public void setReadLease(BooleanSupplier isLeaseValid) {
+  public void setReadLease(BooleanSupplier isLeaseValid, LongSupplier remainingMs) {
     readLease = isLeaseValid;
+    readLeaseMs = remainingMs;
+  }
+
+  @Override
+  public long getReadLeaseMs() {
+    return readLeaseMs.getAsLong();
   }
 
   @Override

@@ -74,6 +74,9 @@ public interface LedgerView {
    */
   boolean hasReadLease();
 
+  /** Returns the rest of that lease, or 0. Costs more than {@link #hasReadLease}. */
+  long getReadLeaseMs();
+
   /** Returns how long the oldest unpublished block has been in the pipeline, or 0 if none is. */
   long getBacklogAgeNanos();
 

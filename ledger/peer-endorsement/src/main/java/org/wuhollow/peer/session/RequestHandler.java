@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,6 +110,11 @@ final class RequestHandler {
   private void dispatchRequest(PendingRequest request) {
     SessionRequest message = request.message();
     int organizationId = request.session().getOrganizationId();
+    // A lease that is renewed later can rest on blocks that the snapshot lacks.
+    OptionalLong leaseMs =
+        message.getQuery().getNeedsReadLease()
+            ? OptionalLong.of(ledger.getReadLeaseMs())
+            : OptionalLong.empty();
     try (LedgerSnapshot snapshot = ledger.acquireSnapshot()) {
       NetworkConfiguration configuration = snapshot.getConfiguration();
       SessionResponse.Builder response =
@@ -128,18 +134,18 @@ final class RequestHandler {
       }
       switch (message.getRequestCase()) {
         case ENDORSE -> endorseProposals(request, snapshot, response);
-        case QUERY ->
-            sendResponse(
-                request,
-                response.setQuery(
-                    request.session().hasBacklog()
-                        ? QueryEvaluator.deferQueries(message.getQuery().getQueriesCount())
-                        : evaluator.evaluateQueries(
-                            snapshot,
-                            organizationId,
-                            message.getQuery().getQueriesList(),
-                            request.arrivalNanos() + EXECUTION_TIMEOUT_NANOS)),
-                configuration);
+        case QUERY -> {
+          response.setQuery(
+              request.session().hasBacklog()
+                  ? QueryEvaluator.deferQueries(message.getQuery().getQueriesCount())
+                  : evaluator.evaluateQueries(
+                      snapshot,
+                      organizationId,
+                      message.getQuery().getQueriesList(),
+                      request.arrivalNanos() + EXECUTION_TIMEOUT_NANOS));
+          leaseMs.ifPresent(rest -> response.getQueryBuilder().setReadLeaseMs((int) rest));
+          sendResponse(request, response, configuration);
+        }
         case STATUS ->
             sendResponse(
                 request,

@@ -124,6 +124,11 @@ final class FakeLedger implements LedgerView, LedgerSnapshot {
   }
 
   @Override
+  public long getReadLeaseMs() {
+    return hasReadLease ? 1_234 : 0;
+  }
+
+  @Override
   public boolean isReady() {
     return isReady;
   }

@@ -556,6 +556,9 @@ class SessionServiceTest {
     assertThat(response.getHeight()).isEqualTo(1);
     assertThat(response.getQuery().getOutcomes(0).getValue().toStringUtf8())
         .contains("\"clerk\"", "\"former\"");
+    assertThat(response.getQuery().hasReadLeaseMs()).isFalse();
+    request.getQueryBuilder().setNeedsReadLease(true);
+    assertThat(sendRequest(request).getQuery().getReadLeaseMs()).isEqualTo(1_234);
     ledger.hasReadLease = false;
     assertThat(sendRequest(request).getFailure().getCode()).isEqualTo(Failure.Code.UNAVAILABLE);
     ledger.hasReadLease = true;

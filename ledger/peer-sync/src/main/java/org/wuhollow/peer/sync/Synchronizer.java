@@ -144,7 +144,7 @@ public final class Synchronizer implements AutoCloseable {
     monitor =
         new HeadMonitor(
             peerId, receiver, client, scheduler, sourceMonitor, comparator, recentWaste);
-    ledger.setReadLease(monitor.getReadLease()::isValid);
+    ledger.setReadLease(monitor.getReadLease()::isValid, monitor.getReadLease()::getRemainingMs);
     service =
         new PeerDeliveryService(
             peerId,

@@ -22,6 +22,7 @@ import org.wuhollow.client.ErrorCode;
 import org.wuhollow.client.LedgerClient;
 import org.wuhollow.client.LedgerException;
 import org.wuhollow.client.Query;
+import org.wuhollow.client.TokenStatus;
 import org.wuhollow.client.reader.LedgerReader;
 import org.wuhollow.gateway.access.TokenStore;
 import org.wuhollow.gateway.api.ApiRoutes;
@@ -118,11 +119,11 @@ class PausedStreamRevocationTest {
     return Reflection.newProxy(
         LedgerClient.class,
         (_, method, arguments) -> {
-          if (!method.getName().equals("findOutcome")) {
+          if (!method.getName().equals("findTokenStatus")) {
             return method.invoke(client, arguments);
           }
           return isFirstLookup.getAndSet(false)
-              ? CompletableFuture.completedFuture(Optional.empty())
+              ? CompletableFuture.completedFuture(new TokenStatus(false, Optional.empty()))
               : new CompletableFuture<>();
         });
   }

@@ -25,6 +25,7 @@ import org.wuhollow.client.Outcome;
 import org.wuhollow.client.Query;
 import org.wuhollow.client.QueryResult;
 import org.wuhollow.client.Simulation;
+import org.wuhollow.client.TokenStatus;
 import org.wuhollow.client.TransactionHandle;
 import org.wuhollow.client.internal.connection.Connector;
 import org.wuhollow.client.internal.routing.ConfigurationFollower;
@@ -41,6 +42,7 @@ import org.wuhollow.client.internal.submission.OperationRequest;
 import org.wuhollow.client.internal.submission.Outcomes;
 import org.wuhollow.core.config.NetworkConfiguration;
 import org.wuhollow.core.crypto.Hash;
+import org.wuhollow.core.transaction.TokenRevocations;
 import org.wuhollow.protocol.SignedConfigurationUpdate;
 import org.wuhollow.protocol.TransactionStatus;
 import org.wuhollow.transport.BatchingWindow;
@@ -127,7 +129,21 @@ public final class DefaultLedgerClient implements LedgerClient, HeightRecorder {
         Query.DEFAULT_TIMEOUT,
         0,
         () -> ContractCall.createReferenceCall(identity, reference),
-        readService::findOutcome);
+        (referenceCall, call) ->
+            readService.findOutcome(referenceCall, call, (outcome, unusedValidity) -> outcome));
+  }
+
+  @Override
+  public CompletableFuture<TokenStatus> findTokenStatus(ClientIdentity identity, String tokenId) {
+    return startRead(
+        Query.DEFAULT_TIMEOUT,
+        0,
+        () -> ContractCall.createReferenceCall(identity, TokenRevocations.formatReference(tokenId)),
+        (referenceCall, call) ->
+            readService.findOutcome(
+                referenceCall,
+                call,
+                (outcome, validity) -> new TokenStatus(outcome.isPresent(), validity)));
   }
 
   @Override

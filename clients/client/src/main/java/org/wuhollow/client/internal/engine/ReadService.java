@@ -7,7 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.ObjLongConsumer;
+import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.client.ClientIdentity;
@@ -57,9 +58,12 @@ final class ReadService {
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(2);
   private static final long RETRY_DELAY_MS = 100;
 
-  /** {@code handler} gets the peer's outcome and its height. */
-  private record OpenQuery(
-      ContractCall contractCall, OpenCall<?> call, ObjLongConsumer<QueryOutcome> handler) {}
+  private interface OutcomeHandler {
+    /** {@code leaseEndMs} is the earliest end of the peer's read lease, if it has stated that. */
+    void handleOutcome(QueryOutcome outcome, long height, OptionalLong leaseEndMs);
+  }
+
+  private record OpenQuery(ContractCall contractCall, OpenCall<?> call, OutcomeHandler handler) {}
 
   private record Item(OpenQuery query, ByteString signature, long configurationNumber) {}
 
@@ -88,8 +92,8 @@ final class ReadService {
   }
 
   void evaluate(ContractCall contractCall, OpenCall<QueryResult> call) {
-    ObjLongConsumer<QueryOutcome> handler =
-        (outcome, height) -> {
+    OutcomeHandler handler =
+        (outcome, height, unusedLeaseEndMs) -> {
           if (!outcome.hasFailure()) {
             call.complete(new QueryResult(outcome.getValue(), height));
           }
@@ -111,18 +115,28 @@ final class ReadService {
             .equals("get_approval");
   }
 
-  void findOutcome(ContractCall referenceCall, OpenCall<Optional<Outcome.Settled>> call) {
-    ObjLongConsumer<QueryOutcome> handler =
-        (outcome, height) -> {
+  /** {@code converter} also gets the {@link org.wuhollow.client.TokenStatus#validity}. */
+  <T> void findOutcome(
+      ContractCall referenceCall,
+      OpenCall<T> call,
+      BiFunction<Optional<Outcome.Settled>, Optional<Duration>, T> converter) {
+    OutcomeHandler handler =
+        (outcome, height, leaseEndMs) -> {
+          Optional<Duration> validity =
+              leaseEndMs.isEmpty()
+                  ? Optional.empty()
+                  : Optional.of(Duration.ofMillis(leaseEndMs.getAsLong() - call.getStartTimeMs()));
           Failure failure = outcome.getFailure();
           if (!outcome.hasFailure()) {
-            call.complete(Optional.empty());
+            call.complete(converter.apply(Optional.empty(), validity));
           } else if (failure.getIsOtherRequest()) {
             String message = Outcomes.describeReuse(referenceCall.reference(), failure);
             call.fail(new LedgerException(ErrorCode.REFERENCE_REUSED, message, height));
           } else if (failure.getCode() == Failure.Code.REFERENCE_COMMITTED) {
             call.complete(
-                Optional.of(Outcomes.fromHolder(failure, topology.getConfiguration(), 0)));
+                converter.apply(
+                    Optional.of(Outcomes.fromHolder(failure, topology.getConfiguration(), 0)),
+                    validity));
           }
         };
     var query = new OpenQuery(referenceCall, call, handler);
@@ -225,6 +239,7 @@ final class ReadService {
     private int peerIndex;
     private final int missingHolderBlockCount;
     private long surveyTimeMs;
+    private long requestTimeMs;
 
     QueryCall(List<Item> items, int peerIndex, int missingHolderBlockCount) {
       super(loop);
@@ -238,6 +253,7 @@ final class ReadService {
       items = items.stream().filter(item -> item.query().call().isOpen()).toList();
       QueryRequest.Builder request = QueryRequest.newBuilder();
       surveyTimeMs = topology.getHeightSurvey().getCompletedStartTimeMs();
+      requestTimeMs = loop.getTimeMs();
       // Each try has its own timestamp, since an outage can outlast the skew that peers accept.
       long timestampMs = loop.getWallClockMs();
       for (Item item : items) {
@@ -247,6 +263,9 @@ final class ReadService {
                 .createProposal(topology.getOrganizationId(), timestampMs, 0, 0);
         request.addQueries(
             SignedQuery.newBuilder().setQuery(proposal.encode()).setSignature(item.signature()));
+        if (TokenRevocations.isRevocationCall(proposal)) {
+          request.setNeedsReadLease(true);
+        }
       }
       return items.isEmpty() ? null : topology.createRequest().setQuery(request).build();
     }
@@ -267,6 +286,10 @@ final class ReadService {
       boolean needsSurvey = false;
       List<Item> forwardedItems = new ArrayList<>();
       List<OpenQuery> staleQueries = new ArrayList<>();
+      OptionalLong leaseEndMs =
+          response.getQuery().hasReadLeaseMs()
+              ? OptionalLong.of(requestTimeMs + response.getQuery().getReadLeaseMs())
+              : OptionalLong.empty();
       for (int index = 0; index < items.size(); index++) {
         QueryOutcome outcome = response.getQuery().getOutcomes(index);
         OpenQuery query = items.get(index).query();
@@ -280,7 +303,7 @@ final class ReadService {
           staleQueries.add(query);
           continue;
         }
-        query.handler().accept(outcome, response.getHeight());
+        query.handler().handleOutcome(outcome, response.getHeight(), leaseEndMs);
         if (needsHeightSurvey(
             outcome.getFailure(), query.contractCall(), query.call(), surveyTimeMs)) {
           needsSurvey = true;
