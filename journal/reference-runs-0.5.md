@@ -103,3 +103,20 @@ All three runs passed the audit. The audited peer of the `raft` run kept a histo
 
 **Question.** Does the network stay right, and recover, when peers and the leader fail during overload? Does a history of 40 million keys continue after its peer's snapshot, and how long does a current report take at peak?
 Do a thousand clients still have an operation refused after a pause of the orderers? The state's size, the 2-core machines and the round trips decide these, so the reference setup is the smallest cluster that answers them.
+
+### The reference setup at a7f48130
+
+One run under `bft`, which passed the audit, for 80 core-hours and a failed start. After 100 s at peak came a ramp, 20 s each at 60,000, 75,000, 90,000 and 120,000 tx/s, and 200 s at peak. There were no point reads.
+These machines were faster than the earlier ones, and nothing was alternated, so **the rates show no gain**.
+
+| Fault | Result |
+|---|---|
+| Two peers with a history are killed before the ramp, and one is emptied. They start again at 120,000 tx/s. | Ready after 62 s by a replay (the emptied one), and after 90 s by a snapshot. That one's history continued once the backfill had ended, 137 s later. |
+| A bank's first peer pauses for 8 s at 60,000 tx/s | None refused; worst second 0.9 s |
+| The leader is killed for 10 s at 75,000 tx/s | 1,293 refused; worst second 1.6 s |
+| 120,000 tx/s | About 110,000 commit. The refusals' p99 was **3.2 s**, against a promise of about one, while the two peers started. None was unresolved, and the p99 was under 0.7 s from the first second after it. |
+
+90,000 tx/s had no refusal, and a p99 under 1 s, for its 20 s. The audited peer was the one with the snapshot. I stopped it when its history was inside the backfilled range, so the audit did not cover the history past the snapshot's height.
+
+**Reports**, through gateways of six members that ran from the start: [the manual](../docs/reference/performance.md#reports-at-peak) has the figures. The histories' rates are estimated from their heights and the offered load.
+The question of a thousand clients was not run: their code had not changed enough to justify a second import.
