@@ -27,6 +27,8 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - Seen once in four rounds, and its log is lost: a peer whose snapshot contradicted a head was neither ready nor halted after 120 s, and then gave no status.
   A peer that halts while its ledger is closed exits, which explains the missing status; one more round ended so, and the 120 s did not recur.
   A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
+- Seen: `fetch-snapshot` reused a snapshot below the peer's own height, from which the peer recovered. Another attempt failed for a stale height.
+- Seen once in 22 starts, on a busy machine: a new cluster was not ready within 150 s. Its logs are lost.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 - Seen: a restarted peer that gets all of its member's load at once [delays operations by 3 to 6 s](transitions.md) at 8,000 tx/s. It is `ready` before its code is compiled.
 - Seen: a removed peer that runs through its member's readmission refuses queries as those of another organization. A rerun showed that its status is not ready.
@@ -39,12 +41,17 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - The queue reports of an installed contract could hold back grain's backlog.
 - `BaseLag` can rise repeatedly if the peers' capacity is near 500 tx/s. A client's check of a collector's stall probes only one other peer.
 - Authority keys change without an event.
+- `UnsettledPreviews` ignores the scopes of references, so a customer's equal key may clear a clerk's warning.
+- A confined identity might simulate another's signed proposal from a block.
+- Seen: a member's own malformed identity record makes its `list_identities` give 502.
 - No report shows which loans to a bank's own customer still need `protect_loan`.
 - Seen: while a replica's peer runs 0.4.0, a former member's rows stay under the newcomer's name. Records of a key that is lost for good slow the healing of others.
 - Seen: a proof cannot disclose a permit's secret argument by name.
 
 ## History and replicas
-- No peer of the later runs at full size took a snapshot, so the history's continuation after one has not run there.
+- Seen at full size: after a snapshot, a history waits for the whole backfill, which took 137 s.
+- Two transient failures of a formatter leave a replica's record undecoded for good. A pause of its process for 35 s did not cause that.
+- Transactions with 125,000 empty events may make a replica lag without bound. An installed indexer may get the whole return value for each key.
 - Seen twice: on cores that the host starved, a history fell behind at peak, and reports took 8 and 27 s. Whether the pacing by idle time is worse there than that of 0.4.0 is unknown.
 - Seen: `pending_actions` 10 million transactions back takes [up to 1.6 s](history-cost.md#the-cursor). [A change against it](history-cost.md#empty-ranges) has shown no gain yet, and needs a run at full size. The history's present limits were not measured in overload, or on one core.
 - The audit takes grain's terms and sums from the contract's own indexer, so it cannot find a mistake in that.

@@ -114,7 +114,7 @@ These machines were faster than the earlier ones, and nothing was alternated, so
 | Two peers with a history are killed before the ramp, and one is emptied. They start again at 120,000 tx/s. | Ready after 62 s by a replay (the emptied one), and after 90 s by a snapshot. That one's history continued once the backfill had ended, 137 s later. |
 | A bank's first peer pauses for 8 s at 60,000 tx/s | None refused; worst second 0.9 s |
 | The leader is killed for 10 s at 75,000 tx/s | 1,293 refused; worst second 1.6 s |
-| 120,000 tx/s | About 110,000 commit. The refusals' p99 was **3.2 s**, against a promise of about one, while the two peers started. None was unresolved, and the p99 was under 0.7 s from the first second after it. |
+| 120,000 tx/s | About 110,000 commit. The refusals' p99 was **3.2 s**, since clients defer refusals for 15 s after a peer's return. None was unresolved, and the p99 was under 0.7 s from the first second after it. |
 
 90,000 tx/s had no refusal, and a p99 under 1 s, for its 20 s. The audited peer was the one with the snapshot. I stopped it when its history was inside the backfilled range, so the audit did not cover the history past the snapshot's height.
 
