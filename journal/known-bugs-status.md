@@ -173,3 +173,5 @@ covered by an earlier fix, in the code or the journal, and ran nothing. [open-le
 | `events` of an earlier release keeps running after the activation | Cannot be fixed from this release, by reading. That code ends a stream only at a denial by a peer whose head it can read, and peers refuse it the head, so that its gateways become unready. It prints the cause, and its cursor passes no event. | docs/reference/upgrade.md |
 | A bank's import reads `correspondents` without retries | Refuted by reading: the reader repeats a report until its timeout, also at a lagging history. | `PeerCaller.callPeer` |
 | A gateway ends event streams during `--drain-delay-s` | Fixed (read) | [bug-stop-truncates-accepted-responses](bugs/stop-truncates-accepted-responses.md) |
+| The history's pacer ignores the processes of installed contracts | No hang, by reading: they lower the measured idle time, like any other process. The history then keeps only its share of the 40% for Java threads, and pauses once commits are 100 ms behind. | docs/reference/history.md |
+| With an old encryption key lost for good, a new peer never takes a sibling's complete balance run | True, by reading, unless it copies runs for a long gap. As documented, the affected accounts are `UNAVAILABLE` at that peer, and its status names the key. No balance is wrong. Not changed. | docs/reference/member-indexes.md |

@@ -13,4 +13,3 @@ These are a lack of speed. Benchmarks show them, mostly on separate machines, an
 - With 240 one-core peers at peak, [the slowest cannot keep up](reference-runs-0.5.md#240-one-core-peers-at-c411805a).
 - On half a busy core, the scratch nodes of a warm-up take about 30 s to close after real load has begun.
 - In 0.5.0, a client that lacks CPU refused after 10 to 21 s in three runs on an overloaded host, against 4 to 13 s with 0.4.0.
-- In 0.5.0, a peer with a round trip of 1.2 s to all nodes [can stall for 40 s](bugs/long-link-keeps-changing-sources.md) after its source pauses.

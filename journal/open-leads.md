@@ -19,7 +19,7 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 
 ## Peers and tools
 - Seen: a cluster without a warm-up carries [40% of 0.3.0's rate](../docs/reference/performance-single-machine.md#capacity-of-a-new-cluster), and 500,000 signers overload it. Endorsement and the compiler are most of the gap.
-- Seen: the history of a 2-core peer that loses a fifth of a core to its host falls behind at 12,000 tx/s. By reading, its pacer also ignores the processes of installed contracts.
+- Seen: the history of a 2-core peer that loses a fifth of a core to its host falls behind at 12,000 tx/s.
 - Seen once, on a starved host: `BenchmarkTest` missed one read, [probably refused as overload](checks-after-0.2.md).
 - Seen: above 512 MiB of heap, Netty retains freed direct memory. A peer with a heap of 576 MiB and a budget of 144 MiB reached 303 MiB.
   No crash was seen: the JVM's limit is the heap's size, and a failed allocation of the transport [closes one connection](bugs/direct-memory-hang.md).
@@ -35,7 +35,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - `member kubernetes` compresses `updates.bin` with a window of 32 KiB, so a network of over about 20 members still exceeds a secret after some dozens of updates.
 - `config sign` and `doctor` do not check that a member holds the private keys of its entry.
 - A readmitted member's earlier references are free again. A gateway on read-only tokens cannot end them at a readmission.
-- With an old encryption key lost for good, a new peer sums its own blocks, and never takes a sibling's complete balance run.
 
 ## Clients and contracts
 - The queue reports of an installed contract could hold back grain's backlog.

@@ -156,7 +156,8 @@ final class SourceSelector {
     leaveSource(reason);
     previousSourceId = sourceId;
     changeTimeMs = clockMs.getAsLong();
-    catchUpEndMs = changeTimeMs + (reason == Reason.LAGGING ? CATCH_UP_MS : 0);
+    catchUpEndMs =
+        changeTimeMs + (reason == Reason.LAGGING ? CATCH_UP_MS + getLinkAllowanceMs(nodeId) : 0);
     setSource(nodeId);
   }
 

@@ -33,6 +33,18 @@ class SourceSelectorTest {
           nodeId -> OptionalLong.of(roundTripsMs.getOrDefault(nodeId, 0L)));
 
   @ParameterizedTest
+  @CsvSource({"20, 1000", "1200, 5500"})
+  void voluntaryReturnWaitsUntilTheLeadingNodeCanHaveConnected(long roundTripMs, long expectedMs) {
+    roundTripsMs.putAll(Map.of(PARENT_ID, roundTripMs, ORDERER_ID, roundTripMs));
+    selector.changeSource(SourceSelector.Reason.LAGGING, ORDERER_ID);
+
+    nowMs = expectedMs - 1;
+    assertThat(selector.isCatchingUp()).isTrue();
+    nowMs = expectedMs;
+    assertThat(selector.isCatchingUp()).isFalse();
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "LAGGING, 600, 600, 2470",
     "PREFERRED, 600, 600, 2170",
