@@ -330,7 +330,6 @@ class HistoryRecoveryTest {
         "the history continues",
         () -> history.get().getStatusByContractId().get(TestChain.CONTRACT_ID).failure() == null);
     assertAllHeights(0);
-    assertThat(history.get().isBehind()).isFalse();
   }
 
   @Test
@@ -394,6 +393,7 @@ class HistoryRecoveryTest {
         "the history continues",
         () -> history.get().getStatusByContractId().get(TestChain.CONTRACT_ID).failure() == null);
     assertAllHeights(0);
+    Conditions.waitUntil("every contract is current", () -> !history.get().isBehind());
   }
 
   @ParameterizedTest
