@@ -41,7 +41,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - `BaseLag` can rise repeatedly if the peers' capacity is near 500 tx/s. A client's check of a collector's stall probes only one other peer.
 - Authority keys change without an event.
 - `UnsettledPreviews` ignores the scopes of references, so a customer's equal key may clear a clerk's warning.
-- A confined identity might simulate another's signed proposal from a block.
 - Seen: a member's own malformed identity record makes its `list_identities` give 502.
 - No report shows which loans to a bank's own customer still need `protect_loan`.
 - Seen: while a replica's peer runs 0.4.0, a former member's rows stay under the newcomer's name. Records of a key that is lost for good slow the healing of others.

@@ -23,12 +23,14 @@ import org.wuhollow.core.transaction.StateKeys;
 import org.wuhollow.core.transaction.TransactionResult;
 import org.wuhollow.core.transaction.Versions;
 import org.wuhollow.peer.ledger.LedgerSnapshot;
+import org.wuhollow.peer.ledger.LedgerView;
 import org.wuhollow.peer.reference.ReferenceChecker;
 import org.wuhollow.peer.state.StateEntry;
 import org.wuhollow.protocol.EndorseRequest;
 import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.SignedProposal;
+import org.wuhollow.protocol.TransactionStatus;
 
 /** Decides which proposals of a request this peer endorses. Thread-safe. */
 public final class Endorser {
@@ -59,6 +61,7 @@ public final class Endorser {
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
   private final int organizationId;
+  private final LedgerView ledger;
   private final Authenticator authenticator;
   private final FunctionRunner runner;
   private final ReferenceChecker references;
@@ -67,12 +70,14 @@ public final class Endorser {
 
   public Endorser(
       int organizationId,
+      LedgerView ledger,
       Authenticator authenticator,
       FunctionRunner runner,
       ReferenceChecker references,
       KeyClaims claims,
       Reservations reservations) {
     this.organizationId = organizationId;
+    this.ledger = ledger;
     this.authenticator = authenticator;
     this.runner = runner;
     this.references = references;
@@ -193,13 +198,39 @@ public final class Endorser {
       var run =
           new ProposalRun(
               runner, signed, call, id, creator, proposal.organizationId() == organizationId);
-      checkOwnProposal(run.getPlainProposal(), signed);
-      FunctionRunner.checkProposalSize(signed.getProposal(), configuration);
       try {
-        return new FinishedRun(
-            proposal, authorization, sessions.findRunDigest(index), run, run.computeResult());
+        checkOwnProposal(run.getPlainProposal(), signed);
       } catch (RequestFailure e) {
+        checkUnpublished(proposal, id);
+        throw e;
+      }
+      FunctionRunner.checkProposalSize(signed.getProposal(), configuration);
+      ProposalRun.EncodedResult encoded;
+      try {
+        encoded = run.computeResult();
+      } catch (RequestFailure e) {
+        checkUnpublished(proposal, id);
         return new FailedRun(proposal, e);
+      }
+      if (encoded.result().kind() == ResultKind.REJECTION) {
+        checkUnpublished(proposal, id);
+      }
+      return new FinishedRun(proposal, authorization, sessions.findRunDigest(index), run, encoded);
+    }
+
+    /**
+     * Must precede each answer with a plain message. A block publishes a proposal's signature, with
+     * which a confined identity could otherwise read the creator's rejections.
+     */
+    private void checkUnpublished(Proposal proposal, Hash id) {
+      if (proposal.organizationId() == organizationId) {
+        TransactionStatus status =
+            ledger.getTransactionStatus(id, proposal.expiryHeight(), snapshot.getHeight());
+        if (status.getState() == TransactionStatus.State.DECIDED) {
+          throw new RequestFailure(
+              Failure.Code.INVALID_REQUEST,
+              "transaction " + id.toHex() + " is already in block " + status.getHeight());
+        }
       }
     }
 

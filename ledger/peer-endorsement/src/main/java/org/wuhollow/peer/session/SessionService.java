@@ -160,6 +160,7 @@ public final class SessionService extends SessionServiceGrpc.SessionServiceImplB
               ledger,
               new Endorser(
                   organizationId,
+                  ledger,
                   authenticator,
                   runner,
                   sources.references(),

@@ -11,7 +11,7 @@ import org.wuhollow.protocol.EndorseRequest;
 class EndorserTest {
   @Test
   void refusesUnderRulesVersion1AndNamesTheUpgrade() throws Exception {
-    var endorser = new Endorser(1, null, null, null, null, null);
+    var endorser = new Endorser(1, null, null, null, null, null, null);
     try (TestLedger ledger = TestLedger.openInMemory(TestChain.createWithRulesVersion(1));
         LedgerSnapshot snapshot = ledger.get().acquireSnapshot()) {
       assertThatThrownBy(

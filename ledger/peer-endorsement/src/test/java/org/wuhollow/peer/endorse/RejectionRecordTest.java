@@ -41,6 +41,7 @@ import org.wuhollow.protocol.Failure;
 import org.wuhollow.protocol.FunctionDefinition;
 import org.wuhollow.protocol.ProposalOutcome;
 import org.wuhollow.protocol.ValidityFlag;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /**
  * The endorser's record of a rejection, as the peer's and the audit's validators judge it later.
@@ -81,6 +82,29 @@ class RejectionRecordTest {
 
     assertThat(ledger.commit(stale, createTransaction().setReference("r1")))
         .containsExactly(READ_CONFLICT, VALID);
+  }
+
+  /** A confined identity can copy the signed proposal from the block, but not read the message. */
+  @Test
+  void proposalFromABlockIsNotExecutedAgain() throws Exception {
+    TestTransaction rejection = endorseRejection(false, _ -> {});
+    assertThat(ledger.commit(rejection)).containsExactly(REJECTED);
+
+    ProposalOutcome outcome = executeRejection(rejection, false, _ -> {});
+
+    assertThat(outcome.getFailure().getMessage()).contains("is already in block");
+  }
+
+  @Test
+  @ExpectedFailure("a peer that lacks a block executes the proposals that are copied from it")
+  void proposalFromABlockIsNotExecutedAtALaggingPeer() throws Exception {
+    TestTransaction rejection = endorseRejection(false, _ -> {});
+    chain.appendTransactions(rejection);
+
+    ProposalOutcome outcome = executeRejection(rejection, false, _ -> {});
+    ledger.catchUp();
+
+    assertThat(outcome.hasFailure()).isTrue();
   }
 
   @Test

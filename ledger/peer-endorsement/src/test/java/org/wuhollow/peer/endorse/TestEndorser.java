@@ -37,6 +37,7 @@ record TestEndorser(int organizationId, TestLedger ledger, KeyClaims claims) {
     var endorser =
         new Endorser(
             organizationId,
+            ledger.get(),
             new Authenticator(
                 InstantSource.fixed(Instant.EPOCH),
                 new BlockSource(() -> 1, ledger.get()::readBlock),
