@@ -117,3 +117,23 @@ The reviewer made these changes, which no other model has reviewed.
 | `RejectionRecordTest.rejectionStandsOnlyIf…` | It runs under rules versions 4 and 5. |
 | `SecretArgumentTest` | A further case has a client that is not told of the rotation. No block may have its first bundle. |
 | `ConfidentialGrainInvariantsTest.findsAWrongWrapOfOneReader` | The finding must name the transaction's creator. |
+
+## The changes from da637cb4 to dd31b137
+
+The same model read every changed test file with a removed line, and ran none of them. It read the added cases of other files only in part. No test file was deleted.
+
+| Test | Verdict |
+|---|---|
+| `CatchUpTest.repairArchivedBlock` | Stricter. Its one read could come from the cache, and then found no damage. It now reads until the repair is logged, and every answer must be right. |
+| `PendingActionsTest`, `SortedRunStateStoreTest`, `SlowLinkTest`, `StallAtPeakTest` | Stricter: four cases are no longer expected to fail, and keep their workloads and bounds. The last has a new expected failure, for a delay of 3 s. |
+| `FaultyResultsTest`, `MutationScenario` | Stricter: eight more reports, and a case with atomic transactions. The first case has the same seed and count. |
+| `GovernanceTest`, `MaintenanceTest`, `HistoryRecoveryTest`, `ReportHeightTest`, `BatchedCallsTest`, `MemoryReportSource` | Stricter: further cases and assertions. |
+| `RevocationTest`, `PausedStreamRevocationTest` | Stricter by new cases. The earlier ones get the same answers through the new look-up. |
+| `SuspensionRecordFuzzTest` | As strict. Its file has the new final byte, with the same seed and count. |
+| `PageCursorTest`, `ForgedHistoryTest`, `EndorserTest`, the SDK's `TestConfigurations` | As strict: new arguments, and the approvals of removed members. |
+| `ordering/models` | Stricter: two new models, and further mutations. The assertion of `later-headers.pml` excepts only its new step, a vouch while the peer is down. |
+
+## The reproductions at da637cb4
+
+A model ran 146 scripts of earlier bugs on real processes, and none showed its fault. The six that can no longer set up their faults passed in adapted copies, as above.
+In one run, the seven nodes of a new `raft` network were not all ready after 180 s. Its logs are lost, and two reruns passed. A test suite was using the same range of ports.
