@@ -11,8 +11,11 @@
  * the same effect. In the one case that remains, the peer counts as silent, so a vote needs
  * markers or a vouch that confirm the disk; see restored-orderers.pml.
  *
+ * Peers without the record can adopt a discarded chain that extends the kept one. A current orderer at
+ * the recorded height then drops the record, once it has seen the heads of most members.
+ *
  * Parameter: MAX_HEIGHT. Mutations: NO_RECORD, IGNORE_TIME, IGNORE_WITHHELD_HEAD, NO_KEPT_HEIGHT_WAIT,
- * DISCARDED_HEAD_ANSWERS.
+ * DISCARDED_HEAD_ANSWERS, IGNORE_ADOPTION.
  */
 #if defined(NO_RECORD) || defined(IGNORE_WITHHELD_HEAD)
 #define IS_DISCARDED(height, isEarly) false
@@ -29,7 +32,7 @@
 
 active proctype system() {
   byte keptHeight, recordedHeight, storedHeight, keptPeerHeight, discardedPeerHeight;
-  bool votes, isDiskConfirmed, hasKeptPeerAnswered;
+  bool votes, isDiskConfirmed, hasKeptPeerAnswered, isAdoptedByMost;
   select(keptHeight : 0 .. MAX_HEIGHT);
   select(recordedHeight : 0 .. keptHeight);
   select(storedHeight : 0 .. MAX_HEIGHT + 1);
@@ -53,5 +56,11 @@ active proctype system() {
   hasKeptPeerAnswered = !IS_DISCARDED(keptPeerHeight, keptPeerHeight <= keptHeight);
 #endif
   votes = votes && (hasKeptPeerAnswered || isDiskConfirmed);
-  assert(!votes || storedHeight >= keptPeerHeight || isDiskConfirmed)
+  assert(!votes || storedHeight >= keptPeerHeight || isDiskConfirmed);
+
+  if :: isAdoptedByMost = storedHeight == recordedHeight && discardedPeerHeight > storedHeight :: skip fi;
+#ifndef IGNORE_ADOPTION
+  if :: isAdoptedByMost -> recordedHeight = 255 :: else fi;
+#endif
+  assert(!votes || !isAdoptedByMost || IS_AWAITED(discardedPeerHeight, true))
 }

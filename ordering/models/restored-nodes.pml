@@ -27,7 +27,7 @@
  * Mutations: IGNORE_KNOWN_UPDATE, IGNORE_REPORTED_UPDATE, NO_ANNOUNCEMENT, NO_ANNOUNCEMENT_WAIT,
  * NEW_NETWORK_SKIPS_PEERS, ORDERERS_WITHOUT_MARKERS_COUNT, COPIED_PEER_CONFIRMS,
  * COPIED_ORDERER_CONFIRMS, COPY_SKIPS_PEERS, NO_OUTAGE_WAIT, COPIES_NEED_NO_VOUCH, VOUCH_ACCEPTS_EMPTY,
- * VOUCH_ACCEPTS_COPY.
+ * VOUCH_ACCEPTS_COPY, EMPTY_DISK_IS_NEW.
  * NO_SNAPSHOT_CASE, NO_UNKNOWN_PEER_CASE and NO_VOUCH_CASE show that each case occurs. UNBOUNDED_OUTAGE_WAIT removes
  * the first for old snapshots, and then intact disks do not resume.
  */
@@ -175,6 +175,9 @@ inline apply_rule() {
 
 #if !defined(FIRST_BLOCK) && !defined(COPIES_NEED_NO_VOUCH)
   count_peers((disk[j] != DOWN && disk[j] != EMPTY));
+#ifdef EMPTY_DISK_IS_NEW
+  count = 0;
+#endif
   isNetworkCopied = disk[i] == COPY || (disk[i] == EMPTY && count > 0);
   for (j : 0 .. N + FOUNDERS - 1) { isNetworkCopied = isNetworkCopied && !HAS_MARKER(j, i) }
   haveAllPeersAnswered = haveAllPeersAnswered && !isNetworkCopied;

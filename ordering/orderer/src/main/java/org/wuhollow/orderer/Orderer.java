@@ -510,6 +510,9 @@ public final class Orderer implements AutoCloseable {
     boolean isCatchUpStalled = store.getHeight() == lastTickHeight && mayLackBlocks();
     lastTickHeight = store.getHeight();
     survey.repeatSurveyDuringWait(isWaiting || isCatchUpStalled);
+    if (status.isCurrent()) {
+      survey.dropRecordIfChainIsAdopted();
+    }
     survey.sendQuestions();
   }
 

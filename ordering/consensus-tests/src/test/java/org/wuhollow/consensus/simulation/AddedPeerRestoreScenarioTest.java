@@ -111,6 +111,24 @@ class AddedPeerRestoreScenarioTest extends ScriptedScenario {
     assertChainIsContinued();
   }
 
+  /** No has-run file exists, and the fetched update begins an epoch without a decision. */
+  @Test
+  void emptyFoundersWaitForTheirOperatorsAlthoughThePeersEndWithAnUpdate() {
+    ScriptedScenario restored = new ScriptedScenario() {};
+    restored.startNetwork(4, Topology.Change.TWO_LIMIT_UPDATES);
+    restored.orderUpdate();
+    stopOrderers(restored.machines);
+    restored.events.runFor(1_000);
+    restored.machines.forEach(Machine::eraseDisk);
+    restored.listPeerIds().forEach(restored.peers::eraseMarker);
+
+    restored.machines.forEach(Machine::start);
+
+    restored.assertWaiting(Reason.COPIED_NETWORK, List.of());
+    restored.continueFromPeers();
+    restored.orderBlocks(1);
+  }
+
   /** As from a peer of a member that joined later, whose certificate the orderers refuse. */
   @ParameterizedTest
   @ValueSource(longs = {UPDATE_HEIGHT, UPDATE_HEIGHT + 3})

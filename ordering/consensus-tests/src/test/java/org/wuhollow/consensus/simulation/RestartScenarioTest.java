@@ -708,6 +708,33 @@ class RestartScenarioTest extends ScriptedScenario {
     assertThat(machines).noneMatch(Machine::isCurrent);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orderersAdoptADiscardedChainOnlyOnceMostMembersHaveCommittedIt(boolean isAdoptedByAll) {
+    startNetwork(4, Topology.Change.NONE);
+    restoreAllAfterFurtherBlocks();
+    events.runFor(60_000);
+    var discarded = new DiscardedChain(1, Machine.WALL_CLOCK_ORIGIN_MS + events.getTimeMs());
+    machines.forEach(machine -> machine.recordDiscardedChain(discarded));
+    listPeerIds().forEach(id -> peers.setMaxHeight(id, 1));
+    machines.forEach(Machine::start);
+    int returningId = listPeerIds().getLast();
+    peers.stopPeer(returningId, FOREVER_MS);
+    continueFromPeers();
+    waitUntil(() -> machines.stream().allMatch(Machine::isCurrent));
+
+    peers.setMaxHeight(returningId, Long.MAX_VALUE);
+    peers.startAllPeers();
+    events.runFor(2_000);
+    if (isAdoptedByAll) {
+      listPeerIds().forEach(id -> peers.setMaxHeight(id, Long.MAX_VALUE));
+    }
+    events.runFor(5_000);
+
+    long expectedHeight = isAdoptedByAll ? workload.getFinalHeight() : 1;
+    assertThat(machines).allMatch(machine -> machine.getHeight() == expectedHeight);
+  }
+
   /** Only the first peer has the blocks above {@code keptHeight}. All updates.bin are deleted. */
   private void startEmptiedOrderersAfterAFork(long keptHeight) {
     stopOrderers(machines);

@@ -58,6 +58,8 @@ public final class PeerHeadSurvey {
   /** The peers whose heads {@link #discardedChain} contains. Only an update can still count. */
   private final Set<Integer> earlyUpdatePeerIds = new HashSet<>();
 
+  private final Set<Integer> discardedHeadPeerIds = new HashSet<>();
+
   /** The headers with which {@link #acceptLaterHeaders} last raised the highest head. */
   private List<SignedHeader> laterHeaders = List.of();
 
@@ -144,6 +146,36 @@ public final class PeerHeadSurvey {
    */
   public long getRequiredHeight() {
     return Math.max(highestHead.height(), discardedChain.keptHeight());
+  }
+
+  /**
+   * Until the kept chain has its next block, peers that know of no discard can commit a discarded
+   * chain that extends it. Once most members have, a block of this orderer would halt them all, so
+   * it drops the record. Only for an orderer that is current.
+   */
+  public void dropRecordIfChainIsAdopted() {
+    if (discardedHeadPeerIds.isEmpty() || store.getHeight() != discardedChain.keptHeight()) {
+      return;
+    }
+    restartSurvey();
+    List<NodeDefinition> peers = store.getConfigurations().getCurrent().getPeers();
+    long adoptingCount =
+        countOrganizations(
+            peers.stream().filter(peer -> discardedHeadPeerIds.contains(peer.getId())));
+    if (2 * adoptingCount > countOrganizations(peers.stream())) {
+      LOG.warn(
+          "Ignoring the file {}: the peers of {} organizations have committed that chain",
+          DiscardedChain.FILE_NAME,
+          adoptingCount);
+      discardedChain = DiscardedChain.NONE;
+      discardedHeadPeerIds.clear();
+      earlyUpdatePeerIds.clear();
+      askedIds.clear();
+    }
+  }
+
+  private static long countOrganizations(Stream<NodeDefinition> peers) {
+    return peers.map(NodeDefinition::getOrganizationId).distinct().count();
   }
 
   /** Must be called once the orderer accepts announcements. */
@@ -291,6 +323,7 @@ public final class PeerHeadSurvey {
     configurationNumbersByPeer.put(peerId, response.getKnownConfigurationNumber());
     heightsByPeer.remove(peerId);
     earlyUpdatePeerIds.remove(peerId);
+    discardedHeadPeerIds.remove(peerId);
     if (response.hasHead()) {
       verifyHead(peerId, response.getHead(), store.getConfigurations().getCurrent(), List.of());
     } else {
@@ -314,6 +347,7 @@ public final class PeerHeadSurvey {
       }
       if (isDiscarded(header, configuration)) {
         LOG.warn("Ignoring block {} of peer {}: its chain is discarded", header.height(), peerId);
+        discardedHeadPeerIds.add(peerId);
         configurationNumbersByPeer.remove(peerId);
         heightsByPeer.remove(peerId);
         // It counts as silent, since a value from before the stop can be decided after it.

@@ -32,8 +32,13 @@ final class DiskAge {
   /** Lies beside the data directory, and so tells a replaced disk from the orderer's first one. */
   private static final String RUN_FILE_NAME = "has-run";
 
-  /** The verified time of a copy or a replaced disk. The orderer's first disk has 0. */
+  /** The verified time of a copy or a replaced disk. */
   private static final long COPY_TIME_MS = -1;
+
+  /** The same for any other disk that was empty. One of release 0.3.0 or earlier has 0. */
+  private static final long EMPTY_TIME_MS = -2;
+
+  private static final String CONSENSUS_DIRECTORY_NAME = "consensus";
 
   private final FileSystem fileSystem;
   private final Scheduler scheduler;
@@ -71,7 +76,10 @@ final class DiskAge {
               || (probe != null && !probe.isWrittenAfterCreation());
       long lastTimeMs =
           probe == null ? stamp.getVerifiedTimeMs() : probe.modificationTime().toEpochMilli();
-      boolean isReplaced = lastTimeMs == 0 && fileSystem.exists(runFile);
+      boolean isReplaced = lastTimeMs <= 0 && fileSystem.exists(runFile);
+      if (lastTimeMs == 0 && !fileSystem.exists(directory.resolve(CONSENSUS_DIRECTORY_NAME))) {
+        lastTimeMs = EMPTY_TIME_MS;
+      }
       verifiedTimeMs = isNewCopy || isReplaced ? COPY_TIME_MS : lastTimeMs;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read " + directory + ": " + e.getMessage(), e);
@@ -112,6 +120,11 @@ final class DiskAge {
 
   boolean isUnverifiedCopy() {
     return verifiedTimeMs == COPY_TIME_MS && !hasCaughtUp;
+  }
+
+  /** Returns whether the disk started empty, and the orderer has not caught up on it since. */
+  boolean isUnverifiedEmptyDisk() {
+    return verifiedTimeMs == EMPTY_TIME_MS && !hasCaughtUp;
   }
 
   /** Erases the evidence of a copy, so the copied markers must be gone before. */

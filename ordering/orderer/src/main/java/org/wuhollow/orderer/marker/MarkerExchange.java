@@ -136,6 +136,18 @@ public final class MarkerExchange {
     return OwnPeerChange.findLastChange(configurations, selfId, quorums);
   }
 
+  /**
+   * Returns whether this disk started empty, although its orderer may have voted for the existing
+   * blocks. A backup of the node's directory can lack the file that would show its run.
+   */
+  boolean isEmptyDiskOfEarlierOrderer() {
+    NetworkConfiguration previous =
+        configurations.findConfiguration(Math.max(0, configurations.getCurrent().getNumber() - 1));
+    return diskAge.isUnverifiedEmptyDisk()
+        && previous != null
+        && previous.findOrderer(selfId) != null;
+  }
+
   DiskAge getDiskAge() {
     return diskAge;
   }

@@ -74,7 +74,8 @@ public final class MarkerProtocol implements DiskAttestor {
         isDiskCurrent(check),
         isDiskCurrent(check) || check.isUnrefuted(),
         isDiskCurrent(check.assumeMissingAnswersConfirm()),
-        exchange.isUnverifiedCopy() && check.haveAllHoldersLostMarkers(),
+        (exchange.isUnverifiedCopy() || exchange.isEmptyDiskOfEarlierOrderer())
+            && check.haveAllHoldersLostMarkers(),
         computeSnapshotAgeMs(check),
         exchange.listRefutingHolderIds(check),
         check.listSilentPeerIds());
