@@ -10,3 +10,5 @@ A filter by the former member's ID missed them.
 **Cost.** One pass over the updates for each configuration under which such an event names no present member.
 
 **Test.** `PartyFinderTest`.
+
+A tester then found that the filter's check of names refused that ID. It now accepts it, as `filterNamesAFormerMemberByItsIdOnlyOnceItsNameIsReused` shows.

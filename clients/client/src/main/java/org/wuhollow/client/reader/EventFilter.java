@@ -111,7 +111,15 @@ public record EventFilter(
         .filter(name -> name.contains("/"))
         .forEach(name -> members.add(name.substring(0, name.indexOf('/'))));
     if (!members.isEmpty()) {
-      checkNames("organization", members, configuration.listAllOrganizationNames());
+      checkNames(
+          "organization",
+          members,
+          Stream.of(
+                  configuration.listAllOrganizationNames(),
+                  configuration.listFormerOrganizationNames())
+              .flatMap(List::stream)
+              .distinct()
+              .toList());
     }
   }
 

@@ -1,6 +1,8 @@
 package org.wuhollow.client.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -51,6 +53,15 @@ class PartyFinderTest {
             List.of(
                 findParties(GENESIS, WITHOUT_MEMBER), findParties(WITH_NAMESAKE, WITH_NAMESAKE)))
         .containsOnly(Set.of("member3", "member6", "member6/ann"));
+  }
+
+  @Test
+  void filterNamesAFormerMemberByItsIdOnlyOnceItsNameIsReused() {
+    EventFilter filter = EventFilter.ALL.withParties(Set.of("6")).withCustomers(Set.of("6/ann"));
+
+    assertThatCode(() -> filter.checkNames(WITH_NAMESAKE)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> filter.checkNames(WITHOUT_MEMBER))
+        .hasMessageContaining("unknown organization");
   }
 
   /** Returns the parties of member 3's event for member6/ann in a block of {@code original}. */
