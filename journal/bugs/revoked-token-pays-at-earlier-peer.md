@@ -8,6 +8,8 @@
 
 **Fix.** Before the activation, a request that needs a peer waits for a recent answer, within its timeout.
 
+A second tester found that the transaction then got its whole timeout again, and committed after 37 of 20 s. The wait now counts, as `waitForTheTokenCountsTowardsATransactionsTimeout` shows. For other requests it still comes on top.
+
 **Cost.** Until then, the status routes take 2 s during an outage of the peers.
 
 **Test.** `RevocationTest.transactionStartsOnNoOldAnswerWhilePeersDoNotCheckTokens`.

@@ -147,14 +147,17 @@ public final class Authenticator {
    * Like {@link #checkToken}, but first waits for the revocations of the member's other gateways.
    *
    * @param needsPeer whether to throw if no usable answer arrives
+   * @return how long it has waited
    */
-  public void checkTokenAtPeers(Caller caller, Duration timeout, boolean needsPeer) {
+  public Duration checkTokenAtPeers(Caller caller, Duration timeout, boolean needsPeer) {
+    long startNanos = System.nanoTime();
     if (!revocations.awaitAnswer(
             caller, needsPeer ? timeout : Comparators.min(timeout, STATUS_TIMEOUT))
         && needsPeer) {
       throw createUnansweredProblem(timeout);
     }
     checkToken(caller);
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
   /** Returns whether {@link #confirmToken} would not block. */

@@ -3,6 +3,7 @@ package org.wuhollow.gateway.api;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,7 +91,7 @@ record BatchItem(
             fields.get("token"));
     // A malformed option must refuse the batch before any item starts.
     var _ =
-        new CallOptions(null, 0, null, null, SubmissionListener.NONE)
+        new CallOptions(null, 0, null, null, SubmissionListener.NONE, () -> Duration.ZERO)
             .applyItem(item, SubmissionListener.NONE);
     return item;
   }

@@ -1,6 +1,7 @@
 package org.wuhollow.gateway.api;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -110,11 +111,12 @@ final class BatchRoute {
                     reportFailure(
                         consumer,
                         () -> {
-                          authenticator.checkTokenAtPeers(
-                              caller,
-                              batchOptions.getTimeout(Query.DEFAULT_TIMEOUT),
-                              /* needsPeer= */ true);
-                          startCall(item, call, consumer);
+                          Duration wait =
+                              authenticator.checkTokenAtPeers(
+                                  caller,
+                                  batchOptions.getTimeout(Query.DEFAULT_TIMEOUT),
+                                  /* needsPeer= */ true);
+                          startCall(item, call.addTokenWait(wait), consumer);
                         }));
           }
         });

@@ -1,19 +1,25 @@
 package org.wuhollow.gateway.api;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.wuhollow.gateway.http.Parameters;
 import org.wuhollow.gateway.http.Problem;
 import org.wuhollow.gateway.http.Request;
 import org.wuhollow.gateway.http.SubmissionListener;
 
-/** The options of a call. They are headers, so that no name can collide with an argument. */
+/**
+ * The options of a call. They are headers, so that no name can collide with an argument.
+ *
+ * @param tokenWait supplies how long the call has waited for the look-up of its token
+ */
 record CallOptions(
     @Nullable String idempotencyKey,
     long minHeight,
     @Nullable Duration timeout,
     @Nullable String previewDigest,
-    SubmissionListener submissionListener) {
+    SubmissionListener submissionListener,
+    Supplier<Duration> tokenWait) {
   static final long MAX_HEIGHT = 999_999_999_999_999_999L;
   private static final long MAX_TIMEOUT_SECONDS = 300;
   private static final int MAX_KEY_LENGTH = 128;
@@ -35,7 +41,8 @@ record CallOptions(
             : Duration.ofSeconds(
                 Parameters.parseInteger("Timeout-Seconds", seconds, 1, MAX_TIMEOUT_SECONDS)),
         request.findHeader("preview-digest"),
-        request.getSubmissionListener());
+        request.getSubmissionListener(),
+        request::getTokenWait);
   }
 
   CallOptions applyItem(BatchItem item, SubmissionListener itemListener) {
@@ -44,7 +51,26 @@ record CallOptions(
         Math.max(minHeight, parseHeight("min_height", item.minHeight())),
         timeout,
         previewDigest,
-        itemListener);
+        itemListener,
+        tokenWait);
+  }
+
+  CallOptions addTokenWait(Duration wait) {
+    return new CallOptions(
+        idempotencyKey,
+        minHeight,
+        timeout,
+        previewDigest,
+        submissionListener,
+        () -> tokenWait.get().plus(wait));
+  }
+
+  /**
+   * Returns what the wait for the token has left of the timeout, in whole seconds and at least 1.
+   */
+  Duration getRemainingTimeout(Duration defaultTimeout) {
+    return Duration.ofSeconds(
+        Math.max(1, getTimeout(defaultTimeout).toSeconds() - tokenWait.get().toSeconds()));
   }
 
   Duration getTimeout(Duration defaultTimeout) {

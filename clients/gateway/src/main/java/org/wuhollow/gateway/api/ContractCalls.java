@@ -40,6 +40,10 @@ final class ContractCalls {
       String function,
       Map<String, String> arguments,
       CallOptions options) {
+    Call addTokenWait(Duration wait) {
+      return new Call(caller, contract, function, arguments, options.addTokenWait(wait));
+    }
+
     Submission toSubmission() {
       return new Submission(
           caller, Operation.of(caller.identity(), contract, function, arguments), options);
@@ -50,7 +54,7 @@ final class ContractCalls {
   record Submission(Caller caller, Operation operation, CallOptions options) {
     Operation toOperation() {
       return operation
-          .withTimeout(options.getTimeout(Operation.DEFAULT_TIMEOUT))
+          .withTimeout(options.getRemainingTimeout(Operation.DEFAULT_TIMEOUT))
           .withMinHeight(options.minHeight());
     }
   }

@@ -51,7 +51,7 @@ record TokenRouter(Router router, Authenticator authenticator, AccessLog log) {
                           : Query.DEFAULT_TIMEOUT);
           BlockingCalls.startCall(
               responder -> {
-                authenticator.checkTokenAtPeers(caller, timeout, needsPeer);
+                request.setTokenWait(authenticator.checkTokenAtPeers(caller, timeout, needsPeer));
                 admission.action().handleBody(body, responder);
               },
               exchange);

@@ -1,6 +1,7 @@
 package org.wuhollow.gateway.http;
 
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ public final class Request {
   private InetAddress clientAddress = sourceAddress;
   private Consumer<Response> responseListener = _ -> {};
   private SubmissionListener submissionListener = SubmissionListener.NONE;
+  private volatile Duration tokenWait = Duration.ZERO;
 
   /** {@code headerLookup} returns all values of a lowercase header name. */
   public Request(
@@ -92,6 +94,14 @@ public final class Request {
 
   public SubmissionListener getSubmissionListener() {
     return submissionListener;
+  }
+
+  public void setTokenWait(Duration wait) {
+    tokenWait = wait;
+  }
+
+  public Duration getTokenWait() {
+    return tokenWait;
   }
 
   public void reportResponse(Response response) {

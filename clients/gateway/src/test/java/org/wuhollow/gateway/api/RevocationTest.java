@@ -62,6 +62,7 @@ class RevocationTest {
   private final Router router = new Router();
   private final List<AttemptListener> submissionListeners = new ArrayList<>();
   private final BlockingQueue<Integer> statuses = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Duration> timeouts = new LinkedBlockingQueue<>();
   private final List<Object> cancellationArguments = new ArrayList<>();
   private final StringBuilder logText = new StringBuilder();
   private final AccessLog log = new AccessLog(logText::append);
@@ -81,6 +82,9 @@ class RevocationTest {
               return queryResult;
             } else if (method.getName().equals("cancel")) {
               cancellationArguments.addAll(List.of(arguments));
+            }
+            if (arguments[0] instanceof Operation operation) {
+              timeouts.add(operation.timeout());
             }
             submissionListeners.add(
                 arguments[0] instanceof Operation operation
@@ -164,6 +168,19 @@ class RevocationTest {
     revocation.complete(Optional.of(new Outcome.Rejected("", 1, true, 0)));
 
     assertThat(statuses.poll(1, TimeUnit.MINUTES)).isEqualTo(401);
+  }
+
+  @Test
+  void waitForTheTokenCountsTowardsATransactionsTimeout() throws Exception {
+    var lookup = new CompletableFuture<Optional<Outcome.Settled>>();
+    revocation = lookup;
+    admitRequest("POST", "/v1/contracts/c/transactions/t")
+        .handleBody("{}".getBytes(UTF_8), responder);
+    Thread.sleep(Duration.ofSeconds(4));
+
+    lookup.complete(Optional.empty());
+
+    assertThat(timeouts.poll(1, TimeUnit.MINUTES)).isLessThan(Operation.DEFAULT_TIMEOUT);
   }
 
   /** The answer of a peer that was cut off must not cover the data of one that was not. */
