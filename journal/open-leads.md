@@ -4,7 +4,6 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
-- Seen: an orderer that returns with a discarded chain, against the manual, [stops the network](bugs/peers-adopt-a-discarded-chain.md) despite `discarded-chain`.
 - `discarded-chain` holds no hash. So an emptied orderer can fetch a discarded chain from a peer that was not emptied, if that chain is no longer than the kept one, or the peer shows a false head.
 - A later member's peer shows its headers only at an orderer's latest address, and a restored orderer may listen at an earlier one.
 - Seen in two of four runs at full size, and not in the latest: after a power loss, orderers limit a correct lane for some seconds.

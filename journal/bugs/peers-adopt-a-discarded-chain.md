@@ -13,3 +13,5 @@ and the orderers signed second ones at those heights. If it returned later, all 
 stops the network, so the manual no longer offers the record for it. Sending the record from the orderers to the peers would save the second file, and was not tried.
 
 **Tests.** `RestartScenarioTest.orderersAdoptADiscardedChainOnlyOnceMostMembersHaveCommittedIt`; `discarded-chain.pml` fails under `IGNORE_ADOPTION`.
+
+`returningOrdererSuppliesNoDiscardedBlock` shows the returning orderer, and is expected to fail. The next attempt is that `BlockFetcher` consults the record too, after a change of the model.

@@ -14,6 +14,7 @@ import org.wuhollow.orderer.Orderer;
 import org.wuhollow.orderer.OrdererWait.Reason;
 import org.wuhollow.orderer.catchup.DiscardedChain;
 import org.wuhollow.protocol.SignedHeader;
+import org.wuhollow.testsupport.ExpectedFailure;
 import org.wuhollow.testsupport.InMemoryFileSystem;
 
 /** Scripted restarts and restores. */
@@ -733,6 +734,29 @@ class RestartScenarioTest extends ScriptedScenario {
 
     long expectedHeight = isAdoptedByAll ? workload.getFinalHeight() : 1;
     assertThat(machines).allMatch(machine -> machine.getHeight() == expectedHeight);
+  }
+
+  @Test
+  @ExpectedFailure("orderers fetch the discarded chain from an orderer that returns with it")
+  void returningOrdererSuppliesNoDiscardedBlock() {
+    startNetwork(4, Topology.Change.NONE);
+    List<Machine> restored = machines.subList(0, 3);
+    restored.forEach(Machine::takeBackup);
+    orderBlocks(5);
+    stopOrderers(machines);
+    restored.forEach(Machine::restoreBackup);
+    events.runFor(60_000);
+    var discarded = new DiscardedChain(1, Machine.WALL_CLOCK_ORIGIN_MS + events.getTimeMs());
+    restored.forEach(machine -> machine.recordDiscardedChain(discarded));
+    listPeerIds().forEach(id -> peers.setMaxHeight(id, 1));
+    restored.forEach(Machine::start);
+    continueFromPeers(restored);
+    waitUntil(() -> restored.stream().allMatch(Machine::isCurrent));
+
+    machines.getLast().start();
+    events.runFor(30_000);
+
+    assertThat(restored).extracting(Machine::getHeight).containsOnly(1L);
   }
 
   /** Only the first peer has the blocks above {@code keptHeight}. All updates.bin are deleted. */
