@@ -85,6 +85,8 @@ public final class WideAreaCluster {
   private final List<PayloadWaste> unreportedWaste = new ArrayList<>();
   private final List<Long> latenciesMs = new ArrayList<>();
   private double linkBytesPerMs = LINK_BYTES_PER_MS;
+  private final double[] inboundIdleTimesMs = new double[ORDERER_COUNT + 1];
+  private double inboundBytesPerMs = Double.POSITIVE_INFINITY;
   private long usefulCount;
   private long wastedCount;
   private long wastedBytes;
@@ -172,6 +174,11 @@ public final class WideAreaCluster {
   /** Sets the rate at which each orderer sends to all others together. */
   public void setLinkBytesPerMs(double linkBytesPerMs) {
     this.linkBytesPerMs = linkBytesPerMs;
+  }
+
+  /** Limits what each orderer receives from all others together. */
+  public void setInboundBytesPerMs(double inboundBytesPerMs) {
+    this.inboundBytesPerMs = inboundBytesPerMs;
   }
 
   public SimulatedScheduler getScheduler(int ordererId) {
@@ -284,9 +291,23 @@ public final class WideAreaCluster {
     linkIdleTimesMs[senderId] = events.getTimeMs() + queueDelayMs;
     events.schedule(
         (long) queueDelayMs + SITE_DELAYS_MS[getSiteIndex(senderId)][getSiteIndex(recipientId)],
+        () -> queueInboundMessage(senderId, recipientId, message));
+  }
+
+  private void queueInboundMessage(int senderId, int recipientId, OrdererMessage message) {
+    Runnable delivery =
         () ->
             getScheduler(recipientId)
-                .runTask(senderId, () -> receiveMessage(senderId, recipientId, message)));
+                .runTask(senderId, () -> receiveMessage(senderId, recipientId, message));
+    double queueDelayMs =
+        Math.max(0, inboundIdleTimesMs[recipientId] - events.getTimeMs())
+            + message.getSerializedSize() / inboundBytesPerMs;
+    inboundIdleTimesMs[recipientId] = events.getTimeMs() + queueDelayMs;
+    if (queueDelayMs == 0) {
+      delivery.run();
+    } else {
+      events.schedule((long) Math.ceil(queueDelayMs), delivery);
+    }
   }
 
   private void receiveMessage(int senderId, int recipientId, OrdererMessage message) {

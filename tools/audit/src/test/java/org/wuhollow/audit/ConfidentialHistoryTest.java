@@ -85,6 +85,8 @@ class ConfidentialHistoryTest extends AuditTestBase {
     assertThat(auditBalanceRead(BUYER, "379.95")).isEmpty();
     assertThat(auditBalanceRead(BUYER, "500.00"))
         .singleElement()
+        // The name of the temporary directory has random digits.
+        .extracting(finding -> finding.toString().replace(cluster.toString(), ""))
         .asString()
         .contains("in a balance")
         .doesNotContain("379");

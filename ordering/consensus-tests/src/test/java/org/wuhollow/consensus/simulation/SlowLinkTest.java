@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.wuhollow.simulation.WideAreaCluster;
 import org.wuhollow.simulation.WideAreaCluster.Load;
 import org.wuhollow.simulation.WideAreaCluster.Measurement;
+import org.wuhollow.testsupport.ExpectedFailure;
 
 /** Orderers that send 10 Mbit/s to each other one, in simulated time. */
 class SlowLinkTest {
@@ -36,6 +37,21 @@ class SlowLinkTest {
     int leaderId = cluster.getLeaderId();
 
     Measurement burst = offerBurst(leaderId);
+
+    assertThat(burst.p99Ms()).isLessThan(2_500);
+    assertThat(cluster.getLeaderId()).isEqualTo(leaderId);
+  }
+
+  @Test
+  @ExpectedFailure("several lanes together fill the link on which an orderer receives its votes")
+  void burstOfSeveralLanesKeepsTheLeaderOfSlowReceivers() {
+    cluster.setInboundBytesPerMs(BYTES_PER_MS_AND_RECIPIENT);
+    int leaderId = cluster.getLeaderId();
+    for (int ordererId = 1; ordererId <= 7; ordererId++) {
+      cluster.addLoad(new Load(ordererId, 1, 15, 4, 4 * TRANSACTION_BYTES, false), 8_000);
+    }
+
+    Measurement burst = cluster.runFor(30);
 
     assertThat(burst.p99Ms()).isLessThan(2_500);
     assertThat(cluster.getLeaderId()).isEqualTo(leaderId);
