@@ -13,3 +13,8 @@ These are a lack of speed. Benchmarks show them, mostly on separate machines, an
 - With 240 one-core peers at peak, [the slowest cannot keep up](reference-runs-0.5.md#240-one-core-peers-at-c411805a).
 - On half a busy core, the scratch nodes of a warm-up take about 30 s to close after real load has begun.
 - In 0.5.0, a client that lacks CPU refused after 10 to 21 s in three runs on an overloaded host, against 4 to 13 s with 0.4.0.
+
+## Recovery
+
+- A peer that returns with a discarded chain before the kept one has a new block [answers from it](bugs/peers-adopt-a-discarded-chain.md).
+- With an encryption key lost for good, a new peer [takes no sibling's balances](known-bugs-status.md), so those accounts stay unavailable there. By reading.

@@ -4,6 +4,9 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 [known-bugs-status](known-bugs-status.md) has the settled ones.
 
 ## Ordering
+- An emptied orderer without `has-run` that the last update added escapes `isEmptyDiskOfEarlierOrderer`. Without `halt-resolution`, a commit could precede `dropRecordIfChainIsAdopted`.
+- A peer on a discarded chain could endorse transactions whose read versions collide with the kept chain's.
+- `CommitStall` and `LinkWindow` have not run at full size. Compare overload and a power loss with and without them.
 - `discarded-chain` holds no hash. So an emptied orderer can fetch a discarded chain from a peer that was not emptied, if that chain is no longer than the kept one, or the peer shows a false head.
 - A later member's peer shows its headers only at an orderer's latest address, and a restored orderer may listen at an earlier one.
 - Seen in two of four runs at full size, and not in the latest: after a power loss, orderers limit a correct lane for some seconds.
@@ -28,7 +31,8 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
   A peer that halts while its ledger is closed exits, which explains the missing status; one more round ended so, and the 120 s did not recur.
   A peer that keeps a forked chain after its `halt` is deleted stays in that state, since `halt-resolution` makes it ignore the older headers. It answers nothing.
 - Seen: `fetch-snapshot` reused a snapshot below the peer's own height, from which the peer recovered. Another attempt failed for a stale height.
-- Seen once in 22 starts, on a busy machine: a new cluster was not ready within 150 s. Its logs are lost.
+- Seen twice, on a busy machine on which other tests could take the same ports: a new cluster was not ready within 150 and 180 s. The logs are lost.
+- Seen: no snapshot can be fetched while its sources have blocks of the expiry window offline.
 - Not tried: systemd, XFS, lying snapshot sources as real processes, and a RocksDB store of 0.1.0 on a `noexec` volume.
 - Seen: a restarted peer that gets all of its member's load at once [delays operations by 3 to 6 s](transitions.md) at 8,000 tx/s. It is `ready` before its code is compiled.
 - Seen: a removed peer that runs through its member's readmission refuses queries as those of another organization. A rerun showed that its status is not ready.
@@ -40,6 +44,8 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 - The queue reports of an installed contract could hold back grain's backlog.
 - `BaseLag` can rise repeatedly if the peers' capacity is near 500 tx/s. A client's check of a collector's stall probes only one other peer.
 - Authority keys change without an event.
+- A transaction that fails the first stage of validation is public but still `PENDING`, so [a copy of its proposal](bugs/copied-proposal-reads-rejection.md) is executed until it is cancelled.
+- Seen: a gateway's streams stall while its round trip is 1.7 s or more, often without a `failure`.
 - `UnsettledPreviews` ignores the scopes of references, so a customer's equal key may clear a clerk's warning.
 - Seen: a member's own malformed identity record makes its `list_identities` give 502.
 - No report shows which loans to a bank's own customer still need `protect_loan`.
@@ -48,6 +54,8 @@ Testers, which are models, listed these while they tested 0.2.0 and later releas
 
 ## History and replicas
 - Seen at full size: after a snapshot, a history waits for the whole backfill, which took 137 s.
+- A fallback history may end while a keeper that has installed a snapshot cannot yet answer for past heights.
+- Seen: a first load below the history's start printed no reason for 20 s.
 - Two transient failures of a formatter leave a replica's record undecoded for good. A pause of its process for 35 s did not cause that.
 - Transactions with 125,000 empty events may make a replica lag without bound. An installed indexer may get the whole return value for each key.
 - Seen twice: on cores that the host starved, a history fell behind at peak, and reports took 8 and 27 s. Whether the pacing by idle time is worse there than that of 0.4.0 is unknown.

@@ -1,6 +1,6 @@
 # A burst on slow links between orderers takes seconds
 
-**Found by** a tester, which is a model.
+**Found by** a tester, which is a model. **Open for slow receivers, which is the first case.**
 
 **Symptom.** Four `bft` orderers of 0.4.0 received at 10 Mbit/s each. A member sent 12 KB memos at twice that for 8 s. Admitted calls took up to 17.8 s, with six view changes.
 
@@ -29,4 +29,7 @@ My first version took the lowest delay ever seen for the base. By reading, a lon
 **Cost.** At 40 Mbit/s, a burst of 3 s had 18 to 48% more refusals, in place of the queue. One lane at 12,000 tx/s with pauses of up to 900 ms carried no less in nine runs, and a sudden delay of up to 400 ms changed nothing.
 Below 10 Mbit/s, the minimum of 128 KiB can still cost the leader its role. It was not run at full size.
 
-**Tests.** `SlowLinkTest`, whose second case was expected to fail; `LinkWindowTest`.
+**The fix missed the first case.** The simulation limited what an orderer sends, and the tester what it receives. A second tester reran that on real processes: 8 to 12 view changes in four runs, and none without the limit.
+Most refusals came only at the timeout, where 0.4.0 refused within 0.4 s, with 19 view changes in one longer burst. By reading, the window follows the fastest receiver, and the SDK takes the view changes for a stall.
+
+**Tests.** `SlowLinkTest`, whose second case was expected to fail; `LinkWindowTest`. `burstOfSeveralLanesKeepsTheLeaderOfSlowReceivers` is expected to fail.

@@ -15,3 +15,6 @@ stops the network, so the manual no longer offers the record for it. Sending the
 **Tests.** `RestartScenarioTest.orderersAdoptADiscardedChainOnlyOnceMostMembersHaveCommittedIt`; `discarded-chain.pml` fails under `IGNORE_ADOPTION`.
 
 `returningOrdererSuppliesNoDiscardedBlock` shows the returning orderer, and is expected to fail. The next attempt is that `BlockFetcher` consults the record too, after a change of the model.
+
+A second tester found that a peer which returns before the kept chain's next block is `ready` on the discarded chain, since it is above all orderers. Its member's gateway read an account of that chain, and then waited for that height.
+That is open, and has no test of its own. The record would have to reach the returning peer before it serves.
