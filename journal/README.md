@@ -162,6 +162,7 @@ the code of its time; the [manual](../docs/README.md) describes today's.
 - [The promise check before release 0.2.0](release-check-0.2.md)
 - [The promise check before release 0.4.0](promise-check-0.4.md)
 - [The release check of 0.4.0](release-check-0.4.md)
+- [Checks before release 0.5.0](release-check-0.5.md)
 - [Changed tests of release 0.5](changed-tests-0.5.md)
 - [Checks of the fixes after 0.2.0 on real processes](checks-after-0.2.md)
 - [Reports, events and replicas under faults and a rolling upgrade](read-fault-tests.md)

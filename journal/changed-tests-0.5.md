@@ -133,6 +133,11 @@ The same model read every changed test file with a removed line, and ran none of
 | `PageCursorTest`, `ForgedHistoryTest`, `EndorserTest`, the SDK's `TestConfigurations` | As strict: new arguments, and the approvals of removed members. |
 | `ordering/models` | Stricter: two new models, and further mutations. The assertion of `later-headers.pml` excepts only its new step, a vouch while the peer is down. |
 
+## The later changes
+
+A further model read those after dd31b137, and the restorations above, and ran nothing. None is weaker. `ConfidentialHistoryTest` had failed once, since its random directory's name contained the digits of the secret that it looks for; it now removes that path first.
+The new assertion of `discarded-chain.pml` is nearly a tautology, and does not show that dropping the record is safe. A race that the model saw in a new case of `RevocationTest` is fixed.
+
 ## The reproductions at da637cb4
 
 A model ran 146 scripts of earlier bugs on real processes, and none showed its fault. The six that can no longer set up their faults passed in adapted copies, as above.

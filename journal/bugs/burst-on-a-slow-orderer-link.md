@@ -32,4 +32,7 @@ Below 10 Mbit/s, the minimum of 128 KiB can still cost the leader its role. It w
 **The fix missed the first case.** The simulation limited what an orderer sends, and the tester what it receives. A second tester reran that on real processes: 8 to 12 view changes in four runs, and none without the limit.
 Most refusals came only at the timeout, where 0.4.0 refused within 0.4 s, with 19 view changes in one longer burst. By reading, the window follows the fastest receiver, and the SDK takes the view changes for a stall.
 
+One pair of runs had 2 view changes before the window and 17 with it, and I began to undo it. Three further runs without it had 8, 12 and 12, so it is not the cause, and stays.
+In two of these five runs, with and without it, nothing that was offered 24 s after the burst committed. So the copies can keep the links full at a fifth of their rate.
+
 **Tests.** `SlowLinkTest`, whose second case was expected to fail; `LinkWindowTest`. `burstOfSeveralLanesKeepsTheLeaderOfSlowReceivers` is expected to fail.

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +63,7 @@ class RevocationTest {
   private final Router router = new Router();
   private final List<AttemptListener> submissionListeners = new ArrayList<>();
   private final BlockingQueue<Integer> statuses = new LinkedBlockingQueue<>();
+  private final CountDownLatch firstLookup = new CountDownLatch(1);
   private final BlockingQueue<Duration> timeouts = new LinkedBlockingQueue<>();
   private final List<Object> cancellationArguments = new ArrayList<>();
   private final StringBuilder logText = new StringBuilder();
@@ -110,8 +112,11 @@ class RevocationTest {
             _ -> CLERK,
             () -> now,
             new Revocations(
-                (_, _) ->
-                    revocation.thenApply(outcome -> new TokenStatus(outcome.isPresent(), validity)),
+                (_, _) -> {
+                  firstLookup.countDown();
+                  return revocation.thenApply(
+                      outcome -> new TokenStatus(outcome.isPresent(), validity));
+                },
                 () -> hasPeerChecks),
             null);
     new ContractCalls(client, (_, _) -> List.of(), _ -> false, authenticator, metrics)
@@ -176,7 +181,8 @@ class RevocationTest {
     revocation = lookup;
     admitRequest("POST", "/v1/contracts/c/transactions/t")
         .handleBody("{}".getBytes(UTF_8), responder);
-    Thread.sleep(Duration.ofSeconds(4));
+    firstLookup.await();
+    Thread.sleep(Duration.ofSeconds(2));
 
     lookup.complete(Optional.empty());
 
